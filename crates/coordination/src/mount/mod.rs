@@ -3,10 +3,12 @@
 //! All its state is behind one lock, which is never held across a wait. An operation that lacks
 //! a lease or an index block gives up, waits for it, and runs again from the start.
 
+mod callers;
 mod commit;
 mod feed;
 mod holdings;
 mod in_use;
+mod joining;
 mod outbox;
 mod own_lane;
 mod recall;
@@ -97,7 +99,7 @@ impl Mount {
         });
         let tasks = [
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
-            Task::spawn(&host, supervisor::answer_callers(shared.clone())),
+            Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
         ];
         let mount = Self { shared, _tasks: tasks };

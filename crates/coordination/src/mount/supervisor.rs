@@ -3,27 +3,26 @@
 //! While the steward serves it, a mount never reads the head. Otherwise it watches the head,
 //! dials whoever that names, and takes over if [`takeover::grounds`] says so.
 
+mod linking;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tarn_format::{Epoch, WriterId};
-use tarn_host::{Channel, DialError, Link, Moment, Task};
+use tarn_host::Moment;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use self::linking::Attempt;
 use super::Shared;
 use super::takeover::{self, Sighting, Trouble};
-use crate::head::{self, Swap, Versioned};
-use crate::message::{Greeting, Sender, Whereabouts, split};
-use crate::steward::{Applicant, StewardHandle, Succession, Term};
+use crate::head::{self, Versioned};
+use crate::message::{Sender, Whereabouts};
+use crate::steward::{Applicant, StewardHandle, Succession};
 use crate::{MountError, Setup, Timing};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(300);
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(40);
-const DIAL_DEADLINE: Duration = Duration::from_secs(2);
-const WELCOME_DEADLINE: Duration = Duration::from_secs(15);
-const TAKEOVER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub(super) enum Signal {
     /// A mount wants to join the steward that it believes is here.
@@ -55,14 +54,6 @@ struct Supervisor {
     trouble: Option<Trouble>,
     looked_at: Moment,
     look_at: Moment,
-}
-
-struct Attempt {
-    number: u64,
-    epoch: Epoch,
-    address: String,
-    began: Moment,
-    _task: Task,
 }
 
 pub(super) async fn first_sighting(setup: &Setup) -> Result<Sighting, MountError> {
@@ -102,38 +93,6 @@ pub(super) async fn supervise(
             () = sleep(supervisor.look_at - now), if must_look => supervisor.look().await,
             () = sleep(Timing::PATIENCE), if !supervisor.early.is_empty() => {}
         }
-    }
-}
-
-/// Takes the calls of other mounts: those that want a steward, and stewards that want this mount.
-pub(super) async fn answer_callers(shared: Arc<Shared>) {
-    loop {
-        let (sender, mut receiver) = split(shared.setup.network.accept(Channel::Control).await);
-        let callee = Arc::downgrade(&shared);
-        let answer = async move {
-            let greeting = timeout(Timing::LEASE, receiver.next()).await.ok()??;
-            let shared = callee.upgrade()?;
-            match greeting {
-                Greeting::Join(join) => {
-                    shared.signal(Signal::Applied(Box::new(Applicant {
-                        join,
-                        sender,
-                        receiver,
-                        is_host: false,
-                    })));
-                }
-                Greeting::Census => shared.signal(Signal::Census(sender)),
-                Greeting::Summons { writer, steward } => {
-                    let is_here = shared.with_state(|state| state.writer_id() == Some(writer));
-                    sender.send(&is_here);
-                    if is_here {
-                        shared.signal(Signal::Redirect(steward));
-                    }
-                }
-            }
-            Some(())
-        };
-        shared.setup.host.spawn(answer.map(drop).boxed());
     }
 }
 
@@ -272,116 +231,6 @@ impl Supervisor {
             (None, Some(steward)) if self.should_dial(&steward) => self.dial(steward),
             _ => {}
         }
-    }
-
-    /// A steward that leaves names its successor, but another mount may win that epoch instead.
-    fn is_linked_to(&self, steward: &Whereabouts) -> bool {
-        let is_settled =
-            self.steward.is_some() || self.shared.with_state(|state| state.session.is_some());
-        self.link.as_ref().is_some_and(|link| {
-            link.epoch > steward.epoch
-                || (link.epoch == steward.epoch && (is_settled || link.address == steward.address))
-        })
-    }
-
-    fn should_dial(&self, steward: &Whereabouts) -> bool {
-        let is_linked = self.is_linked_to(steward);
-        self.shared.with_state(|state| {
-            let is_stuck = |link: &Attempt| match &state.session {
-                Some(session) => state.now - session.heard_at > Timing::PATIENCE,
-                None => state.now - link.began > WELCOME_DEADLINE,
-            };
-            steward.epoch >= state.epoch && (!is_linked || self.link.as_ref().is_some_and(is_stuck))
-        })
-    }
-
-    fn dial(&mut self, steward: Whereabouts) {
-        self.start_link(steward.clone(), async move |shared, link_number| {
-            let dialled = timeout(
-                DIAL_DEADLINE,
-                shared.setup.network.dial(&steward.address, Channel::Control),
-            )
-            .await;
-            let (sender, receiver) =
-                split(dialled.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?);
-            shared.signal(Signal::Connected { link_number });
-            let (join, joining) = shared.prepare_join(link_number, false, None).await;
-            sender.send(&Greeting::Join(join));
-            shared.follow(joining, sender, receiver).await;
-            Ok(())
-        });
-    }
-
-    async fn take_over(&mut self, current: Versioned, first_seen: Moment, succession: Succession) {
-        let shared = self.shared.clone();
-        let Setup { host, store, network, .. } = &shared.setup;
-        let writer = shared.with_state(|state| state.writer_id());
-        let (next, host_writer) = takeover::claim(current.head, writer, network.address());
-        let (current, sent) = match timeout(
-            TAKEOVER_DEADLINE,
-            head::swap(host, store, current.version, next),
-        )
-        .await
-        {
-            Ok(Swap::Won { current, sent }) => (*current, sent),
-            Ok(Swap::Refused(why)) => return self.fail(MountError::HeadUnwritable(why)),
-            // When mounts start together all but one lose, and what they found names the winner.
-            Ok(Swap::Lost(Some(found))) => {
-                return Box::pin(self.take_in(head::decode(found), writer)).await;
-            }
-            Ok(Swap::Lost(None)) | Err(_) => return self.look_at = self.now(),
-        };
-        let epoch = current.head.epoch;
-        // The swap succeeded, so no renewal followed the one that we saw.
-        let inherited_validity = first_seen + Timing::VALIDITY + Timing::DRIFT;
-        let term = Term { current, sent, inherited_validity, succession, host_writer };
-        let signals = shared.signals.clone();
-        let ended = move || _ = signals.send(Signal::StewardEnded(epoch));
-        let steward =
-            StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
-        self.early.drain(..).for_each(|(_, applicant)| steward.admit(applicant));
-        self.steward = Some((epoch, steward));
-        let reserved = host_writer.filter(|_| writer.is_none());
-        self.start_link(
-            Whereabouts { epoch, address: network.address() },
-            async move |shared, link_number| {
-                let (ours, theirs) = Link::pair();
-                let (join, joining) = shared.prepare_join(link_number, true, reserved).await;
-                let (sender, receiver) = split(theirs);
-                shared.signal(Signal::Applied(Box::new(Applicant {
-                    join,
-                    sender,
-                    receiver,
-                    is_host: true,
-                })));
-                let (sender, receiver) = split(ours);
-                shared.follow(joining, sender, receiver).await;
-                Ok(())
-            },
-        );
-    }
-
-    /// Gives up any link, and runs `attend` as the new one.
-    fn start_link<F>(
-        &mut self,
-        Whereabouts { epoch, address }: Whereabouts,
-        attend: impl FnOnce(Arc<Shared>, u64) -> F,
-    ) where
-        F: Future<Output = Result<(), DialError>> + Send + 'static,
-    {
-        let (shared, began) = (self.shared.clone(), self.now());
-        let number = shared.with_state(|state| {
-            shared.disconnect(state);
-            state.epoch = state.epoch.max(epoch);
-            state.link_number
-        });
-        let attending = attend(shared.clone(), number);
-        let task = Task::spawn(&self.shared.setup.host, async move {
-            let was_refused = attending.await == Err(DialError::Refused);
-            shared.signal(Signal::LinkEnded { link_number: number, was_refused });
-        });
-        self.link = Some(Attempt { number, epoch, address, began, _task: task });
-        self.look_at = began + LOOK_INTERVAL;
     }
 
     /// Fails the mount if it is still starting. Later there is nothing for it but to keep trying.

@@ -4,13 +4,16 @@
 //! task: events change its state, and [`Steward::advance`] then does whatever has become due.
 //! Anything slow runs as a job, which reports back with an event.
 
+mod admission;
 mod chores;
 mod contention;
+mod eviction;
 mod garbage;
 mod ledger;
 mod membership;
 mod offers;
 mod peer;
+mod recovery;
 mod relay;
 mod renewal;
 mod retirement;
@@ -28,13 +31,14 @@ use tarn_host::{Moment, Task};
 use tarn_upkeep::Upkeep;
 use tokio::sync::mpsc;
 
+pub(crate) use self::admission::{Applicant, enrol};
 use self::chores::{Chores, Finished};
+use self::eviction::Summoned;
 use self::garbage::GarbageList;
 use self::ledger::{Gap, Ledger};
-use self::membership::Summoned;
-pub(crate) use self::membership::{Applicant, Succession, enrol};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
+pub(crate) use self::recovery::Succession;
 use self::renewal::Renewal;
 use self::retirement::Retirement;
 use self::rounds::Rounds;

@@ -1,0 +1,45 @@
+//! Answering those who dial this mount.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tarn_host::Channel;
+use tokio::time::timeout;
+
+use super::Shared;
+use super::supervisor::Signal;
+use crate::Timing;
+use crate::message::{Greeting, split};
+use crate::steward::Applicant;
+
+/// Takes the calls of other mounts: those that want a steward, and stewards that want this mount.
+pub(super) async fn answer_callers(shared: Arc<Shared>) {
+    loop {
+        let (sender, mut receiver) = split(shared.setup.network.accept(Channel::Control).await);
+        let callee = Arc::downgrade(&shared);
+        let answer = async move {
+            let greeting = timeout(Timing::LEASE, receiver.next()).await.ok()??;
+            let shared = callee.upgrade()?;
+            match greeting {
+                Greeting::Join(join) => {
+                    shared.signal(Signal::Applied(Box::new(Applicant {
+                        join,
+                        sender,
+                        receiver,
+                        is_host: false,
+                    })));
+                }
+                Greeting::Census => shared.signal(Signal::Census(sender)),
+                Greeting::Summons { writer, steward } => {
+                    let is_here = shared.with_state(|state| state.writer_id() == Some(writer));
+                    sender.send(&is_here);
+                    if is_here {
+                        shared.signal(Signal::Redirect(steward));
+                    }
+                }
+            }
+            Some(())
+        };
+        shared.setup.host.spawn(answer.map(drop).boxed());
+    }
+}

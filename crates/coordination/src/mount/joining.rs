@@ -1,0 +1,115 @@
+//! Presenting a mount to a steward, and starting afresh from its welcome.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tarn_format::WriterId;
+use tarn_host::Moment;
+
+use super::Shared;
+use super::holdings::Holdings;
+use super::session::Session;
+use super::state::{State, Writer};
+use crate::message::{Heartbeat, Join, Sender, ToSteward, Welcome};
+
+/// A link on which a [`Join`] has been sent.
+pub(super) struct Joining {
+    pub(super) link_number: u64,
+    pub(super) hosts_steward: bool,
+    pub(super) heartbeat: Heartbeat,
+    /// The last slot that the join told of.
+    pub(super) settled_slot: u64,
+}
+
+impl Shared {
+    /// Waits until this mount can start afresh, and describes it. `reserved` is the id that it gave
+    /// itself, if it took over as a newcomer.
+    pub(super) async fn prepare_join(
+        self: &Arc<Self>,
+        link_number: u64,
+        hosts_steward: bool,
+        reserved: Option<WriterId>,
+    ) -> (Join, Joining) {
+        self.with_state(|state| self.dispatch(state));
+        self.until(|state| {
+            state.writer.as_ref().is_none_or(|writer| writer.outbox.is_empty()).then_some(())
+        })
+        .await;
+        let (kept, forgetting) = self.with_state(|_| self.setup.kernel.forget_most());
+        forgetting.await;
+        self.with_state(|state| {
+            let lane = state.writer.as_ref().map(|writer| &writer.lane);
+            let heartbeat =
+                Heartbeat { sent: state.now.0, in_use: state.is_in_use(), grants_settled: 0 };
+            let join = Join {
+                writer: state.writer_id().or(reserved),
+                address: self.setup.network.address(),
+                epoch: state.epoch,
+                number: link_number,
+                segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
+                kept,
+                lapse: state.lapse.clone().filter(|_| !state.may_revive),
+                heartbeat,
+            };
+            let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
+            (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })
+        })
+    }
+
+    pub(super) fn handle_welcome(
+        self: &Arc<Self>,
+        state: &mut State,
+        welcome: Welcome,
+        sender: Sender,
+        joining: &Joining,
+    ) {
+        tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
+        state.epoch = welcome.epoch;
+        // What was folded since the last link broke will never be published to this mount.
+        state.taps.clear();
+        state.view.reset(&welcome.manifest, &welcome.marks);
+        welcome.tail.iter().for_each(|durable| state.view.apply_durable(durable));
+        state.view.add_previews(welcome.previews);
+
+        let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
+        assert_eq!(
+            writer.id, welcome.writer,
+            "a steward welcomes a writer under its own id, or not at all"
+        );
+        writer.note_folded(&welcome.marks);
+        writer
+            .lane
+            .unfolded_after(joining.settled_slot)
+            .for_each(|stored| sender.send(&ToSteward::Stored(stored)));
+        for (sequence, previews) in writer.unannounced.iter().cloned() {
+            sender.send(&ToSteward::Announce { sequence, previews });
+        }
+        if !state.collections.is_empty() {
+            sender.send(&ToSteward::CollectGarbage);
+        }
+        state.session = Some(Session {
+            sender,
+            hosts_steward: joining.hosts_steward,
+            shares_lane: welcome.share_lane,
+            has_asked_to_leave: false,
+            holdings: Holdings::default(),
+            requests: BTreeMap::new(),
+            recalls: Vec::new(),
+            grants_seen: 0,
+            releasing: Vec::new(),
+            valid_until: Moment::default(),
+            heartbeat: joining.heartbeat,
+            renewed_for: Moment::default(),
+            heard_at: state.now,
+        });
+        self.reader.set_epoch(welcome.epoch);
+        self.handle_roster(state, welcome.roster);
+        if let (None, Some(hint)) = (state.lease_until, welcome.manifest.hint) {
+            self.reader.follow_hint(hint);
+        }
+        let index = state.view.index.clone();
+        self.setup.host.spawn(async move { index.warm().await }.boxed());
+        self.rearm.notify_one();
+    }
+}

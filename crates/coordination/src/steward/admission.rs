@@ -1,0 +1,131 @@
+//! Letting mounts in: registering newcomers, and welcoming them and those that return.
+
+use tarn_format::{Member, Seat, WriterId};
+use tarn_host::Task;
+
+use super::peer::{Peer, PeerLink, Standing};
+use super::{End, Event, Steward};
+use crate::message::{Join, Mark, Receiver, Sender, ToMount, Welcome};
+
+/// A mount that has dialled and asked to join.
+pub(crate) struct Applicant {
+    pub(crate) join: Join,
+    pub(crate) sender: Sender,
+    pub(crate) receiver: Receiver,
+    /// Whether it is the mount that hosts the steward.
+    pub(crate) is_host: bool,
+}
+
+/// A new writer's entry, if a seat is free.
+pub(crate) fn enrol(
+    writer: WriterId,
+    address: String,
+    taken: impl Iterator<Item = Seat> + Clone,
+) -> Option<Member> {
+    let seat =
+        (0..Seat::COUNT).map(Seat).find(|seat| !taken.clone().any(|other| other == *seat))?;
+    Some(Member { writer, seat, address, folded_slot: 0, folded_sequence: 0, end: None })
+}
+
+impl Steward {
+    pub(super) fn handle_applicant(&mut self, applicant: Applicant) -> Result<(), End> {
+        if applicant.join.epoch > self.committed.head.epoch {
+            return Err(End::Deposed);
+        }
+        let Join { writer, epoch, number, .. } = applicant.join;
+        let peer = writer.and_then(|writer| self.peers.get(&writer));
+        match writer {
+            // Its sender may have taken leases or stored batches since it said that it had none.
+            _ if epoch < self.committed.head.epoch
+                || peer.is_some_and(|peer| number <= peer.last_join) =>
+            {
+                tracing::debug!("ignoring a stale join");
+            }
+            _ if self.is_closing_volume() => self.lobby.push_back(applicant),
+            None => self.lobby.push_back(applicant),
+            Some(writer) if peer.is_some_and(Peer::is_live) => self.attach(writer, applicant)?,
+            Some(_) => applicant.sender.send(&ToMount::Evicted),
+        }
+        Ok(())
+    }
+
+    pub(super) fn register_newcomers(&mut self) -> Result<(), End> {
+        while let Some(applicant) = self.lobby.front() {
+            let taken = self.peers.values().map(|peer| peer.record.seat);
+            let Some(member) = enrol(self.next_writer, applicant.join.address.clone(), taken)
+            else {
+                break;
+            };
+            let writer = member.writer;
+            tracing::debug!(%writer, "registering a newcomer");
+            self.next_writer.0 += 1;
+            self.ledger.admit(&member);
+            let mut peer = Peer::new(member, self.now);
+            peer.recorded_in = self.record_promptly();
+            self.peers.insert(writer, peer);
+            let applicant = self.lobby.pop_front().expect("just seen");
+            self.attach(writer, applicant)?;
+        }
+        Ok(())
+    }
+
+    fn attach(
+        &mut self,
+        writer: WriterId,
+        Applicant { join, sender, mut receiver, is_host }: Applicant,
+    ) -> Result<(), End> {
+        self.take_slots(writer, join.segments)?;
+        self.links_opened += 1;
+        let (number, events, now) = (self.links_opened, self.events.clone(), self.now);
+        let listener = Task::spawn(&self.setup.host, async move {
+            loop {
+                let message = receiver.next().await;
+                let is_last = message.is_none();
+                if events.send(Event::Heard { writer, link: number, message }).is_err() || is_last {
+                    return;
+                }
+            }
+        });
+        if is_host {
+            self.host_writer = Some(writer);
+        }
+        let peer = self.peer(writer);
+        *peer = Peer {
+            standing: Standing::Joined,
+            recorded_in: peer.recorded_in,
+            accounted_for: true,
+            last_join: join.number,
+            link: Some(PeerLink { number, sender, _listener: listener }),
+            heartbeat: Some((join.heartbeat, now)),
+            lapse: join.lapse,
+            valid_until: peer.valid_until,
+            ..Peer::new(peer.record.clone(), now)
+        };
+        let seat = peer.record.seat;
+        // Only a writer that was listed all along has kept its leases all along.
+        self.table.reset(seat, if join.writer.is_some() { &join.kept } else { &[] });
+        self.rounds.excuse(writer);
+        Ok(())
+    }
+
+    pub(super) fn welcome(&mut self, writer: WriterId) {
+        let head = &self.committed.head;
+        let welcome = Welcome {
+            epoch: head.epoch,
+            writer,
+            seat: self.peers[&writer].record.seat,
+            manifest: head.manifest.clone(),
+            marks: head.members.iter().map(Mark::folded).collect(),
+            tail: self.ledger.tail().to_vec(),
+            previews: self.previews.to_vec(),
+            roster: self.roster(),
+            share_lane: self.traffic.shares_lane(),
+        };
+        self.broadcast(&ToMount::Roster(welcome.roster.clone()));
+        self.peer(writer).standing = Standing::Present;
+        self.peer(writer).heard_at = self.now;
+        self.peer(writer).send(&ToMount::Welcome(Box::new(welcome)));
+        self.answer_heartbeat(writer);
+        self.poll_for_orphans(writer);
+    }
+}

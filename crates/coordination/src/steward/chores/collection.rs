@@ -1,0 +1,68 @@
+//! `tarn gc`: folding, sweeping and deleting on demand, with an answer at the end.
+
+use tarn_format::WriterId;
+use tarn_upkeep::Upkeep;
+
+use crate::message::ToMount;
+use crate::steward::Steward;
+
+/// A collection on demand ends even if the volume is churning.
+const SWEEPS_PER_COLLECTION_MAX: u32 = 16;
+
+pub(super) struct Collection {
+    collectors: Vec<WriterId>,
+    has_folded: bool,
+    sweeps: u32,
+    /// Once the sweeping is over: the last revision whose garbage must go.
+    last_revision: Option<u64>,
+}
+
+impl Steward {
+    /// Takes a collection on demand one step on: fold, sweep, delete. True if it started a pass.
+    pub(super) fn advance_collection(&mut self) -> bool {
+        let chores = &mut self.chores;
+        if chores.collection.is_none() && !chores.collectors.is_empty() {
+            let collectors = std::mem::take(&mut chores.collectors);
+            chores.collection =
+                Some(Collection { collectors, has_folded: false, sweeps: 0, last_revision: None });
+        }
+        let is_sweeping = chores.is_working();
+        let Some(collection) = chores.collection.as_mut().filter(|_| !is_sweeping) else {
+            return false;
+        };
+        let sweeps_again =
+            collection.sweeps < SWEEPS_PER_COLLECTION_MAX && Upkeep::sweep_is_due(&self.manifest);
+        if let Some(revision) = collection.last_revision {
+            if self.garbage.is_deleted_through(revision) {
+                self.end_collection(true);
+            }
+            false
+        } else if !std::mem::replace(&mut collection.has_folded, true) {
+            self.start_fold();
+            true
+        } else if self.manifest != self.committed.head.manifest
+            || self.peers.len() != self.committed.head.members.len()
+        {
+            // A sweep finds a dead writer's leaks only once the head no longer lists it.
+            if !self.renewal.is_in_flight() {
+                self.record_promptly();
+            }
+            false
+        } else if collection.sweeps == 0 || sweeps_again {
+            collection.sweeps += 1;
+            self.start_sweep();
+            true
+        } else {
+            collection.last_revision = Some(self.committed.head.revision);
+            false
+        }
+    }
+
+    pub(in crate::steward) fn end_collection(&mut self, succeeded: bool) {
+        let collectors =
+            self.chores.collection.take().into_iter().flat_map(|collection| collection.collectors);
+        for peer in collectors.filter_map(|writer| self.peers.get(&writer)) {
+            peer.send(&ToMount::GarbageCollected { succeeded });
+        }
+    }
+}

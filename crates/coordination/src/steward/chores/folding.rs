@@ -1,0 +1,86 @@
+//! When to fold the lanes into the index, and forgetting the writers whose lanes are all folded.
+
+use std::time::Duration;
+
+use tarn_format::{DurableBatch, Garbage};
+use tarn_upkeep::Revision;
+
+use super::Finished;
+use crate::lane::slots_beyond_seal;
+use crate::message::Mark;
+use crate::steward::peer::Standing;
+use crate::steward::{Event, Steward};
+
+/// These bound what a mount must read after a crash, and what every mount keeps in memory.
+const UNFOLDED_AGE_MAX: Duration = Duration::from_secs(10);
+const UNFOLDED_SLOTS_MAX: u64 = 160;
+const UNFOLDED_BYTES_MAX: usize = 16 << 20;
+/// A decoded key costs several times its stored size.
+const METADATA_WEIGHT: usize = 8;
+
+impl Steward {
+    pub(in crate::steward) fn is_all_folded(&self) -> bool {
+        self.peers
+            .values()
+            .all(|peer| self.ledger.mark(peer.record.writer) == Mark::folded(&peer.record))
+    }
+
+    pub(super) fn fold_is_due(&mut self) -> bool {
+        if self.is_all_folded() {
+            return false;
+        }
+        let since = *self.chores.unfolded_since.get_or_insert(self.now);
+        let slots = self
+            .peers
+            .values()
+            .map(|peer| self.ledger.mark(peer.record.writer).slot - peer.record.folded_slot);
+        let weight = |durable: &DurableBatch| {
+            let chunk_bytes: usize =
+                durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
+            chunk_bytes + durable.batch.metadata_size() * METADATA_WEIGHT
+        };
+        self.now - since >= UNFOLDED_AGE_MAX
+            || self.peers.values().any(|peer| {
+                peer.standing == Standing::Ended && peer.record.end.is_some_and(|end| end.sealed)
+            })
+            || slots.sum::<u64>() >= UNFOLDED_SLOTS_MAX
+            || self.ledger.tail().iter().map(weight).sum::<usize>() >= UNFOLDED_BYTES_MAX
+    }
+
+    pub(in crate::steward) fn start_fold(&mut self) {
+        let (upkeep, manifest, frozen_runs) =
+            (self.upkeep.clone(), self.manifest.clone(), self.chores.frozen_runs);
+        let (tail, marks) = (self.ledger.tail().to_vec(), self.ledger.marks());
+        self.chores.unfolded_since = None;
+        self.chores.folding = Some(self.job(async move {
+            let revision = match tail.is_empty() {
+                true => Ok(Revision { manifest, garbage: Vec::new() }),
+                false => upkeep.fold(&manifest, &tail, frozen_runs).await,
+            };
+            Event::Chore(Finished::Fold { revision, batches: tail.len(), marks })
+        }));
+    }
+
+    pub(super) fn dismiss_folded_members(&mut self) {
+        let is_done = |record: &tarn_format::Member| {
+            self.ledger.mark(record.writer) == Mark::folded(record)
+                && !self.offers.has_any_of(record.writer)
+        };
+        let done = self
+            .peers
+            .values()
+            .filter(|peer| peer.standing == Standing::Ended && is_done(&peer.record));
+        for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
+            self.peers.remove(&record.writer);
+            self.ledger.dismiss(record.writer);
+            self.offers
+                .dismiss(record.writer, self.peers.values_mut().map(|peer| &mut peer.burden));
+            let revision = self.record_in_time();
+            if let Some(end) = record.end.filter(|end| end.sealed) {
+                self.manifest.totals.sealed_lanes += 1;
+                let slots = vec![(record.writer, slots_beyond_seal(end.last_slot))];
+                self.garbage.add(revision, Garbage { slots, objects: Vec::new() });
+            }
+        }
+    }
+}

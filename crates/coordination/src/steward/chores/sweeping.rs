@@ -1,0 +1,75 @@
+//! A sweep: survey the index, ask every mount which orphans it has open, and rewrite the rest.
+
+use std::collections::BTreeSet;
+
+use tarn_format::{Ino, WriterId};
+use tarn_host::Task;
+use tarn_upkeep::{Survey, Swept};
+
+use super::Finished;
+use crate::message::ToMount;
+use crate::steward::peer::{Demand, Standing};
+use crate::steward::{Event, Peer, Steward};
+
+pub(super) enum Sweep {
+    Idle,
+    Working(#[expect(dead_code, reason = "held to keep it running")] Task),
+    /// Mounts are being asked which orphans they have open.
+    Polling {
+        survey: Box<Survey>,
+        condemned: BTreeSet<Ino>,
+    },
+    Done(Box<Swept>),
+}
+
+impl Steward {
+    pub(in crate::steward) fn start_sweep(&mut self) {
+        let (upkeep, head) = (self.upkeep.clone(), self.committed.head.clone());
+        self.chores.frozen_runs = head.manifest.runs.len();
+        let job = self.job(async move {
+            Event::Chore(Finished::Survey(upkeep.survey(&head).await.map(Box::new)))
+        });
+        self.chores.sweep = Sweep::Working(job);
+    }
+
+    pub(in crate::steward) fn poll_for_orphans(&mut self, writer: WriterId) {
+        if let Sweep::Polling { condemned, .. } = &self.chores.sweep
+            && !condemned.is_empty()
+            // It is asked when it is welcomed, if there is still anything to ask.
+            && self.peers[&writer].standing != Standing::Joined
+        {
+            let (message, now) = (ToMount::Condemn(condemned.iter().copied().collect()), self.now);
+            self.peer(writer).demand(Demand::Orphans, now);
+            self.peer(writer).send(&message);
+        }
+    }
+
+    pub(in crate::steward) fn handle_spared(&mut self, writer: WriterId, orphans: &[Ino]) {
+        self.peer(writer).demands.remove(&Demand::Orphans);
+        if let Sweep::Polling { condemned, .. } = &mut self.chores.sweep {
+            for ino in orphans.iter().filter(|ino| condemned.remove(ino)) {
+                tracing::debug!(%ino, "sparing an orphan that is open");
+            }
+        }
+    }
+
+    pub(super) fn finish_poll(&mut self) {
+        let is_awaited = |peer: &Peer| {
+            peer.standing == Standing::Joined || peer.demands.contains_key(&Demand::Orphans)
+        };
+        if !matches!(self.chores.sweep, Sweep::Polling { .. })
+            || self.peers.values().any(is_awaited)
+        {
+            return;
+        }
+        if let Sweep::Polling { survey, condemned } =
+            std::mem::replace(&mut self.chores.sweep, Sweep::Idle)
+        {
+            let upkeep = self.upkeep.clone();
+            let sweep = async move {
+                Event::Chore(Finished::Sweep(upkeep.sweep(*survey, &condemned).await.map(Box::new)))
+            };
+            self.chores.sweep = Sweep::Working(self.job(sweep));
+        }
+    }
+}

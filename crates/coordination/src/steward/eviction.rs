@@ -1,0 +1,153 @@
+//! Looking for a writer that has gone missing, and sealing its lane if it does not come.
+
+use std::time::Duration;
+
+use tarn_chunks::ReadError;
+use tarn_format::{LaneEnd, WriterId};
+use tarn_host::{Channel, DialError, Moment};
+
+use super::peer::{Demand, Peer, Standing};
+use super::{End, Event, Steward};
+use crate::Timing;
+use crate::lane::Lane;
+use crate::message::{Greeting, Stored, ToMount, Whereabouts, split};
+
+/// A closed port is probably a dead mount, but may be a firewall that has cut the steward off.
+const REFUSED_GRACE: Duration = Duration::from_millis(1500);
+const LANE_RETRY: Duration = Duration::from_secs(1);
+
+/// What came of a summons.
+pub(super) enum Summoned {
+    Coming,
+    /// Somebody else has its address.
+    Gone,
+    Refused,
+}
+
+impl Steward {
+    /// Tells an absent writer where to join, and finds out whether it is there at all.
+    pub(super) fn summon(&mut self, writer: WriterId) {
+        let network = self.setup.network.clone();
+        let address = self.peers[&writer].record.address.clone();
+        let steward = Whereabouts { epoch: self.committed.head.epoch, address: network.address() };
+        let job = self.job(async move {
+            loop {
+                let ask = async {
+                    let (sender, mut receiver) =
+                        match network.dial(&address, Channel::Control).await {
+                            Ok(link) => split(link),
+                            Err(error) => {
+                                return (error == DialError::Refused).then_some(Summoned::Refused);
+                            }
+                        };
+                    sender.send(&Greeting::Summons { writer, steward: steward.clone() });
+                    Some(if receiver.next().await? { Summoned::Coming } else { Summoned::Gone })
+                };
+                if let Ok(Some(outcome)) = tokio::time::timeout(Duration::from_secs(1), ask).await {
+                    return Event::Summoned { writer, outcome };
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+        let now = self.now;
+        self.peer(writer).job = Some(job);
+        self.peer(writer).demand(Demand::Join, now);
+    }
+
+    pub(super) fn handle_summoned(&mut self, writer: WriterId, outcome: Summoned) {
+        let Some(peer) =
+            self.peers.get_mut(&writer).filter(|peer| peer.standing == Standing::Absent)
+        else {
+            return;
+        };
+        match outcome {
+            Summoned::Coming => {
+                peer.heard_at = self.now;
+                peer.is_coming = true;
+            }
+            Summoned::Refused if !peer.is_presumed_dead => {
+                peer.grace = REFUSED_GRACE;
+                peer.has_refused = true;
+            }
+            Summoned::Refused | Summoned::Gone => self.evict(writer, "it is gone"),
+        }
+    }
+
+    /// Silence counts only while the store is answering us: otherwise it may be waiting for it too.
+    pub(super) fn grounds_for_eviction(&self, peer: &Peer) -> Option<String> {
+        let waited = |since: Moment| self.now - since.max(self.renewal.steady_since);
+        if self.now - peer.heard_at > Timing::LEASE + Timing::VALIDITY {
+            return Some("its lease has run out".into());
+        }
+        let (demand, _) = peer.demands.iter().find(|(_, since)| waited(**since) > peer.grace)?;
+        self.renewal.may_evict(self.now).then(|| format!("it did not answer in time ({demand:?})"))
+    }
+
+    pub(super) fn evict(&mut self, writer: WriterId, reason: &str) {
+        tracing::info!(%writer, "sealing a mount's lane: {reason}");
+        self.note_eviction(writer, reason);
+        let peer = self.peer(writer);
+        peer.send(&ToMount::Evicted);
+        peer.standing = Standing::Sealing;
+        peer.link = None;
+        peer.demands.clear();
+        let seat = peer.record.seat;
+        self.table.cancel_requests(seat);
+        self.read_lane(writer, Duration::ZERO);
+    }
+
+    /// Reads what is unknown of a lane, sealing it unless it has already ended.
+    pub(super) fn read_lane(&mut self, writer: WriterId, delay: Duration) {
+        let lane = Lane {
+            store: self.setup.store.clone(),
+            reader: self.reader.clone(),
+            writer,
+            host: self.setup.host.clone(),
+            mandate: self.renewal.mandate.clone(),
+        };
+        let first = self.ledger.mark(writer).slot + 1;
+        let end = self.peers[&writer].record.end;
+        let job = self.job(async move {
+            tokio::time::sleep(delay).await;
+            let slots = match end {
+                Some(end) => lane.read(first..end.last_slot + 1).await,
+                None => lane.seal(first).await,
+            };
+            Event::LaneRead { writer, slots }
+        });
+        self.peer(writer).job = Some(job);
+    }
+
+    pub(super) fn handle_lane_read(
+        &mut self,
+        writer: WriterId,
+        slots: Result<Vec<Stored>, ReadError>,
+    ) -> Result<(), End> {
+        let slots = match slots {
+            Ok(slots) => slots,
+            Err(error) => {
+                tracing::error!(%writer, "cannot read a lane, and will keep trying: {error}");
+                self.read_lane(writer, LANE_RETRY);
+                return Ok(());
+            }
+        };
+        self.take_slots(writer, slots)?;
+        let last_slot = self.ledger.mark(writer).slot;
+        self.peer(writer).accounted_for = true;
+        if self.peer(writer).standing == Standing::Sealing {
+            // Nothing moves until the head records this: a successor must not readmit the writer.
+            let revision = self.record_promptly();
+            if self.recovery.is_some() {
+                tracing::debug!(%writer, "writes must wait for a sealed mount's validity");
+                self.strays_until = self.inherited_validity;
+                self.recovery_revision = revision;
+                self.peer(writer).valid_until = Moment::default();
+            }
+            let peer = self.peer(writer);
+            peer.record.end = Some(LaneEnd { last_slot, sealed: true });
+            peer.standing = Standing::Sealed;
+            peer.recorded_in = revision;
+        }
+        Ok(())
+    }
+}

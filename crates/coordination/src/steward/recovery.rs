@@ -1,0 +1,71 @@
+//! The start of a term: every writer that the head lists must join, or be sealed.
+//!
+//! Nothing is granted until all their lanes are accounted for.
+
+use std::time::Duration;
+
+use tarn_format::{Head, WriterId};
+use tarn_host::Moment;
+
+use super::peer::{Peer, Standing};
+use super::{End, Steward};
+
+/// What is left of a predecessor's grace after the others have already waited for it.
+const PREDECESSOR_GRACE: Duration = Duration::from_millis(1000);
+
+/// What became of the last steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Succession {
+    /// It stepped down.
+    Vacancy,
+    /// A newcomer found its port closed, so other closed ports are taken for dead mounts too.
+    Crash,
+    /// It let the head stand still.
+    Silence(WriterId),
+    /// A newcomer watched the head stand for longer than even an idle steward lets it, and in all
+    /// that time no other mount took over.
+    Desertion,
+    /// The head has stood for so long that every writer in it has lapsed.
+    Abandonment,
+}
+
+impl Steward {
+    /// Every listed writer must now join, which gives up its leases, or be sealed.
+    pub(super) fn begin_recovery(&mut self) {
+        let succession = self.succession;
+        let Head { members, .. } = self.committed.head.clone();
+        for member in members {
+            let (writer, has_ended) = (member.writer, member.end.is_some());
+            self.ledger.admit(&member);
+            let mut peer = Peer::new(member, self.now);
+            peer.valid_until = self.inherited_validity;
+            let is_predecessor =
+                matches!(succession, Succession::Silence(silent) if silent == writer);
+            if is_predecessor {
+                peer.grace = PREDECESSOR_GRACE;
+            }
+            peer.is_presumed_dead =
+                is_predecessor || matches!(succession, Succession::Crash | Succession::Desertion);
+            self.peers.insert(writer, peer);
+            if has_ended {
+                self.peer(writer).standing = Standing::Ended;
+                self.peer(writer).valid_until = Moment::default();
+                self.read_lane(writer, Duration::ZERO);
+            } else if Some(writer) != self.host_writer
+                && matches!(succession, Succession::Abandonment)
+            {
+                self.evict(writer, "its lease ran out long ago");
+            }
+        }
+    }
+
+    /// Merges what the lanes held, once all are known. Stamps order a batch after all it saw.
+    pub(super) fn advance_recovery(&mut self) -> Result<(), End> {
+        let is_complete = self.peers.values().all(|peer| peer.accounted_for);
+        if let Some(mut batches) = self.recovery.take_if(|_| is_complete) {
+            batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+            self.ledger.publish(batches)?;
+        }
+        Ok(())
+    }
+}
