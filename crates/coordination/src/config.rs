@@ -16,6 +16,8 @@ pub struct Setup {
     pub host: HostRef,
     /// The volume's objects.
     pub store: Store,
+    /// Whether the store takes this mount's writes. If not it is a *visitor*, which only reads.
+    pub may_store: bool,
     /// The way to the other mounts.
     pub network: Arc<dyn Network>,
     /// The cache above.

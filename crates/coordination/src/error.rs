@@ -23,6 +23,17 @@ pub enum MountError {
     /// A steward is renewing the head, but does not answer us.
     #[error("the mount that coordinates this volume is alive, but cannot be reached at {0}")]
     StewardUnreachable(String),
+    /// The volume is mounted by a build that this one cannot talk to.
+    #[error("another mount speaks version {theirs} of the protocol, and this one version {ours}")]
+    OtherProtocol {
+        /// This build's version.
+        ours: u32,
+        /// The other's.
+        theirs: u32,
+    },
+    /// Only a mount that may write can end the lanes that a crash left open.
+    #[error("its last mounts crashed, and these keys may not write, so they cannot recover it")]
+    Unrecovered,
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),
@@ -34,6 +45,9 @@ pub enum Unavailable {
     /// This mount has lost its right to write, until it is mounted again.
     #[error("this mount's lease has lapsed")]
     Lapsed,
+    /// A visitor tried to change a key.
+    #[error("this mount's keys may not write to the store")]
+    Forbidden,
     /// Neither a steward nor the store answered in time.
     #[error("the volume cannot be reached")]
     Unreachable,

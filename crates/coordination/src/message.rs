@@ -11,8 +11,12 @@ use serde::{Deserialize, Serialize};
 use tarn_format::{DurableBatch, Epoch, Head, Ino, Key, LooseBatch, Manifest, Seat, WriterId};
 use tarn_host::Link;
 
+use crate::MountError;
 use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::Preview;
+
+/// Each end of a link sends this first. Raise it with any change to a message or its meaning.
+const PROTOCOL_VERSION: u32 = 1;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +47,8 @@ pub(crate) struct Join {
     pub(crate) kept: Vec<Key>,
     /// Why it will only read, for a census to show.
     pub(crate) lapse: Option<String>,
+    /// False for a visitor.
+    pub(crate) may_store: bool,
     pub(crate) heartbeat: Heartbeat,
 }
 
@@ -99,6 +105,8 @@ pub(crate) enum ToSteward {
     Spare(Vec<Ino>),
     /// A lock is waiting for this writer: is it still there?
     Suspect(WriterId),
+    /// The answer to [`ToMount::Nominate`], if the store takes the sender's writes.
+    Willing,
     CollectGarbage,
     /// What the sender has read, for the next resume's benefit.
     Reads(Bytes),
@@ -149,6 +157,8 @@ pub(crate) enum ToMount {
     GarbageCollected {
         succeeded: bool,
     },
+    /// The steward is leaving: could this mount succeed it?
+    Nominate,
     /// The steward is leaving, and this mount is to succeed it.
     Succeed {
         head: Box<Head>,
@@ -206,6 +216,7 @@ pub(crate) trait Message: Serialize + DeserializeOwned {
 
 impl Message for Greeting {}
 impl Message for bool {}
+impl Message for u32 {}
 
 impl Message for ToSteward {
     fn is_well_formed(&self) -> bool {
@@ -235,10 +246,16 @@ pub(crate) struct Sender(tokio::sync::mpsc::UnboundedSender<Bytes>);
 
 /// The receiving half of a link.
 #[derive(Debug)]
-pub(crate) struct Receiver(tokio::sync::mpsc::UnboundedReceiver<Bytes>);
+pub(crate) struct Receiver {
+    incoming: tokio::sync::mpsc::UnboundedReceiver<Bytes>,
+    /// What the other end speaks, once it has said.
+    version: Option<u32>,
+}
 
 pub(crate) fn split(link: Link) -> (Sender, Receiver) {
-    (Sender(link.outgoing), Receiver(link.incoming))
+    let sender = Sender(link.outgoing);
+    sender.send(&PROTOCOL_VERSION);
+    (sender, Receiver { incoming: link.incoming, version: None })
 }
 
 impl Sender {
@@ -254,7 +271,24 @@ impl Sender {
 impl Receiver {
     /// The next message; `None` once the link breaks or the peer talks nonsense.
     pub(crate) async fn next<M: Message>(&mut self) -> Option<M> {
-        let message = M::decode(&self.0.recv().await?);
+        if self.version.is_none() {
+            self.version = Some(self.decode_next().await?);
+        }
+        if let Some(error) = self.mismatch() {
+            tracing::warn!("{error}");
+            return None;
+        }
+        self.decode_next().await
+    }
+
+    /// The error to give if the link ended because the other end is another version of Tarn.
+    pub(crate) fn mismatch(&self) -> Option<MountError> {
+        let theirs = self.version.filter(|theirs| *theirs != PROTOCOL_VERSION)?;
+        Some(MountError::OtherProtocol { ours: PROTOCOL_VERSION, theirs })
+    }
+
+    async fn decode_next<M: Message>(&mut self) -> Option<M> {
+        let message = M::decode(&self.incoming.recv().await?);
         if message.is_none() {
             tracing::warn!("a peer sent a message that this build does not understand");
         }

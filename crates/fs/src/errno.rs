@@ -10,8 +10,12 @@ pub struct Errno(pub i32);
 pub type Result<T, E = Errno> = std::result::Result<T, E>;
 
 impl From<Unavailable> for Errno {
-    fn from(_: Unavailable) -> Self {
-        Self(libc::EIO)
+    fn from(why: Unavailable) -> Self {
+        Self(match why {
+            // A visitor is read-only, so it can only have been asking for a lock.
+            Unavailable::Forbidden => libc::ENOLCK,
+            _ => libc::EIO,
+        })
     }
 }
 

@@ -136,7 +136,9 @@ impl Gate {
         if happens(settings.throttle_rate) || !self.ledger.lock().admit(summary, settings) {
             self.count(summary, |counters| counters.throttled += 1);
             Some(error_reply(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"))
-        } else if self.strikes(summary, summary.verb.is_write(), settings.refuse_writes.into()) {
+        } else if (summary.verb.is_write() && summary.is_from_reader)
+            || self.strikes(summary, summary.verb.is_write(), settings.refuse_writes.into())
+        {
             Some(error_reply(StatusCode::FORBIDDEN, "AccessDenied"))
         } else if self.strikes(summary, true, settings.error_rate) {
             Some(error_reply(StatusCode::INTERNAL_SERVER_ERROR, "InternalError"))

@@ -19,6 +19,7 @@ use crate::Settings;
 use crate::api::Api;
 use crate::disk::Disk;
 use crate::gate::Gate;
+use crate::summary::READER;
 
 /// A storm of mounts connects all at once. The kernel caps this at `somaxconn`.
 const BACKLOG: u32 = 65535;
@@ -43,7 +44,7 @@ pub struct Args {
     pub settings: Settings,
 }
 
-/// The one pair of keys that the store accepts.
+/// The keys that the store accepts. With the same secret, the access key `reader` may only read.
 #[derive(Clone)]
 pub struct Keys {
     /// `AWS_ACCESS_KEY_ID`.
@@ -97,7 +98,9 @@ impl Server {
         let listener =
             listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let mut service = S3ServiceBuilder::new(Api::new(disk));
-        service.set_auth(SimpleAuth::from_single(keys.access, keys.secret));
+        let mut auth = SimpleAuth::from_single(keys.access, keys.secret.clone());
+        auth.register(READER.to_owned(), keys.secret.into());
+        service.set_auth(auth);
         service.set_validation(AnyBucket);
         // Unlike S3, take requests from any clock, so that tests can set clocks hours apart.
         let mut config = S3Config::default();

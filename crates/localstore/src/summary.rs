@@ -1,6 +1,9 @@
-use http::header::{IF_MATCH, IF_NONE_MATCH};
+use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
 use http::{Method, request};
 use percent_encoding::percent_decode_str;
+
+/// The access key that may only read.
+pub(crate) const READER: &str = "reader";
 
 /// The kinds of request that are counted apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,7 @@ pub(crate) struct Summary {
     /// The bucket and the first directories of the key.
     pub(crate) prefix: String,
     pub(crate) is_conditional: bool,
+    pub(crate) is_from_reader: bool,
 }
 
 impl Summary {
@@ -54,8 +58,13 @@ impl Summary {
         };
         let is_conditional = verb.is_write()
             && [IF_MATCH, IF_NONE_MATCH].iter().any(|name| request.headers.contains_key(name));
-        Self { verb, prefix, is_conditional }
+        Self { verb, prefix, is_conditional, is_from_reader: access_key(request) == Some(READER) }
     }
+}
+
+fn access_key(request: &request::Parts) -> Option<&str> {
+    let signature = request.headers.get(AUTHORIZATION)?.to_str().ok()?;
+    Some(signature.split_once("Credential=")?.1.split_once('/')?.0)
 }
 
 /// The first key that a bulk delete names.

@@ -45,6 +45,15 @@ impl Store {
         verdict.and(cleaned.map_err(ProbeError::from))
     }
 
+    /// Whether the store would take a write, found out with one whose condition cannot hold.
+    pub async fn may_write(&self) -> Result<bool, StoreError> {
+        let never = Condition::Unchanged(Version(format!("\"{:032x}\"", 0)));
+        match self.put_if("probe/permission", Bytes::new(), &never).await {
+            Err(StoreError::Refused(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
     /// Whether `key` is one that an interrupted check could have left behind.
     pub fn is_probe(key: &str) -> bool {
         let parts = key.strip_prefix("probe/").and_then(|rest| rest.split_once('-'));

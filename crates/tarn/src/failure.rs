@@ -88,10 +88,10 @@ impl From<MountError> for Failure {
             MountError::Head(error) => return error.into(),
             MountError::NoVolume => "Check the URL, or make a volume there with `tarn create`.",
             MountError::StoreRefused(_) => CHECK_KEYS,
-            MountError::HeadUnwritable(_) => {
-                return Self::new(&error)
-                    .hint("Any mount may have to coordinate the others, so even --read-only needs keys that may write.")
-                    .hint("`tarn export` needs only keys that may read.");
+            MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
+            MountError::Unrecovered => "Run `tarn gc` on it once, with keys that may write.",
+            MountError::OtherProtocol { .. } => {
+                "Use the same version of Tarn as the other mounts, or unmount them first."
             }
             MountError::StoreUnreachable(_) => CHECK_ENDPOINT,
             MountError::StewardUnreachable(_) => {

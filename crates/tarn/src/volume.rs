@@ -59,6 +59,13 @@ impl Volume {
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")
         })?;
         let cache = CacheConfig { memory_bytes: MEMORY_CACHE_BYTES, disk: disk_cache };
-        Ok(Setup { host: self.host, store: self.store, network: Arc::new(network), kernel, cache })
+        Ok(Setup {
+            host: self.host,
+            store: self.store,
+            may_store: true,
+            network: Arc::new(network),
+            kernel,
+            cache,
+        })
     }
 }

@@ -102,6 +102,7 @@ impl World {
         let setup = Setup {
             host: process.clone(),
             store: self.store_for(process),
+            may_store: true,
             network: self.switch.plug(process.clone(), node.address.clone()),
             kernel: Arc::new(kernel.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },

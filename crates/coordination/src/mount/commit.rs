@@ -100,6 +100,9 @@ impl Barrier {
         let Some(writer) = state.writer.as_ref().filter(|writer| writer.id == self.writer) else {
             return Some(Err(Unavailable::Lapsed));
         };
+        if writer.outbox.is_abandoned(self.ticket) {
+            return Some(Err(Unavailable::Unreachable));
+        }
         let is_durable =
             writer.outbox.closed().next().is_none_or(|oldest| oldest.ticket > self.ticket);
         let is_shown = writer.unannounced.front().is_none_or(|(oldest, _)| *oldest > self.sequence);
@@ -113,7 +116,8 @@ impl Shared {
         self.dispatch(state);
         let writer = state.writer.as_ref()?;
         let sequence = writer.outbox.open_id().sequence - 1;
-        let barrier = Barrier { writer: writer.id, ticket: writer.outbox.last_ticket(), sequence };
+        let ticket = writer.outbox.closed().next_back().map_or(0, |last| last.ticket);
+        let barrier = Barrier { writer: writer.id, ticket, sequence };
         barrier.outcome(state).is_none().then_some(barrier)
     }
 
@@ -153,7 +157,7 @@ impl Shared {
         if state.should_offer() {
             self.offer_all(state);
         }
-        let lane_opens_at = self.fill_lane(state);
+        let lane_opens_at = self.setup.may_store.then(|| self.fill_lane(state)).flatten();
         self.leave_if_ready(state);
         lane_opens_at.into_iter().chain(state.writer.as_ref()?.outbox.close_at).min()
     }

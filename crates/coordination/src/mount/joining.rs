@@ -50,6 +50,7 @@ impl Shared {
                 segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
                 kept,
                 lapse: state.lapse.clone().filter(|_| !state.may_revive),
+                may_store: self.setup.may_store,
                 heartbeat,
             };
             let settled_slot = lane.map_or(0, |lane| lane.settled_slot());

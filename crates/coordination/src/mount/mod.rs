@@ -21,6 +21,7 @@ mod takeover;
 mod ticker;
 mod transaction;
 mod view;
+mod vigil;
 mod vitals;
 
 use std::sync::Arc;
@@ -198,7 +199,8 @@ impl Shared {
     fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         state.now = self.setup.host.now();
-        if state.lapse.is_none() && state.lease_until.is_some_and(|until| state.now > until) {
+        let has_run_out = state.lease_until.is_some_and(|until| state.now > until);
+        if has_run_out && state.lapse.is_none() && self.setup.may_store {
             self.lapse(&mut state, &format!("its lease went unrenewed for {:?}", Timing::LEASE));
         }
         action(&mut state)

@@ -35,6 +35,8 @@ pub(super) struct Outbox {
     closed: VecDeque<Pending>,
     closed_bytes: usize,
     tickets_issued: u64,
+    /// The last ticket that may have been given up before it was durable.
+    abandoned_through: u64,
 }
 
 pub(super) struct Pending {
@@ -59,6 +61,7 @@ impl Outbox {
             closed: VecDeque::new(),
             closed_bytes: 0,
             tickets_issued: 0,
+            abandoned_through: 0,
         }
     }
 
@@ -123,6 +126,17 @@ impl Outbox {
         let position = self.closed.iter().position(|pending| pending.loose.batch.id == batch);
         let removed = position.and_then(|position| self.closed.remove(position));
         removed.inspect(|pending| self.closed_bytes -= pending.bytes).is_some()
+    }
+
+    /// Gives up the closed batches of a mount that has none of its own.
+    pub(super) fn abandon_carried(&mut self) {
+        if let Some(last) = std::mem::take(&mut self.closed).back() {
+            (self.abandoned_through, self.closed_bytes) = (last.ticket, 0);
+        }
+    }
+
+    pub(super) fn is_abandoned(&self, ticket: u64) -> bool {
+        (1..=self.abandoned_through).contains(&ticket)
     }
 
     pub(super) fn closed(&self) -> impl DoubleEndedIterator<Item = &Pending> + Clone {

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::state::State;
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
+use super::vigil::Look;
 use super::{Mount, Shared};
 use crate::lease::{Claim, Lease, Mode, overlap};
 use crate::message::ToSteward;
@@ -50,9 +51,13 @@ impl Mount {
     ) -> Result<T, E> {
         let shared = &self.shared;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
+        let mut first_look = None;
         loop {
-            let lack = match shared.with_state(|state| shared.attempt(state, &pins, &mut operation))
-            {
+            let (look, outcome) = shared.with_state(|state| {
+                let look = *first_look.get_or_insert(state.next_look());
+                (look, shared.attempt(state, look, &pins, &mut operation))
+            });
+            let lack = match outcome {
                 Ok(result) => return result,
                 Err(lack) => lack,
             };
@@ -61,7 +66,7 @@ impl Mount {
                 pins.clear();
             }
             match lack {
-                Lack::Validity => shared.wait_for_steward(State::is_valid).await?,
+                Lack::Validity => shared.wait_for_steward(look, State::is_valid).await?,
                 Lack::Room => shared.until(|state| state.has_room().then_some(())).await,
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
@@ -96,14 +101,14 @@ impl Mount {
             let shared = &self.shared;
             let _waiting = shared.waiting();
             // The steward speaks of a new index before it deletes anything, so ask it something.
-            let asked_at = shared.with_state(|state| {
+            let (asked_at, look) = shared.with_state(|state| {
                 shared.send_heartbeat(state);
-                state.now
+                (state.now, state.next_look())
             });
             let has_answered = |state: &State| {
                 state.session.as_ref().is_some_and(|session| session.renewed_for >= asked_at)
             };
-            shared.wait_for_steward(has_answered).await?;
+            shared.wait_for_steward(look, has_answered).await?;
             let generation = shared.with_state(|state| {
                 state.view.switch_index();
                 state.view.generation
@@ -121,6 +126,7 @@ impl Shared {
     fn attempt<T, E: From<Unavailable>>(
         self: &Arc<Self>,
         state: &mut State,
+        look: Look,
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Result<T, E>, Lack> {
@@ -128,14 +134,15 @@ impl Shared {
         if state.is_leaving {
             return Ok(Err(Unavailable::Unreachable.into()));
         }
-        let (true, Some(writer), Some(session)) = (state.is_valid(), &state.writer, &state.session)
-        else {
-            return Err(Lack::Validity);
+        let (writer, holdings) = match (&state.writer, &state.session, state.vigil_since(look)) {
+            (Some(writer), Some(session), _) if state.is_valid() => (writer, &session.holdings),
+            (_, _, Some(vigil)) => (&vigil.nobody, &vigil.holdings),
+            _ => return Err(Lack::Validity),
         };
-        let may_write = state.lapse.is_none() && state.has_room();
+        let may_write = self.setup.may_store && state.lapse.is_none() && state.has_room();
         let mut transaction = Transaction {
             view: &state.view,
-            holdings: &session.holdings,
+            holdings,
             writer,
             roster: &state.roster,
             in_use: &self.in_use,
@@ -148,6 +155,8 @@ impl Shared {
         let mut effects = transaction.effects;
         if let Some(miss) = effects.miss.take() {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
+        } else if effects.writes && !self.setup.may_store {
+            Ok(Err(Unavailable::Forbidden.into()))
         } else if effects.writes && state.lapse.is_some() {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
@@ -191,11 +200,17 @@ impl Shared {
     }
 
     /// Waits for something that only a steward can bring about, for as long as there is hope.
-    async fn wait_for_steward(&self, is_ready: impl Fn(&State) -> bool) -> Result<(), Unavailable> {
+    /// For a visitor, finding at `look` that there is no steward is as good.
+    async fn wait_for_steward(
+        &self,
+        look: Look,
+        is_ready: impl Fn(&State) -> bool,
+    ) -> Result<(), Unavailable> {
         // Counting waits, not time, gives a mount that has just woken from a pause a fair chance.
         let mut waits = 0;
         loop {
-            let ready = self.until(|state| is_ready(state).then_some(()));
+            let ready = self
+                .until(|state| (is_ready(state) || self.was_paused_at(state, look)).then_some(()));
             if timeout(COMPLAINT, ready).await.is_ok() {
                 return Ok(());
             }

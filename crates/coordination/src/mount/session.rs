@@ -59,7 +59,7 @@ impl Shared {
         self: &Arc<Self>,
         joining: Joining,
         sender: Sender,
-        mut receiver: Receiver,
+        receiver: &mut Receiver,
     ) {
         let mut sender = Some(sender);
         while let Some(message) = receiver.next().await {
@@ -146,6 +146,7 @@ impl Shared {
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
+            ToMount::Nominate => self.handle_nomination(state),
             farewell => {
                 self.handle_farewell(state, farewell);
                 return ControlFlow::Break(());
@@ -171,6 +172,16 @@ impl Shared {
             _ => tracing::warn!("the steward said something out of turn"),
         }
         self.disconnect(state);
+    }
+
+    fn handle_nomination(self: &Arc<Self>, state: &State) {
+        let (shared, link_number) = (self.clone(), state.link_number);
+        let answer = async move {
+            if shared.setup.store.may_write().await.unwrap_or(false) {
+                shared.with_state(|state| state.send_on(link_number, &ToSteward::Willing));
+            }
+        };
+        self.setup.host.spawn(answer.boxed());
     }
 
     fn handle_publish(self: &Arc<Self>, state: &mut State, batches: &[DurableBatch]) {
@@ -202,10 +213,7 @@ impl Shared {
         let forgetting = join_all(directories.into_iter().map(Key::first_of).map(forget));
         let (shared, link_number) = (self.clone(), state.link_number);
         let answer = forgetting.map(move |_| {
-            shared.with_state(|state| {
-                (state.link_number == link_number)
-                    .then(|| state.send(&ToSteward::Previewed { round }))
-            });
+            shared.with_state(|state| state.send_on(link_number, &ToSteward::Previewed { round }));
         });
         self.setup.host.spawn(answer.boxed());
     }

@@ -19,6 +19,7 @@ use super::revival::Life;
 use super::session::Session;
 use super::supervisor::Signal;
 use super::view::View;
+use super::vigil::{Look, Vigil};
 use crate::message::{Roster, ToSteward};
 use crate::previews::Preview;
 use crate::{MountError, Timing};
@@ -36,6 +37,9 @@ pub(super) struct State {
     pub(super) view: View,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
+    /// What a visitor has instead of a session while the volume is paused.
+    pub(super) vigil: Option<Vigil>,
+    pub(super) last_look: Look,
     /// Rises whenever the link is given up, so that what still comes from an old one is ignored.
     pub(super) link_number: u64,
     /// The highest epoch heard of. A steward of a lower one is never believed.
@@ -106,6 +110,8 @@ impl State {
             view: View::new(reader, &head.manifest),
             writer: None,
             session: None,
+            vigil: None,
+            last_look: Look::default(),
             link_number: 0,
             epoch: head.epoch,
             revision: None,
@@ -140,6 +146,13 @@ impl State {
         }
     }
 
+    /// Sends an answer, unless the link that asked for it has been given up.
+    pub(super) fn send_on(&self, link_number: u64, message: &ToSteward) {
+        if self.link_number == link_number {
+            self.send(message);
+        }
+    }
+
     /// Whether this mount may answer from what it knows.
     pub(super) fn is_valid(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
@@ -151,6 +164,9 @@ impl State {
 
     /// Whether the steward is giving this mount all that it should.
     pub(super) fn is_served(&self) -> bool {
+        if let Some(vigil) = &self.vigil {
+            return !vigil.is_awaited() && self.taps.is_empty();
+        }
         let Some(session) = &self.session else { return false };
         let has_validity =
             session.valid_until - self.now > VALIDITY_LOW || self.now - self.in_use_since < WAKING;
@@ -180,6 +196,10 @@ impl Shared {
     pub(super) fn disconnect(&self, state: &mut State) {
         state.link_number += 1;
         state.session = None;
+        if let Some(writer) = state.writer.as_mut().filter(|_| !self.setup.may_store) {
+            // It cannot store what it carries, and has made nothing that depends on it.
+            writer.outbox.abandon_carried();
+        }
         state.watches.clear();
         self.setup.kernel.set_validity(Moment::default());
         self.rearm.notify_one();

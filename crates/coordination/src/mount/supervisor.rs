@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use self::linking::Attempt;
 use super::Shared;
 use super::takeover::{self, Sighting, Trouble};
+use super::vigil::Vigil;
 use crate::head::{self, Versioned};
 use crate::message::{Sender, Whereabouts};
 use crate::steward::{Applicant, StewardHandle, Succession};
@@ -39,6 +40,7 @@ pub(super) enum Signal {
         was_refused: bool,
     },
     StewardEnded(Epoch),
+    Failed(MountError),
     /// The mount may not be getting what it needs.
     Starving,
     /// The mount has lost its id, and with it any link and any office.
@@ -80,12 +82,16 @@ pub(super) async fn supervise(
     loop {
         let now = supervisor.now();
         supervisor.early.retain(|(arrived, _)| now - *arrived < Timing::PATIENCE);
-        let (is_served, has_left) = supervisor
-            .shared
-            .with_state(|state| (state.is_served(), state.is_leaving && state.writer.is_none()));
+        let (is_served, has_left, is_awaited) = supervisor.shared.with_state(|state| {
+            let is_awaited = state.vigil.as_ref().is_some_and(Vigil::is_awaited);
+            (state.is_served(), state.is_leaving && state.writer.is_none(), is_awaited)
+        });
         let must_look = supervisor.steward.is_none() && !is_served && !has_left;
         if !must_look {
             supervisor.trouble = None;
+        }
+        if supervisor.trouble.is_none() && is_awaited {
+            supervisor.look_at = now;
         }
         tokio::select! {
             biased;
@@ -136,6 +142,7 @@ impl Supervisor {
                     // writes must wait out the old validity anyway.
                     if was_refused
                         && self.is_mounting()
+                        && self.shared.setup.may_store
                         && self.trouble().may_have_crashed(ended.epoch)
                     {
                         self.replace_sighted(Succession::Crash).await;
@@ -143,6 +150,7 @@ impl Supervisor {
                 }
             }
             Signal::StewardEnded(epoch) => _ = self.steward.take_if(|(ours, _)| *ours == epoch),
+            Signal::Failed(error) => self.fail(error),
             Signal::Starving => {}
             Signal::Restart => {
                 (self.link, self.steward, self.look_at) = (None, None, now);
@@ -160,7 +168,10 @@ impl Supervisor {
 
     async fn look(&mut self) {
         // Only a head read after we were welcomed can show that we are no longer listed.
-        let writer = self.shared.with_state(|state| state.writer_id());
+        let writer = self.shared.with_state(|state| {
+            state.last_look = state.next_look();
+            state.writer_id()
+        });
         self.trouble();
         let read = head::read(&self.shared.setup.store).await;
         self.take_in(read, writer).await;
@@ -196,39 +207,31 @@ impl Supervisor {
         {
             return shared.with_state(|state| shared.evicted(state, writer));
         }
+        if !shared.setup.may_store && head.steward.is_none() {
+            (self.link, self.trouble) = (None, None);
+            return shared.with_state(|state| shared.keep_vigil(state, head));
+        }
         let steward = head
             .steward
             .as_ref()
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
-        let has_one_peer = head.live_members().count() == 2;
-        let is_leaving = shared.with_state(|state| {
-            state.is_leaving && state.writer.as_ref().is_some_and(|writer| writer.outbox.is_empty())
-        });
         let trouble = self.trouble();
         let grounds = shared.with_state(|state| {
             state.epoch = state.epoch.max(sighting.current.head.epoch);
+            state.vigil = None;
             trouble.note(sighting, state);
             takeover::grounds(trouble, state, &shared.setup.network.address())
         });
         let is_unreachable = trouble.steward_is_unreachable(now, Timing::FIRST_CONTACT);
         match (grounds, steward) {
-            (Some(Succession::Silence(steward)), _)
-                if Some(steward) == writer && has_one_peer && is_leaving =>
-            {
-                // Taking the office back would only lead to naming the same successor, or sealing it.
-                tracing::warn!(
-                    "the only other mount has not taken over, and will take this for a crash"
-                );
-                shared.with_state(|state| {
-                    state.writer = None;
-                    shared.disconnect(state);
-                });
+            (Some(succession), _) if shared.setup.may_store => {
+                self.replace_sighted(succession).await
             }
-            (Some(succession), _) => self.replace_sighted(succession).await,
+            (Some(_), _) if self.is_mounting() => self.fail(MountError::Unrecovered),
             (None, Some(steward)) if is_unreachable && self.is_mounting() => {
                 self.fail(MountError::StewardUnreachable(steward.address));
             }
-            (None, Some(steward)) if self.should_dial(&steward) => self.dial(steward),
+            (_, Some(steward)) if self.should_dial(&steward) => self.dial(steward),
             _ => {}
         }
     }

@@ -50,6 +50,9 @@ impl Steward {
     }
 
     pub(super) fn register_newcomers(&mut self) -> Result<(), End> {
+        if self.is_seeing_visitors_out() {
+            self.lobby.retain(|applicant| applicant.join.may_store);
+        }
         while let Some(applicant) = self.lobby.front() {
             let taken = self.peers.values().map(|peer| peer.record.seat);
             let Some(member) = enrol(self.next_writer, applicant.join.address.clone(), taken)
@@ -98,6 +101,7 @@ impl Steward {
             link: Some(PeerLink { number, sender, _listener: listener }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
+            may_store: join.may_store,
             valid_until: peer.valid_until,
             ..Peer::new(peer.record.clone(), now)
         };

@@ -9,6 +9,7 @@ mod chores;
 mod contention;
 mod eviction;
 mod garbage;
+mod handover;
 mod ledger;
 mod membership;
 mod offers;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tarn_format::{LooseBatch, Member};
 use tarn_host::{Moment, Task};
 
+use super::handover::Candidacy;
 use super::offers::Burden;
 use crate::Timing;
 use crate::message::{Heartbeat, Message, Sender, ToMount};
@@ -39,6 +40,9 @@ pub(super) struct Peer {
     pub(super) has_refused: bool,
     /// Why it only reads.
     pub(super) lapse: Option<String>,
+    /// False if it has said that it is a visitor.
+    pub(super) may_store: bool,
+    pub(super) candidacy: Candidacy,
     pub(super) burden: Burden,
     /// A summons to it, or the reading of its lane.
     pub(super) job: Option<Task>,
@@ -93,6 +97,8 @@ impl Peer {
             is_coming: false,
             has_refused: false,
             lapse: None,
+            may_store: true,
+            candidacy: Candidacy::default(),
             burden: Burden::default(),
             job: None,
         }

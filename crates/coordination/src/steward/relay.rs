@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tarn_format::{Seat, WriterId};
 
+use super::handover::Candidacy;
 use super::peer::{Demand, Peer, Standing};
 use super::table::Decision;
 use super::{End, Steward};
@@ -58,6 +59,7 @@ impl Steward {
                     other.demand(Demand::SignOfLife, now);
                 }
             }
+            ToSteward::Willing => peer.candidacy = Candidacy::Willing,
             ToSteward::CollectGarbage => self.chores.collect_for(writer),
             ToSteward::Reads(reads) => self.reader.note_reads(reads),
             ToSteward::Leave if Some(writer) == self.host_writer => self.begin_retirement(),

@@ -171,6 +171,7 @@ impl Steward {
     pub(super) fn answer_heartbeat(&mut self, writer: WriterId) {
         let (now, renewed_at, revision) =
             (self.now, self.renewal.renewed_at, self.committed.head.revision);
+        let is_unwelcome = self.is_seeing_visitors_out() && Some(writer) != self.host_writer;
         let peer = self.peer(writer);
         let (Standing::Present, Some((heartbeat, arrived))) = (peer.standing, peer.heartbeat)
         else {
@@ -183,7 +184,7 @@ impl Steward {
         if is_stalling {
             tracing::debug!(%writer, "withholding validity until a recall is answered");
         }
-        let validity = if heartbeat.in_use && !is_stalling {
+        let validity = if heartbeat.in_use && !is_stalling && !is_unwelcome {
             left_of(Timing::VALIDITY)
         } else {
             Duration::ZERO

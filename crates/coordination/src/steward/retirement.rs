@@ -1,17 +1,14 @@
 //! What a steward does when its own mount leaves: hand over, or close the volume.
-//!
-//! To hand over it merely stops, and names a successor. Its mount then joins that successor and
-//! leaves like any other, so there is no second way to recover.
 
 use std::time::Duration;
 
-use tarn_format::{Epoch, Head, ObjectId, Place};
+use tarn_format::{Head, ObjectId, Place};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::Upkeep;
 
-use super::peer::{Demand, Standing};
-use super::{End, Event, Steward, Succession};
-use crate::message::{ToMount, Whereabouts};
+use super::peer::{Peer, Standing};
+use super::{End, Event, Steward};
+use crate::message::ToMount;
 
 /// Mounts tend to leave together. Hearing from them first saves handing over to each in turn.
 const FAREWELLS: Duration = Duration::from_millis(60);
@@ -46,60 +43,42 @@ impl Steward {
         self.retirement.as_ref().is_some_and(|retirement| retirement.is_closing)
     }
 
+    /// No visitor can succeed the steward. If only they are left, it lets their validity run out
+    /// and closes the volume, and they keep a vigil.
+    pub(super) fn is_seeing_visitors_out(&self) -> bool {
+        self.retirement.is_some() && self.others().all(|peer| !peer.may_store)
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().filter(|peer| {
+            Some(peer.record.writer) != self.host_writer && peer.standing != Standing::Ended
+        })
+    }
+
     pub(super) fn handle_hint_saved(&mut self, hint: Option<Place>) {
         self.retirement().hint = Hint::Saved(hint);
     }
 
     pub(super) fn advance_retirement(&mut self) -> Result<(), End> {
         let Some(retirement) = &self.retirement else { return Ok(()) };
-        let is_alone = self.peers.iter().all(|(writer, peer)| {
-            Some(*writer) == self.host_writer || peer.standing == Standing::Ended
-        });
+        let is_alone = self.others().next().is_none();
         if retirement.is_closing {
             let is_closed =
                 self.committed.head.steward.is_none() && self.garbage.is_deleted_through(u64::MAX);
             if is_closed { self.say_goodbye() } else { Ok(()) }
         } else if is_alone {
             self.close_volume()
+        } else if self.is_seeing_visitors_out() {
+            let has_no_validity = |peer: &&Peer| peer.is_live() && self.now >= peer.valid_until;
+            let done: Vec<_> =
+                self.others().filter(has_no_validity).map(|peer| peer.record.writer).collect();
+            done.into_iter().for_each(|visitor| self.handle_leave(visitor));
+            Ok(())
         } else if self.now - retirement.began >= FAREWELLS {
             self.hand_over()
         } else {
             Ok(())
         }
-    }
-
-    fn hand_over(&mut self) -> Result<(), End> {
-        let (now, host) = (self.now, self.host_writer);
-        let others = self.peers.values().rev().filter(|peer| Some(peer.record.writer) != host);
-        let fit: Vec<_> = others
-            .filter(|peer| peer.standing == Standing::Present && !peer.is_silent(now))
-            .collect();
-        // The newest mount is the least likely to be next to leave. But if the office came back to
-        // this mount through silence, the newest may be the one that failed to take it.
-        let choice = match self.succession {
-            Succession::Silence(_) if fit.len() > 1 => {
-                1 + self.setup.host.random() as usize % (fit.len() - 1)
-            }
-            _ => 0,
-        };
-        let Some(successor) = fit.get(choice) else {
-            self.peers.values_mut().for_each(|peer| peer.demand(Demand::SignOfLife, now));
-            return Ok(());
-        };
-        if self.renewal.is_in_flight() {
-            return Ok(());
-        } else if self.renewal.head_has_changed {
-            self.record_promptly();
-            return Ok(());
-        }
-        let head = Box::new(self.committed.head.clone());
-        let whereabouts = Whereabouts {
-            epoch: Epoch(head.epoch.0 + 1),
-            address: successor.record.address.clone(),
-        };
-        successor.send(&ToMount::Succeed { head, version: self.committed.version.0.clone() });
-        self.broadcast(&ToMount::Redirect(whereabouts));
-        Err(End::Retired)
     }
 
     /// Leaves the volume so that the next resume is one GET and one swap.
@@ -147,8 +126,10 @@ impl Steward {
         Ok(())
     }
 
-    fn say_goodbye(&self) -> Result<(), End> {
-        self.broadcast(&ToMount::Goodbye);
+    pub(super) fn say_goodbye(&self) -> Result<(), End> {
+        if let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) {
+            host.send(&ToMount::Goodbye);
+        }
         Err(End::Retired)
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fs, path, process};
 
 use bytesize::ByteSize;
@@ -18,6 +19,9 @@ use crate::failure::Failure;
 use crate::observer::Observer;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{metrics, mount_point, runtime};
+
+/// As long as a mount waits for any other first answer from the store.
+const PERMISSION_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -159,7 +163,10 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         )
     })?;
     let control = Control::listen(mount.entry())?;
-    let setup = volume.setup(&args.network, mount.kernel_cache(), disk_cache).await?;
+    let mut setup = volume.setup(&args.network, mount.kernel_cache(), disk_cache).await?;
+    if args.read_only {
+        setup.may_store = setup.store.with_patience(PERMISSION_PATIENCE).may_write().await?;
+    }
     let options =
         Options { read_only: args.read_only, async_close: args.async_close, rejoin: args.rejoin };
     let filesystem = Filesystem::mount(setup, options).await?;

@@ -98,11 +98,10 @@ fn keys_that_may_not_write_cannot_wake_a_volume() {
     ]));
     fs::create_dir(testbed.scratch().join("tree")).unwrap();
     let mut mount = testbed.tarn();
-    mount.args(["mount", VOLUME, "tree", "--read-only", "--cache-size", "0", "--log-file", "log"]);
+    mount.args(["mount", VOLUME, "tree", "--cache-size", "0", "--log-file", "log"]);
     insta::assert_snapshot!(String::from_utf8(mount.output().unwrap().stderr).unwrap(), @"
     Error: cannot mount s3://bucket/volume: the store refused a write to the head: these keys are not allowed to do that (403 AccessDenied: Forbidden)
-    Hint: Any mount may have to coordinate the others, so even --read-only needs keys that may write.
-    Hint: `tarn export` needs only keys that may read.
+    Hint: With keys that may only read, add --read-only.
     ");
     succeed(testbed.tarn().args(["export", VOLUME, "tree"]));
 }

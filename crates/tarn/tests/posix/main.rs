@@ -10,6 +10,7 @@ mod renames;
 mod scale;
 mod shared_files;
 mod sparse;
+mod visitors;
 
 use std::fmt::Debug;
 use std::fs::{self, File};

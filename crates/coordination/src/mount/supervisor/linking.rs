@@ -57,12 +57,15 @@ impl Supervisor {
                 shared.setup.network.dial(&steward.address, Channel::Control),
             )
             .await;
-            let (sender, receiver) =
+            let (sender, mut receiver) =
                 split(dialled.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?);
             shared.signal(Signal::Connected { link_number });
             let (join, joining) = shared.prepare_join(link_number, false, None).await;
             sender.send(&Greeting::Join(join));
-            shared.follow(joining, sender, receiver).await;
+            shared.follow(joining, sender, &mut receiver).await;
+            if let Some(error) = receiver.mismatch() {
+                shared.signal(Signal::Failed(error));
+            }
             Ok(())
         });
     }
@@ -114,8 +117,8 @@ impl Supervisor {
                     receiver,
                     is_host: true,
                 })));
-                let (sender, receiver) = split(ours);
-                shared.follow(joining, sender, receiver).await;
+                let (sender, mut receiver) = split(ours);
+                shared.follow(joining, sender, &mut receiver).await;
                 Ok(())
             },
         );
@@ -132,6 +135,7 @@ impl Supervisor {
         let (shared, began) = (self.shared.clone(), self.now());
         let number = shared.with_state(|state| {
             shared.disconnect(state);
+            state.vigil = None;
             state.epoch = state.epoch.max(epoch);
             state.link_number
         });

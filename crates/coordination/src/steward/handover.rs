@@ -1,0 +1,108 @@
+//! Finding a successor for a steward whose mount is leaving.
+//!
+//! The steward merely stops, and names the successor. Its mount then joins that successor and
+//! leaves like any other, so there is no second way to recover. A successor that cannot swap the
+//! head would stall everybody for seconds, so a mount is named only once it has shown that it can
+//! write to the store.
+
+use std::time::Duration;
+
+use tarn_format::{Epoch, WriterId};
+use tarn_host::Moment;
+
+use super::peer::{Demand, Peer, Standing};
+use super::{End, Steward, Succession};
+use crate::Timing;
+use crate::message::{ToMount, Whereabouts};
+
+/// How long one nominee has before the next is asked too.
+const NOMINATION: Duration = Duration::from_millis(250);
+
+/// How far a mount has got towards succeeding the steward.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Candidacy {
+    #[default]
+    Unasked,
+    Nominated(Moment),
+    Willing,
+}
+
+impl Steward {
+    pub(super) fn hand_over(&mut self) -> Result<(), End> {
+        let willing = self.candidates().find(|peer| peer.candidacy == Candidacy::Willing);
+        match willing.map(|peer| peer.record.writer) {
+            Some(_) if self.renewal.is_in_flight() => Ok(()),
+            Some(_) if self.renewal.head_has_changed => {
+                self.record_promptly();
+                Ok(())
+            }
+            Some(successor) => self.name_successor(successor),
+            None => self.canvass(),
+        }
+    }
+
+    /// Newest first, since that one is the least likely to be next to leave.
+    fn candidates(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().rev().filter(|peer| {
+            Some(peer.record.writer) != self.host_writer
+                && peer.standing == Standing::Present
+                && peer.may_store
+                && !peer.is_silent(self.now)
+        })
+    }
+
+    fn canvass(&mut self) -> Result<(), End> {
+        let now = self.now;
+        let nominations = self.candidates().filter_map(|peer| match peer.candidacy {
+            Candidacy::Nominated(at) => Some(at),
+            _ => None,
+        });
+        let last_nomination = nominations.max();
+        if last_nomination.is_some_and(|at| now - at < NOMINATION) {
+            return Ok(());
+        }
+        if let Some(nominee) = self.next_nominee() {
+            self.peer(nominee).candidacy = Candidacy::Nominated(now);
+            self.peer(nominee).send(&ToMount::Nominate);
+            return Ok(());
+        }
+        // The silent will be sealed, which may leave this mount alone to close the volume.
+        let silent = self.peers.values_mut().filter(|peer| peer.is_silent(now));
+        silent.for_each(|peer| peer.demand(Demand::SignOfLife, now));
+        let waited = |since: Moment| now - since.max(self.renewal.steady_since);
+        if last_nomination.is_some_and(|at| waited(at) > Timing::VALIDITY)
+            && self.renewal.may_evict(now)
+        {
+            // Sealing them would turn their outage into lost work.
+            tracing::warn!(
+                "no other mount can reach the store, so they will take this for a crash"
+            );
+            return self.say_goodbye();
+        }
+        Ok(())
+    }
+
+    fn next_nominee(&self) -> Option<WriterId> {
+        let unasked: Vec<_> =
+            self.candidates().filter(|peer| peer.candidacy == Candidacy::Unasked).collect();
+        // If the office came back to this mount, the newest may be the one that failed to hold it.
+        let choice = match self.succession {
+            Succession::Silence(_) if unasked.len() > 1 => {
+                1 + self.setup.host.random() as usize % (unasked.len() - 1)
+            }
+            _ => 0,
+        };
+        unasked.get(choice).map(|peer| peer.record.writer)
+    }
+
+    fn name_successor(&self, successor: WriterId) -> Result<(), End> {
+        let (successor, head) = (&self.peers[&successor], Box::new(self.committed.head.clone()));
+        let whereabouts = Whereabouts {
+            epoch: Epoch(head.epoch.0 + 1),
+            address: successor.record.address.clone(),
+        };
+        successor.send(&ToMount::Succeed { head, version: self.committed.version.0.clone() });
+        self.broadcast(&ToMount::Redirect(whereabouts));
+        Err(End::Retired)
+    }
+}
