@@ -101,7 +101,7 @@ mod tests {
 
     fn meaning(status: u16, code: &str) -> RequestError {
         let body = format!("<Error><Code>{code}</Code><Message>Sorry</Message></Error>");
-        Rejection::parse(StatusCode::from_u16(status).unwrap(), &body).meaning("work")
+        Rejection::parse(StatusCode::from_u16(status).unwrap(), &body).meaning("tools")
     }
 
     #[test]
@@ -123,6 +123,6 @@ mod tests {
     fn a_missing_bucket_is_not_a_missing_object() {
         assert!(matches!(meaning(404, "NoSuchKey"), RequestError::NotFound));
         let RequestError::Refused(why) = meaning(404, "NoSuchBucket") else { panic!() };
-        assert_eq!(why, "the bucket work does not exist (404 NoSuchBucket: Sorry)");
+        assert_eq!(why, "the bucket tools does not exist (404 NoSuchBucket: Sorry)");
     }
 }

@@ -61,9 +61,9 @@ mod tests {
 
     #[test]
     fn a_volume_may_have_slashes() {
-        let url: VolumeUrl = "s3://work/team/ws-1/".parse().unwrap();
-        assert_eq!((url.bucket(), url.volume()), ("work", "team/ws-1"));
-        assert_eq!(url.to_string(), "s3://work/team/ws-1");
+        let url: VolumeUrl = "s3://bucket/team/ws-1/".parse().unwrap();
+        assert_eq!((url.bucket(), url.volume()), ("bucket", "team/ws-1"));
+        assert_eq!(url.to_string(), "s3://bucket/team/ws-1");
     }
 
     #[test]
