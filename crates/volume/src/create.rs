@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use futures::future::try_join3;
-use tarn_format::{Epoch, Head, ObjectId, VolumeId};
+use tarn_format::{Epoch, Head, ObjectId, VolumeId, WriterId};
 use tarn_host::HostRef;
 use tarn_store::{Created, Store, Urgency};
 use tarn_upkeep::Destination;
@@ -11,7 +11,7 @@ use tarn_upkeep::Destination;
 use crate::import::import;
 use crate::snapshot::read_head;
 use crate::source::Source;
-use crate::{OnProgress, VolumeError};
+use crate::{OnProgress, VolumeError, last_seal};
 
 /// Who owns the root directory of an empty volume.
 #[derive(Clone, Copy, Debug)]
@@ -38,14 +38,15 @@ pub async fn create(
             None => Ok(Source::empty(owner, host.wall_clock_ns())),
         }
     };
-    let (source, ()) = futures::try_join!(read_source, check_vacant(&store))?;
+    let (source, next_writer) = futures::try_join!(read_source, check_vacant(&store))?;
     store.check_conditional_writes().await?;
 
     let volume = VolumeId(u128::from(host.random()) << 64 | u128::from(host.random()));
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
-    let head = Head::new(volume, secret, import(&source, volume, &destination, progress).await?);
+    let manifest = import(&source, volume, &destination, progress).await?;
+    let head = Head { next_writer, ..Head::new(volume, secret, manifest) };
     match store.create(Head::KEY, head.encode(), Urgency::Foreground).await? {
         Created::Won => Ok(head),
         // If our reply was lost, a mount may have swapped our head before we looked again.
@@ -56,12 +57,16 @@ pub async fn create(
     }
 }
 
-async fn check_vacant(store: &Store) -> Result<(), VolumeError> {
+/// Checks that no name which the new volume needs is taken, and gives its first writer's id.
+async fn check_vacant(store: &Store) -> Result<WriterId, VolumeError> {
     let no_head = async { read_head(store).await?.map_or(Ok(()), |_| Err(VolumeError::Exists)) };
-    // Writers count from 1 in every volume, so the new ones would need these very names.
     let list = async |prefix| Ok(store.list(prefix, None).await?);
     let ((), segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
+    let first = WriterId(last_seal::find(&segments).map_or(1, |last| last.0.saturating_add(1)));
+    let is_in_the_way = |key: &String| match ObjectId::parse(key) {
+        Some(ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. }) => writer >= first,
+        _ => false,
+    };
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
-    keys.find(|key| ObjectId::parse(key).is_some())
-        .map_or(Ok(()), |key| Err(VolumeError::Remains(key)))
+    keys.find(is_in_the_way).map_or(Ok(first), |key| Err(VolumeError::Remains(key)))
 }

@@ -8,6 +8,7 @@ mod fsck;
 mod import;
 mod inode;
 mod lanes;
+mod last_seal;
 mod problem;
 mod snapshot;
 mod source;

@@ -34,7 +34,28 @@ async fn a_mounted_volume_is_refused_until_its_head_is_long_stale() {
     }
     *fixture.backend.age.lock() = Some(Duration::from_secs(61));
     destroy(fixture.store.clone()).await.unwrap();
-    assert!(fixture.keys().is_empty());
+    assert_eq!(fixture.keys(), ["log/00000001/0000000000000000"]);
+}
+
+#[tokio::test]
+async fn a_later_volume_uses_no_name_that_a_paused_mount_may_write_or_delete() {
+    let fixture = Fixture::sample().await;
+    let sleeper = fixture.register();
+    fixture.put(ObjectId::Segment { writer: sleeper, slot: 3 }, "");
+    fixture.edit_head(|head| head.members.clear());
+    let mut last = sleeper;
+    // The volumes in between are unmounted in good order.
+    for _ in 0..3 {
+        destroy(fixture.store.clone()).await.unwrap();
+        assert_eq!(fixture.keys().len(), 1);
+        assert!(matches!(destroy(fixture.store.clone()).await, Err(VolumeError::Missing)));
+        fixture.put(ObjectId::Segment { writer: sleeper, slot: 3 }, "written on waking");
+        fixture.create(None).await.unwrap();
+        let first = fixture.register();
+        assert!(first > last);
+        last = first;
+        fixture.edit_head(|head| head.members.clear());
+    }
 }
 
 #[tokio::test]
