@@ -5,7 +5,7 @@
 
 mod local;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{FutureExt, StreamExt, stream};
-use tarn_chunks::{ReadError, Reader};
+use tarn_chunks::ReadError;
 use tarn_format::{Extent, Ino, Kind};
 use tarn_host::HostRef;
 use tarn_store::Store;
@@ -69,14 +69,9 @@ pub async fn export(
         fs::create_dir_all(target).at(target)?;
         let target = fs::canonicalize(target).at(target)?;
         let placed = lay_out(&inodes, &target, &mut exported)?;
-        fill(&snapshot.reader, &placed, &mut exported, on_progress).await?;
+        fill(&snapshot, &placed, &mut exported, on_progress).await?;
         if !attempts.should_repeat(&store, &snapshot, &exported.problems).await? {
-            // Children first: a finished directory may be closed to us.
-            for (inode, paths) in
-                placed.iter().rev().filter(|(_, it)| !exported.lost.contains(&it[0]))
-            {
-                local::finish(&paths[0], inode).at(&paths[0])?;
-            }
+            finish(&target, &placed, &exported.lost)?;
             return Ok(exported);
         }
         let made = placed.iter().flat_map(|(_, paths)| paths);
@@ -142,7 +137,7 @@ fn lay_out<'a>(
 
 /// Writes the files' bytes in inode order, which is the order of the packs.
 async fn fill(
-    reader: &Reader,
+    snapshot: &Snapshot,
     placed: &[Placed<'_>],
     exported: &mut Exported,
     on_progress: OnProgress<'_>,
@@ -152,7 +147,7 @@ async fn fill(
     let extents = files.iter().flat_map(|(inode, _)| &inode.extents);
     let bytes_total = extents.map(|(_, extent)| u64::from(extent.length)).sum();
     let copier = Copier {
-        reader,
+        snapshot,
         on_progress,
         start: Progress { inodes: placed.len() as u64, bytes_done: 0, bytes_total },
         bytes_done: AtomicU64::new(0),
@@ -174,8 +169,18 @@ async fn fill(
     Ok(())
 }
 
+/// Sets every inode's attributes, and waits for the disk: the volume may be destroyed next.
+fn finish(target: &Path, placed: &[Placed<'_>], lost: &[PathBuf]) -> Result<(), VolumeError> {
+    let (root, lost) = (File::open(target).at(target)?, BTreeSet::from_iter(lost));
+    // Children first: a finished directory may be closed to us.
+    for (inode, paths) in placed.iter().rev().filter(|(_, paths)| !lost.contains(&paths[0])) {
+        local::finish(&paths[0], inode).at(&paths[0])?;
+    }
+    rustix::fs::syncfs(root).at(target)
+}
+
 struct Copier<'a> {
-    reader: &'a Reader,
+    snapshot: &'a Snapshot,
     on_progress: OnProgress<'a>,
     start: Progress,
     bytes_done: AtomicU64,
@@ -212,7 +217,7 @@ impl Copier<'_> {
             return broken();
         };
         let _permit = self.chunks_in_memory.acquire().await;
-        let content = match self.reader.chunk(chunk, place).await {
+        let content = match self.snapshot.chunk(chunk, place).await {
             Ok(content) => content,
             Err(error) => return Problem::of(error).map(Some),
         };

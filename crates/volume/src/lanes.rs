@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_chunks::Reader;
-use tarn_format::{BatchId, DurableBatch, Head, Member, ObjectId, segment};
+use tarn_format::{BatchId, DurableBatch, Head, Member, ObjectId, VolumeId, segment};
 use tarn_store::{Store, StoreError, Urgency};
 
 use crate::Problem;
@@ -17,6 +16,8 @@ const READS_MAX: usize = 16;
 pub(crate) struct Tails {
     /// In the order in which to apply them.
     pub(crate) batches: Vec<DurableBatch>,
+    /// The objects that hold them, which a live volume folds and deletes within seconds.
+    pub(crate) segments: BTreeMap<ObjectId, Bytes>,
     pub(crate) problems: Vec<Problem>,
     /// Each member's last slot that was read.
     reached: Vec<u64>,
@@ -27,18 +28,14 @@ impl Tails {
     ///
     /// Lanes are read at different moments, so a batch may be found without an earlier one that it
     /// depends on. That one has a lower stamp and was durable first, so another pass finds it.
-    pub(crate) async fn read(
-        store: &Store,
-        cache: &Reader,
-        head: &Head,
-    ) -> Result<Self, StoreError> {
+    pub(crate) async fn read(store: &Store, head: &Head) -> Result<Self, StoreError> {
         let mut lanes: Vec<_> = head.members.iter().map(Lane::new).collect();
         let mut batches = BTreeMap::new();
         let mut stamp_max = None;
         loop {
             let known = batches.len();
             let found =
-                try_join_all(lanes.iter_mut().map(|lane| lane.advance(store, cache))).await?;
+                try_join_all(lanes.iter_mut().map(|lane| lane.advance(store, head.volume))).await?;
             for durable in found.into_iter().flatten() {
                 let (stamp, id) = (durable.batch.stamp, durable.batch.id);
                 let unfolded =
@@ -54,9 +51,10 @@ impl Tails {
         }
         let batches: Vec<_> = batches.into_values().collect();
         let reached = lanes.iter().map(|lane| lane.reached).collect();
+        let segments = lanes.iter().flat_map(|lane| lane.segments.clone()).collect();
         let mut problems: Vec<_> = lanes.into_iter().filter_map(|lane| lane.problem).collect();
         problems.extend(head.members.iter().filter_map(|member| first_skipped(member, &batches)));
-        Ok(Self { batches, problems, reached })
+        Ok(Self { batches, segments, problems, reached })
     }
 
     /// Whether these tails of `head` are whole, given the head as it was `later`. They may not be
@@ -82,13 +80,14 @@ struct Lane<'a> {
     member: &'a Member,
     /// The end of the gap-free prefix, as far as it has been read.
     reached: u64,
+    segments: Vec<(ObjectId, Bytes)>,
     /// What stopped it short of its end.
     problem: Option<Problem>,
 }
 
 impl<'a> Lane<'a> {
     fn new(member: &'a Member) -> Self {
-        Self { member, reached: member.folded_slot, problem: None }
+        Self { member, reached: member.folded_slot, segments: Vec::new(), problem: None }
     }
 
     fn object(&self, slot: u64) -> ObjectId {
@@ -99,7 +98,7 @@ impl<'a> Lane<'a> {
     async fn advance(
         &mut self,
         store: &Store,
-        cache: &Reader,
+        volume: VolumeId,
     ) -> Result<Vec<DurableBatch>, StoreError> {
         let (slots, writer) = (self.slots(store).await?, self.member.writer);
         let read = |slot| async move {
@@ -113,9 +112,9 @@ impl<'a> Lane<'a> {
         while let Some((slot, body)) = bodies.try_next().await? {
             let Some(body) = body.filter(|body| !body.is_empty()) else { continue };
             let (object, is_next) = (self.object(slot), slot == self.reached + 1);
-            match segment::decode(cache.volume(), object, &body) {
+            match segment::decode(volume, object, &body) {
                 Ok(segment) if is_next => {
-                    cache.remember(object, body);
+                    self.segments.push((object, body));
                     batches.extend(segment.batches);
                     self.reached = slot;
                 }

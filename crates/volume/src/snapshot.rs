@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tarn_chunks::{CacheConfig, ReadError, Reader};
-use tarn_format::{Head, ObjectId};
+use tarn_format::{ChunkId, Damaged, Head, Identity, ObjectId, Place, VolumeId, frame};
 use tarn_host::HostRef;
 use tarn_index::Merge;
 use tarn_store::{Object, Store, StoreError, Urgency};
@@ -31,16 +32,25 @@ impl Snapshot {
     pub(crate) async fn take(host: &HostRef, store: &Store) -> Result<Self, VolumeError> {
         let mut head = current_head(store).await?;
         for _ in 0..ATTEMPTS_MAX {
-            let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-            let reader = Reader::new(host.clone(), store.clone(), None, head.volume, cache);
-            let tails = Tails::read(store, &reader, &head).await?;
+            let tails = Tails::read(store, &head).await?;
             let later = current_head(store).await?;
             if tails.are_whole(&head, &later) {
+                let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+                let reader = Reader::new(host.clone(), store.clone(), None, head.volume, cache);
                 return Ok(Self { head, reader, tails });
             }
             head = later;
         }
         Err(VolumeError::Busy)
+    }
+
+    /// The checked content of a chunk.
+    pub(crate) async fn chunk(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
+        match self.tails.segments.get(&place.object) {
+            Some(body) => chunk_in(body, self.head.volume, id, place)
+                .map_err(|why| ReadError::Damaged(place.object, why)),
+            None => self.reader.chunk(id, place).await,
+        }
     }
 
     /// Every inode, in order of number.
@@ -51,6 +61,19 @@ impl Snapshot {
         }
         Inodes::new(Merge::open(&self.reader, &self.head.manifest.runs, changes).await?).await
     }
+}
+
+/// The checked content of a chunk, out of the whole `body` of its object.
+pub(crate) fn chunk_in(
+    body: &Bytes,
+    volume: VolumeId,
+    id: ChunkId,
+    place: Place,
+) -> Result<Bytes, Damaged> {
+    let range = place.range();
+    let frame = body.get(range.start as usize..range.end as usize);
+    let frame = body.slice_ref(frame.ok_or(Damaged("it is cut short"))?);
+    frame::decode(Identity::Chunk(volume, id), &frame)
 }
 
 /// Tells objects that are lost from those that upkeep deleted after a snapshot was taken.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tarn_format::{ChunkId, Damaged, Epoch, Head, Identity, Ino, ObjectId, Place, VolumeId, frame};
+use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, ObjectId, Place, VolumeId};
 use tarn_store::{Store, StoreError};
 use tarn_upkeep::find_leaks;
 
@@ -13,6 +13,7 @@ use super::{Depth, Report};
 use crate::Problem;
 use crate::inode::Inode;
 use crate::lanes::read_if_present;
+use crate::snapshot::chunk_in;
 
 const READS_MAX: usize = 12;
 const WRONG_SIZE: Damaged = Damaged("it is not as long as it was");
@@ -137,10 +138,8 @@ impl References {
 
 impl UsedChunk {
     fn check(&self, volume: VolumeId, body: &Bytes) -> Option<Problem> {
-        let (object, range) = (self.place.object, self.place.range());
-        let frame = body.get(range.start as usize..range.end as usize).ok_or(WRONG_SIZE);
-        let identity = Identity::Chunk(volume, self.id);
-        let fault = match frame.and_then(|frame| frame::decode(identity, &body.slice_ref(frame))) {
+        let object = self.place.object;
+        let fault = match chunk_in(body, volume, self.id, self.place) {
             Ok(content) if content.len() as u64 >= self.bytes_needed => return None,
             Ok(_) => "has an extent that is longer than its chunk".into(),
             Err(why) => format!("has a damaged chunk in object {object}: {why}"),
