@@ -36,7 +36,7 @@ impl S3Backend {
     /// Reaches `url` as `config` says. No request is made yet.
     pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
         let config = config.completed_from_profile()?;
-        let credentials = config.credentials().map(Arc::new);
+        let credentials = config.credentials()?.map(Arc::new);
         Ok(Self {
             client: config.client(url.bucket(), credentials.clone())?,
             credentials,
@@ -57,10 +57,13 @@ impl S3Backend {
     }
 
     fn classify(&self, error: object_store::Error) -> RequestError {
-        if let Some(credentials) = &self.credentials
-            && Rejection::behind(&error).is_some_and(Rejection::blames_expiry)
-        {
-            credentials.doubt();
+        match (Rejection::behind(&error), &self.credentials) {
+            (Some(rejection), Some(renewable)) if rejection.blames_keys() => renewable.doubt(),
+            (Some(rejection), None) if rejection.blames_expiry() => {
+                let why = "the keys have expired, and those given as variables cannot be renewed";
+                return RequestError::Refused(format!("{why} ({rejection})"));
+            }
+            _ => {}
         }
         classify(&error, &self.bucket)
     }

@@ -1,18 +1,25 @@
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::executor::block_on;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ClientOptions, RetryConfig};
+use object_store::{Certificate, ClientOptions, RetryConfig};
 use reqsign_aws_core::SharedConfig;
 
 use crate::credentials::{self, Credentials};
+use crate::rejection::root_cause;
 use crate::transport::Connector;
 
 /// Below the 20 seconds after which S3 closes an idle connection, so that we never race it.
 const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(18);
 const IDLE_CONNECTIONS_MAX: usize = 256;
+
+// The variables that give each setting. The first that is set wins.
+const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
+const ENDPOINT: &[&str] = &["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+const CA_BUNDLE: &[&str] = &["AWS_CA_BUNDLE"];
 
 /// Why the settings do not describe a store.
 #[derive(Debug, thiserror::Error)]
@@ -23,13 +30,15 @@ pub enum ConfigError {
     /// Plain HTTP needs an explicit choice.
     #[error("the endpoint {0} is not encrypted; set AWS_ALLOW_HTTP=true to use it anyway")]
     Unencrypted(String),
+    /// `AWS_CA_BUNDLE` does not name a file of certificates.
+    #[error("cannot use the CA bundle {0}: {1}")]
+    Bundle(String, String),
     /// The client library rejected a setting.
     #[error("bad AWS settings: {0}")]
     Invalid(String),
 }
 
-/// How to reach a store: the usual `AWS_*` variables and, unless they hold keys, the files in
-/// `~/.aws`.
+/// How to reach a store: the usual `AWS_*` variables, and the files in `~/.aws`.
 #[derive(Clone)]
 pub struct S3Config {
     variables: BTreeMap<String, String>,
@@ -51,28 +60,41 @@ impl S3Config {
         Self { variables: variables.filter(|(_, value)| !value.is_empty()).collect() }
     }
 
-    /// Adds the region and the endpoint of the selected profile. Variables come first.
+    /// Adds the region, the endpoint and the CA bundle of the selected profile. Variables come
+    /// first.
     pub(crate) fn completed_from_profile(&self) -> Result<Self, ConfigError> {
-        let mut completed = self.clone();
-        if self.has_keys() {
-            return Ok(completed);
-        }
-        let context = credentials::context(self.variables.clone());
+        let context = credentials::context(self.variables.clone(), ClientOptions::new());
         let profile = block_on(SharedConfig::new().load(&context))
             .map_err(|error| ConfigError::Invalid(error.to_string()))?;
-        for (name, value) in
-            [("AWS_REGION", profile.region()), ("AWS_ENDPOINT_URL", profile.endpoint_url())]
+        let mut completed = self.clone();
+        for (names, setting) in
+            [(REGION, "region"), (ENDPOINT, "endpoint_url"), (CA_BUNDLE, "ca_bundle")]
         {
-            if let Some(value) = value {
-                completed.variables.entry(name.to_owned()).or_insert_with(|| value.to_owned());
+            if let (None, Some(value)) = (self.first_of(names), profile.get(setting)) {
+                completed.variables.insert(names[0].to_owned(), value.to_owned());
             }
         }
         Ok(completed)
     }
 
     /// Where keys come from, unless they are among the variables.
-    pub(crate) fn credentials(&self) -> Option<Credentials> {
-        (!self.has_keys()).then(|| Credentials::new(credentials::context(self.variables.clone())))
+    pub(crate) fn credentials(&self) -> Result<Option<Credentials>, ConfigError> {
+        if self.has_keys() {
+            return Ok(None);
+        }
+        let context = credentials::context(self.variables.clone(), self.trust()?);
+        Ok(Some(Credentials::new(context)))
+    }
+
+    /// The files that are read again whenever keys are renewed.
+    pub fn files_of_keys(&self) -> Vec<PathBuf> {
+        let home = self.first_of(&["HOME"]).map(PathBuf::from).or_else(std::env::home_dir);
+        let file = |(variable, name): (&str, &str)| match self.first_of(&[variable]) {
+            Some(path) => Some(path.into()),
+            None => Some(home.as_ref()?.join(".aws").join(name)),
+        };
+        let files = [("AWS_CONFIG_FILE", "config"), ("AWS_SHARED_CREDENTIALS_FILE", "credentials")];
+        files.into_iter().filter(|_| !self.has_keys()).filter_map(file).collect()
     }
 
     fn has_keys(&self) -> bool {
@@ -80,14 +102,14 @@ impl S3Config {
     }
 
     pub(crate) fn endpoint(&self) -> String {
-        match self.first_of(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]) {
+        match self.first_of(ENDPOINT) {
             Some(endpoint) => endpoint.to_owned(),
             None => format!("https://s3.{}.amazonaws.com", self.region()),
         }
     }
 
     fn region(&self) -> &str {
-        self.first_of(&["AWS_REGION", "AWS_DEFAULT_REGION"]).unwrap_or("us-east-1")
+        self.first_of(REGION).unwrap_or("us-east-1")
     }
 
     fn first_of(&self, names: &[&str]) -> Option<&str> {
@@ -115,7 +137,7 @@ impl S3Config {
             // A hidden retry would report our own write as somebody else's.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
-            .map_err(|error| ConfigError::Invalid(error.to_string()))
+            .map_err(|error| ConfigError::Invalid(root_cause(&error)))
     }
 
     fn client_options(&self) -> Result<ClientOptions, ConfigError> {
@@ -129,11 +151,27 @@ impl S3Config {
         if is_plain && !["true", "1", "yes", "on"].contains(&allow_http.as_str()) {
             return Err(ConfigError::Unencrypted(endpoint));
         }
-        Ok(ClientOptions::new()
+        let options = match is_plain {
             // Loading the system's roots takes up to 36 ms.
-            .with_no_system_certificates(is_plain)
+            true => ClientOptions::new().with_no_system_certificates(true),
+            false => self.trust()?,
+        };
+        Ok(options
             .with_timeout_disabled()
             .with_pool_idle_timeout(IDLE_CONNECTION_LIFETIME)
             .with_pool_max_idle_per_host(IDLE_CONNECTIONS_MAX))
+    }
+
+    /// A client that trusts the CA bundle alone, as AWS's own do, or else the system's roots.
+    fn trust(&self) -> Result<ClientOptions, ConfigError> {
+        let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(ClientOptions::new()) };
+        let unusable = |why: String| ConfigError::Bundle(path.to_owned(), why);
+        let bundle = std::fs::read(path).map_err(|error| unusable(error.kind().to_string()))?;
+        let roots = Certificate::from_pem_bundle(&bundle).unwrap_or_default();
+        if roots.is_empty() {
+            return Err(unusable("it holds no certificate in PEM form".to_owned()));
+        }
+        let options = ClientOptions::new().with_no_system_certificates(true);
+        Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
     }
 }

@@ -16,13 +16,15 @@ use reqsign_aws_core::DefaultCredentialProvider;
 use reqsign_command_execute_tokio::TokioCommandExecute;
 use reqsign_core::{Context, Error, FileRead, HttpSend, ProvideCredential, StaticEnv};
 use reqsign_crypto_rustcrypto::RustCryptoProvider;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
 const FETCH_DEADLINE: Duration = Duration::from_secs(30);
 /// Off a cloud, nothing answers at the instance metadata address.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
+/// For as long as the store takes the old keys.
+const RENEWAL_INTERVAL_FAILING: Duration = Duration::from_secs(10);
 /// Keys in a file state no expiry, but may be rotated there.
 const RENEWAL_INTERVAL_UNDATED: Duration = Duration::from_secs(60);
 
@@ -35,13 +37,16 @@ pub(crate) struct NoCredentials(String);
 type Latest = Option<Result<Arc<AwsCredential>, NoCredentials>>;
 
 /// The access that the sources of credentials need, given these environment variables.
-pub(crate) fn context(variables: impl IntoIterator<Item = (String, String)>) -> Context {
+pub(crate) fn context(
+    variables: impl IntoIterator<Item = (String, String)>,
+    trust: ClientOptions,
+) -> Context {
     let mut env = StaticEnv { envs: variables.into_iter().collect(), home_dir: None };
     env.home_dir = env.envs.get("HOME").map(Into::into).or_else(std::env::home_dir);
     Context::new()
         .with_env(env)
         .with_file_read(Files)
-        .with_http_send(Http::default())
+        .with_http_send(Http { trust, client: OnceCell::new() })
         .with_command_execute(TokioCommandExecute)
         .with_crypto(RustCryptoProvider)
 }
@@ -59,7 +64,7 @@ impl Credentials {
         Self { context, latest: OnceLock::new(), doubted: Arc::default() }
     }
 
-    /// Brings the next renewal forward, since the store says that these keys have expired.
+    /// Brings the next renewal forward, since the store no longer takes these keys.
     pub(crate) fn doubt(&self) {
         self.doubted.notify_one();
     }
@@ -100,7 +105,7 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
             }
             Err(error) if matches!(*latest.borrow(), Some(Ok(_))) => {
                 tracing::warn!(%error, "cannot renew credentials; keeping the old ones");
-                Duration::ZERO
+                RENEWAL_INTERVAL_FAILING
             }
             Err(error) => {
                 latest.send_replace(Some(Err(error)));
@@ -146,8 +151,11 @@ impl FileRead for Files {
 }
 
 /// A client that is built only if a source needs one.
-#[derive(Debug, Default)]
-struct Http(tokio::sync::OnceCell<HttpClient>);
+#[derive(Debug)]
+struct Http {
+    trust: ClientOptions,
+    client: OnceCell<HttpClient>,
+}
 
 impl HttpSend for Http {
     async fn http_send(
@@ -155,10 +163,10 @@ impl HttpSend for Http {
         request: http::Request<Bytes>,
     ) -> reqsign_core::Result<http::Response<Bytes>> {
         let connect = || async {
-            let options = ClientOptions::new().with_allow_http(true);
+            let options = self.trust.clone().with_allow_http(true);
             ReqwestConnector::default().connect(&options.with_connect_timeout(CONNECT_DEADLINE))
         };
-        let client = self.0.get_or_try_init(connect).await.map_err(failure)?;
+        let client = self.client.get_or_try_init(connect).await.map_err(failure)?;
         let response = client.execute(request.map(Into::into)).await.map_err(failure)?;
         let (parts, body) = response.into_parts();
         Ok(http::Response::from_parts(parts, body.bytes().await.map_err(failure)?))

@@ -48,6 +48,11 @@ impl Rejection {
         matches!(self.code.as_str(), "ExpiredToken" | "TokenRefreshRequired")
     }
 
+    /// Whether other keys might do better.
+    pub(crate) fn blames_keys(&self) -> bool {
+        self.blames_expiry() || matches!(self.status.as_u16(), 401 | 403)
+    }
+
     fn meaning(&self, bucket: &str) -> RequestError {
         let refused = |why: &str| RequestError::Refused(format!("{why} ({self})"));
         match (self.status.as_u16(), self.code.as_str()) {
@@ -83,12 +88,20 @@ pub(crate) fn classify(error: &object_store::Error, bucket: &str) -> RequestErro
     if let Some(missing) = causes(error).find(|cause| cause.is::<NoCredentials>()) {
         return RequestError::Refused(missing.to_string());
     }
-    let root = causes(error).last().map(ToString::to_string).unwrap_or_default();
+    let root = root_cause(error);
     // A bulk delete answers 200, and reports each key's failure in its body.
     if root.contains("(code: AccessDenied)") {
         return RequestError::Refused(root);
     }
+    if root.contains("UnknownIssuer") {
+        return RequestError::Unknown(format!("{root} (to trust a private CA, set AWS_CA_BUNDLE)"));
+    }
     RequestError::Unknown(root)
+}
+
+/// What went wrong, without the layers of the library that it passed through.
+pub(crate) fn root_cause(error: &object_store::Error) -> String {
+    causes(error).last().map(ToString::to_string).unwrap_or_default()
 }
 
 fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {

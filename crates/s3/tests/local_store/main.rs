@@ -4,3 +4,4 @@ mod contract;
 mod credentials;
 mod faults;
 mod fixture;
+mod https;
