@@ -28,7 +28,7 @@ const BACKLOG: u32 = 65535;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// Where objects are kept
-    #[arg(long, value_name = "D")]
+    #[arg(long, value_name = "DIR")]
     pub dir: PathBuf,
     /// The address to serve on; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:9000")]

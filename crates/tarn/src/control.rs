@@ -123,10 +123,12 @@ async fn wait_for<T>(news: &mut watch::Receiver<News>, item: fn(&News) -> Option
 impl Daemon {
     pub(crate) fn connect(mount: &MountEntry) -> Result<Self, Failure> {
         let path = socket_folder(mount.owner).join(&mount.device);
-        let stream = net::UnixStream::connect(&path).map_err(|error| {
-            Failure::at(&path, error)
+        let stream = net::UnixStream::connect(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::ConnectionRefused => Failure::new("the mount's daemon has died")
+                .hint("Mount again, or clear the mount away with `tarn umount`."),
+            _ => Failure::at(&path, error)
                 .during("the mount's daemon cannot be reached")
-                .hint("Run this as the user who mounted the volume, in the same container.")
+                .hint("Run this as the user who mounted the volume, in the same container."),
         })?;
         let pid = peer(&stream);
         let process = pid.and_then(|pid| Some((pid, pidfd_open(pid, PidfdFlags::empty()).ok()?)));

@@ -9,6 +9,7 @@ mod metrics;
 mod mount_helper;
 mod mount_point;
 mod observer;
+mod output;
 mod progress;
 mod runtime;
 mod volume;
@@ -28,8 +29,9 @@ struct Tarn {
 }
 
 const AFTER_HELP: &str = "\
-The store and its keys come from AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,
-AWS_REGION and AWS_ALLOW_HTTP. RUST_LOG sets how much is logged.
+Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE, or the machine's role. The
+store is chosen by AWS_REGION and AWS_ENDPOINT_URL, and trusted by AWS_CA_BUNDLE or AWS_ALLOW_HTTP.
+RUST_LOG sets how much is logged.
 
 Examples:
   tarn create s3://workspaces/ws-42 --from ~/project

@@ -1,10 +1,10 @@
 //! `mount -t tarn` and fstab. `mount` runs this binary as `mount.tarn`, and it becomes `tarn mount`.
 
-use std::env;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::{env, fs};
 
 use clap::Parser;
 
@@ -27,6 +27,8 @@ const IGNORED: &[&str] = &[
     "nodev",
     "noatime",
     "nodiratime",
+    "allow_other",
+    "default_permissions",
 ];
 
 /// Mount a Tarn volume on behalf of mount(8)
@@ -73,9 +75,37 @@ pub(crate) fn run() -> Result<(), Failure> {
 
 /// Anybody can read fstab and the list of processes, so keys come from a file of their own.
 fn read_variables(path: &Path) -> Result<Vec<(String, String)>, Failure> {
-    dotenvy::from_path_iter(path).and_then(Iterator::collect).map_err(|error| match error {
-        dotenvy::Error::Io(error) => Failure::at(path, error),
-        // The library's message quotes the line, which may hold a secret.
-        _ => Failure::new("a line is not of the form NAME=VALUE").during(path.display()),
-    })
+    let text = fs::read_to_string(path).map_err(|error| Failure::at(path, error))?;
+    let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
+    // The line is not quoted, since it may hold a secret.
+    let malformed = || Failure::new("a line is not of the form NAME=VALUE").during(path.display());
+    lines.map(|line| parse_variable(line).ok_or_else(malformed)).collect()
+}
+
+/// As systemd reads it. A shell, or a library for `.env` files, would expand a `$` in a key.
+fn parse_variable(line: &str) -> Option<(String, String)> {
+    let (name, value) = line.strip_prefix("export ").unwrap_or(line).split_once('=')?;
+    let (name, value) = (name.trim(), value.trim());
+    let unquoted = ['"', '\''].iter().find_map(|&it| value.strip_prefix(it)?.strip_suffix(it));
+    let is_name =
+        !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+    is_name.then(|| (name.to_owned(), unquoted.unwrap_or(value).to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_is_taken_as_it_is_written() {
+        for (line, value) in [
+            ("KEY=a$b#c/d+e==", "a$b#c/d+e=="),
+            ("KEY=--listen 0.0.0.0:7400", "--listen 0.0.0.0:7400"),
+            ("export KEY=\"a b\"", "a b"),
+            ("KEY = 'a'", "a"),
+        ] {
+            assert_eq!(parse_variable(line), Some(("KEY".into(), value.into())));
+        }
+        assert_eq!(parse_variable("KEY: secret=="), None);
+    }
 }

@@ -1,6 +1,6 @@
 //! The directory that a command names, and whatever is mounted there.
 
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crate::failure::Failure;
 
 /// A daemon answers `statfs` from memory, so one that takes this long is paused or worse.
 const PATIENCE: Duration = Duration::from_secs(2);
+const LINKS_MAX: u32 = 8;
 
 /// Resolves a directory to mount on, and clears away what killed mounts left there.
 pub(crate) fn prepare(directory: &Path) -> Result<PathBuf, Failure> {
@@ -31,10 +32,42 @@ pub(crate) fn prepare(directory: &Path) -> Result<PathBuf, Failure> {
 
 /// The mount on `directory`.
 pub(crate) fn find(directory: &Path) -> Result<MountEntry, Failure> {
+    find_within(directory, 1)
+}
+
+/// The mount that `directory` is in.
+pub(crate) fn find_around(directory: &Path) -> Result<MountEntry, Failure> {
+    find_within(directory, usize::MAX)
+}
+
+fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
     let resolved = tarn_fuse::resolve(directory).map_err(|error| Failure::at(directory, error))?;
-    MountEntry::at(&resolved)?.ok_or_else(|| {
+    let found = resolved.ancestors().take(levels).find_map(|it| MountEntry::at(it).transpose());
+    found.transpose()?.ok_or_else(|| {
         Failure::new(format!("no volume is mounted at {}", directory.display()))
             .hint("`findmnt -t fuse.tarn` lists the mounts.")
+    })
+}
+
+/// Makes `path` absolute, and checks that a mount on `mount_point` would not cover it. A daemon
+/// that used a file in its own mount would wait for itself, and could not even be killed.
+pub(crate) fn outside(mount_point: &Path, path: &Path) -> Result<PathBuf, Failure> {
+    let path = path::absolute(path).map_err(|error| Failure::at(path, error))?;
+    if leads_into(mount_point, &path, LINKS_MAX) {
+        return Err(Failure::new(format!("{} would be inside the mount", path.display()))
+            .hint("Keep the cache, the pid file and the AWS files outside the mount point."));
+    }
+    Ok(path)
+}
+
+/// A link may dangle until the mount is there, so those that do are followed by hand.
+fn leads_into(mount_point: &Path, path: &Path, links_left: u32) -> bool {
+    path.ancestors().any(|part| match (part.canonicalize(), part.read_link()) {
+        (Ok(real), _) => real.starts_with(mount_point),
+        (_, Ok(target)) if links_left > 0 => {
+            leads_into(mount_point, &part.with_file_name(target), links_left - 1)
+        }
+        _ => false,
     })
 }
 

@@ -1,9 +1,10 @@
 //! From a volume's URL and the environment to the store, and to what a mount needs.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
 use tarn_fs::{KernelCache, Setup};
 use tarn_host::HostRef;
@@ -22,13 +23,22 @@ pub(crate) struct NetworkArgs {
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
     /// Tell them to connect to this HOST[:PORT] [default: the address that faces the store]
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_advertised)]
     advertise: Option<String>,
 }
 
 impl NetworkArgs {
     pub(crate) fn at(address: SocketAddr) -> Self {
         Self { listen: Some(address), advertise: None }
+    }
+}
+
+/// A mistake here would show only on other machines, and only once this mount is their steward.
+fn parse_advertised(text: &str) -> Result<String, &'static str> {
+    let has_valid_port = |address: Authority| address.port().is_some() || address.host() == text;
+    match text.parse::<IpAddr>().is_ok() || text.parse().is_ok_and(has_valid_port) {
+        true => Ok(text.to_owned()),
+        false => Err("it is not of the form HOST or HOST:PORT"),
     }
 }
 

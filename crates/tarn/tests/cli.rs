@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -205,4 +206,27 @@ fn umount_ends_a_daemon_whose_mount_has_a_copy() {
     succeed(Command::new("mount").arg("--bind").args([mount.path(), &copy]));
     mount.unmount();
     succeed(testbed.tarn().arg("umount").arg(&copy));
+}
+
+#[test]
+fn a_daemon_keeps_none_of_its_files_in_its_own_mount() {
+    let testbed = Testbed::with_volume(TARN);
+    symlink("tree/not there yet", testbed.scratch().join("link")).unwrap();
+    let mut linked = mount_command(&testbed, VOLUME, "tree");
+    linked.args(["--pid-file", "link/pid"]);
+    let mut homely = mount_command(&testbed, VOLUME, "tree");
+    homely.env_remove("AWS_ACCESS_KEY_ID").env("HOME", testbed.scratch().join("tree"));
+    for mut command in [linked, homely] {
+        let said = refusal(&testbed, &mut command);
+        assert!(said.contains("would be inside the mount"), "{said}");
+    }
+}
+
+#[test]
+fn a_reader_that_has_seen_enough() {
+    let testbed = Testbed::with_volume(TARN);
+    for arguments in [["fsck", VOLUME], ["status", VOLUME], ["completions", "bash"]] {
+        let (_, unread) = std::io::pipe().unwrap();
+        succeed(testbed.tarn().args(arguments).stdout(unread));
+    }
 }

@@ -28,7 +28,7 @@ fn a_volume_is_checked_exported_and_destroyed_without_touching_its_neighbours() 
 
     assert!(fails(&["destroy", VOLUME]).contains("--yes"));
     run(&["destroy", VOLUME, "--yes"]);
-    assert!(fails(&["fsck", VOLUME]).contains("there is no such volume"));
+    assert!(fails(&["fsck", VOLUME]).contains("there is no volume there"));
     for url in &neighbours {
         run(&["fsck", url, "--data"]);
     }

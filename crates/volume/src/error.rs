@@ -10,7 +10,7 @@ use tarn_upkeep::UpkeepError;
 #[derive(Debug, thiserror::Error)]
 pub enum VolumeError {
     /// There is no volume there.
-    #[error("there is no such volume")]
+    #[error("there is no volume there")]
     Missing,
     /// The head cannot be used.
     #[error(transparent)]

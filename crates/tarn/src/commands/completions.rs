@@ -1,12 +1,10 @@
 //! `tarn completions`
 
-use std::io::{self, Write};
-
 use clap::CommandFactory;
 use clap_complete::Shell;
 
-use crate::Tarn;
 use crate::failure::Failure;
+use crate::{Tarn, output};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -21,5 +19,5 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { shell }: Args) -> Result<(), Failure> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Tarn::command(), "tarn", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    output::print(String::from_utf8_lossy(&script).lines().map(String::from))
 }

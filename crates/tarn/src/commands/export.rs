@@ -8,7 +8,7 @@ use tarn_volume::Exported;
 
 use crate::failure::Failure;
 use crate::volume::Volume;
-use crate::{progress, runtime};
+use crate::{output, progress, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -38,7 +38,7 @@ async fn export(Args { url, dir }: &Args) -> Result<(), Failure> {
         return Ok(());
     }
     problems.dedup();
-    problems.iter().for_each(|problem| println!("Problem: {problem}"));
-    lost.iter().for_each(|path| println!("Left out: {}", path.display()));
+    output::print(problems.iter().map(|problem| format!("Problem: {problem}")))?;
+    output::print(lost.iter().map(|path| format!("Left out: {}", path.display())))?;
     Err(Failure::new("it is damaged").hint(format!("What could be read is in {}.", dir.display())))
 }

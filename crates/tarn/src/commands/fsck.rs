@@ -5,8 +5,8 @@ use tarn_s3::VolumeUrl;
 use tarn_volume::{Depth, Report};
 
 use crate::failure::Failure;
-use crate::runtime;
 use crate::volume::Volume;
+use crate::{output, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -24,13 +24,12 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
     let report = runtime::on_few_cores(check(&args))
         .map_err(|failure| failure.during(format!("cannot check {}", args.url)))?;
-    show(&report);
+    show(&report)?;
     if !report.problems.is_empty() {
         return Err(Failure::new(format!("{} is damaged", args.url))
             .hint("`tarn export` rescues the files that can still be read."));
     }
-    println!("{} is sound.", args.url);
-    Ok(())
+    output::print([format!("{} is sound.", args.url)])
 }
 
 async fn check(Args { url, data }: &Args) -> Result<Report, Failure> {
@@ -38,18 +37,20 @@ async fn check(Args { url, data }: &Args) -> Result<Report, Failure> {
     Ok(tarn_volume::fsck(host, store, if *data { Depth::Data } else { Depth::Metadata }).await?)
 }
 
-fn show(report: &Report) {
-    for (object, size) in &report.leaks {
-        println!("Leaked: {object} ({}), which the next sweep deletes", HumanBytes(*size));
-    }
-    for problem in &report.problems {
-        println!("Problem: {problem}");
-    }
+fn show(report: &Report) -> Result<(), Failure> {
+    output::print(report.leaks.iter().map(|(object, size)| {
+        format!("Leaked: {object} ({}), which the next sweep deletes", HumanBytes(*size))
+    }))?;
+    output::print(report.problems.iter().map(|problem| format!("Problem: {problem}")))?;
     let [files, directories, orphans, objects, unfolded] =
         [report.files, report.directories, report.orphans, report.objects, report.unfolded_batches]
             .map(HumanCount);
     let [in_files, live, stored] =
         [report.file_bytes, report.live_bytes, report.stored_bytes].map(HumanBytes);
-    println!("Tree: {files} files ({in_files}), {directories} directories, {orphans} orphans");
-    println!("Store: {objects} objects ({stored}), {live} live, {unfolded} batches not yet folded");
+    output::print([
+        format!("Tree: {files} files ({in_files}), {directories} directories, {orphans} orphans"),
+        format!(
+            "Store: {objects} objects ({stored}), {live} live, {unfolded} batches not yet folded"
+        ),
+    ])
 }

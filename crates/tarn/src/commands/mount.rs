@@ -3,22 +3,23 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{env, fs, path, process};
+use std::{env, fs, process};
 
 use bytesize::ByteSize;
 use sd_notify::NotifyState;
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
-use tarn_s3::VolumeUrl;
+use tarn_s3::{S3Config, VolumeUrl};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::control::Control;
 use crate::daemon::{self, Parent};
 use crate::failure::Failure;
+use crate::mount_point::{self, outside};
 use crate::observer::Observer;
 use crate::volume::{NetworkArgs, Volume};
-use crate::{metrics, mount_point, runtime};
+use crate::{metrics, runtime};
 
 /// As long as a mount waits for any other first answer from the store.
 const PERMISSION_PATIENCE: Duration = Duration::from_secs(4);
@@ -35,16 +36,16 @@ pub(crate) struct Args {
     /// Where to mount it
     dir: PathBuf,
     /// Where to cache what is read [default: /var/cache/tarn, or ~/.cache/tarn]
-    #[arg(long, value_name = "D")]
+    #[arg(long, value_name = "DIR")]
     cache_dir: Option<PathBuf>,
     /// The most to keep there, in bytes or as in 500MB or 2GiB; 0 caches in memory alone
-    #[arg(long, value_name = "N", default_value = "2GiB")]
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     cache_size: ByteSize,
     /// Write the daemon's process id here once the mount is usable
-    #[arg(long, value_name = "F")]
+    #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
     /// Append the daemon's log here [default: /var/log/tarn.log, or ~/.local/state/tarn.log]
-    #[arg(long, value_name = "F", conflicts_with = "foreground")]
+    #[arg(long, value_name = "FILE", conflicts_with = "foreground")]
     log_file: Option<PathBuf>,
     /// Serve from this process, and log to standard error
     #[arg(long)]
@@ -133,6 +134,9 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         volume.store = volume.store.frugal();
     }
     let directory = mount_point::prepare(&args.dir)?;
+    for file in S3Config::from_env().files_of_keys() {
+        outside(&directory, &file)?;
+    }
     let disk_cache = match args.cache_dir.clone().or_else(default_cache_dir) {
         Some(path) if args.cache_size.0 > 0 => {
             Some((outside(&directory, &path)?, args.cache_size.0))
@@ -199,16 +203,6 @@ fn default_cache_dir() -> Option<PathBuf> {
         true => Some("/var/cache/tarn".into()),
         false => Some(env::home_dir()?.join(".cache/tarn")),
     }
-}
-
-/// Makes `path` absolute. A daemon that used a file in its own mount would wait for itself.
-fn outside(mount_point: &Path, path: &Path) -> Result<PathBuf, Failure> {
-    let path = path::absolute(path).map_err(|error| Failure::at(path, error))?;
-    if path.starts_with(mount_point) {
-        return Err(Failure::new(format!("{} would be inside the mount", path.display()))
-            .hint("Keep --cache-dir and --pid-file outside the mount point."));
-    }
-    Ok(path)
 }
 
 /// By renaming, so that a script which polls for the file never reads half of it.

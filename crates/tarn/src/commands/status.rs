@@ -13,7 +13,7 @@ use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::observer::{Question, Sample};
 use crate::volume::{NetworkArgs, Volume};
-use crate::{mount_point, runtime};
+use crate::{mount_point, output, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -23,7 +23,7 @@ Examples:
   tarn status /mnt/ws-42
   tarn status s3://workspaces/ws-42 --json | jq -r '.mounts[].address'")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME, or a directory where it is mounted
+    /// The volume, as s3://BUCKET/VOLUME, or a directory in a mount of it
     #[arg(value_name = "URL|DIR")]
     target: String,
     /// Print one JSON object
@@ -43,8 +43,7 @@ pub(crate) fn run(Args { target, json }: Args) -> Result<(), Failure> {
         false => ask_daemon(Path::new(&target)),
     };
     let status = status.map_err(|failure| failure.during(format!("cannot inspect {target}")))?;
-    println!("{}", if json { status.json() } else { status.text() });
-    Ok(())
+    output::print([if json { status.json() } else { status.text() }])
 }
 
 async fn ask_store(url: &str) -> Result<Status, Failure> {
@@ -56,7 +55,7 @@ async fn ask_store(url: &str) -> Result<Status, Failure> {
 }
 
 fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
-    let entry = mount_point::find(directory)?;
+    let entry = mount_point::find_around(directory)?;
     let census: Result<Census, String> = Daemon::connect(&entry)?.ask(Question::Census)?;
     let Sample { vitals, .. } = Daemon::connect(&entry)?.ask(Question::Sample)?;
     let census = census.map_err(|failure| {

@@ -27,10 +27,10 @@ Examples:
   tarn top /mnt/ws-42
   tarn top /mnt/ws-42 --interval 10 --count 1 >> report.txt")]
 pub(crate) struct Args {
-    /// Where the volume is mounted
+    /// A directory in the mount
     dir: PathBuf,
-    /// Seconds between two screens
-    #[arg(long, value_name = "S", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    /// The time between two screens
+    #[arg(long, value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     interval: u64,
     /// Stop after this many screens
     #[arg(long, value_name = "N")]
@@ -42,7 +42,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 fn show(Args { dir, interval, count }: &Args) -> Result<(), Failure> {
-    let entry = mount_point::find(dir)?;
+    let entry = mount_point::find_around(dir)?;
     let sample = || Daemon::connect(&entry)?.ask::<Sample>(Question::Sample);
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     let mut before = sample()?;
