@@ -3,6 +3,11 @@
 //! They run in a process of their own, so that they can be paused and killed like any other.
 
 mod calls;
+mod locking;
+mod mapping;
+mod nests;
+mod reading;
+mod steps;
 mod walk;
 mod workload;
 
@@ -17,14 +22,34 @@ use fastrand::Rng;
 
 use crate::history::{Action, OperationId, Outcome, Recorder, SessionId};
 use calls::Caller;
-use workload::Workload;
+use workload::{Pace, Workload};
 
 const EVERYDAY_THREADS: usize = 4;
+const PACED_THREADS: u32 = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than the store outage that a mount must outlive.
 const FAILING_UNTIL_LOST: Duration = Duration::from_secs(12);
 /// Lower numbers belong to the process that mounts and unmounts.
 const FIRST_SEQUENCE: u64 = 10;
+
+/// What a mount's programs do besides the everyday work.
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct Load {
+    /// Adds attributes, hard links, moves of directories, truncation, mappings and more.
+    #[arg(long)]
+    pub varied: bool,
+    /// Adds this many changes of metadata a second on each mount that writes.
+    #[arg(long, default_value_t = 0)]
+    pub pace: u32,
+}
+
+impl Load {
+    pub(crate) fn flags(self) -> impl Iterator<Item = String> {
+        self.varied.then(|| "--varied".into()).into_iter().chain([format!("--pace={}", self.pace)])
+    }
+}
+
+type Role = Box<dyn FnMut(&mut Workload, &mut Caller) + Send>;
 
 #[derive(clap::Args)]
 pub(crate) struct Client {
@@ -36,26 +61,24 @@ pub(crate) struct Client {
     node: u32,
     #[arg(long)]
     session: u32,
+    /// The mount comes back by itself, so it is never given up.
+    #[arg(long)]
+    rejoins: bool,
 }
 
 impl Client {
     /// Runs the workload until stdin closes. Prints a line if the mount seems lost for good.
-    pub(crate) fn work(&self, nodes: u32, seed: u64) -> Result<()> {
+    pub(crate) fn work(&self, nodes: u32, seed: u64, load: Load) -> Result<()> {
         // A caller that dies during a write may rightly leave half of it, which looks like a tear.
         // SAFETY: ignoring a signal installs no handler.
         unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
         let recorder = self.recorder()?;
         let mut seeds = Rng::with_seed(seed ^ self.first_id().0);
         let running = AtomicBool::new(true);
-        let mut roles =
-            vec![Workload::everyday as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS];
         let is_writer = self.node < nodes;
-        if is_writer {
-            roles.extend([Workload::bulk, Workload::locking]);
-        }
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
         thread::scope(|scope| {
-            for role in roles {
+            for mut role in roles(load, is_writer) {
                 let mut workload = Workload::new(self.node, nodes, seeds.fork());
                 let (mut caller, running) = (Caller::new(&self.mount, &recorder), &running);
                 scope.spawn(move || {
@@ -85,6 +108,7 @@ impl Client {
             if caller.call(path, Action::Probe) == Outcome::Done {
                 failing_since = None;
             } else if failing_since.get_or_insert_with(Instant::now).elapsed() > FAILING_UNTIL_LOST
+                && !self.rejoins
             {
                 return println!("lost");
             }
@@ -99,4 +123,29 @@ impl Client {
     fn recorder(&self) -> Result<Recorder> {
         Recorder::open(&self.history, self.first_id())
     }
+}
+
+/// What each thread does, over and over.
+fn roles(load: Load, is_writer: bool) -> Vec<Role> {
+    let mut steps = vec![Workload::everyday as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS];
+    if is_writer {
+        steps.extend([Workload::bulk, Workload::locking]);
+    }
+    if load.varied {
+        steps.extend([
+            Workload::varied,
+            Workload::varied,
+            Workload::rewriting,
+            Workload::lingering,
+        ]);
+        if is_writer {
+            steps.push(Workload::sharing);
+        }
+    }
+    let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
+    for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {
+        let mut pace = Pace::new(f64::from(load.pace) / f64::from(PACED_THREADS));
+        roles.push(Box::new(move |workload, caller| workload.paced(caller, &mut pace)));
+    }
+    roles
 }

@@ -2,8 +2,10 @@
 //!
 //! A history is a set of files of JSON lines. It is all that the judge ever sees.
 
+mod action;
 mod load;
 mod recorder;
+mod saving;
 
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -11,6 +13,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::content::Piece;
+pub(crate) use action::{Action, CONTESTED, Commit, EntryKind, Lock, Manner, Mode, NESTED, Shrink};
 pub(crate) use load::{History, parent, split};
 pub(crate) use recorder::Recorder;
 
@@ -57,111 +60,10 @@ impl OperationId {
     }
 }
 
-/// The call whose success ends a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Commit {
-    /// The namespace call itself: visible everywhere, but not promised to survive a crash.
-    Bare,
-    Close,
-    /// Of the file, or for a change to a name, of its directories.
-    Fsync,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum EntryKind {
-    File,
-    Directory,
-    Symlink,
-}
-
-/// A short run of system calls on one path.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Action {
-    /// One `pwrite` of `size` bytes at `slot * size`, perhaps while another thread closes dups.
-    Overwrite {
-        slot: u64,
-        size: u64,
-        commit: Commit,
-        closing_dups: bool,
-    },
-    /// Writes and closes `staging/ID`, then renames it over the path.
-    Replace {
-        size: u64,
-        commit: Commit,
-    },
-    /// One `write` under `O_APPEND`.
-    Append {
-        size: u64,
-        commit: Commit,
-    },
-    /// Creates the file with `O_EXCL`, writes it and closes it.
-    Claim {
-        size: u64,
-    },
-    /// Takes a lock, reads the file, overwrites it, and fsyncs before unlocking.
-    Update {
-        size: u64,
-        flock: bool,
-    },
-    /// Sets the mtime to the operation's id.
-    Stamp {
-        commit: Commit,
-    },
-    Create {
-        kind: EntryKind,
-        commit: Commit,
-    },
-    Remove {
-        kind: EntryKind,
-        commit: Commit,
-    },
-    Move {
-        to: String,
-        commit: Commit,
-    },
-    Read,
-    Stat,
-    List,
-    /// An fsync of a clean file, or of the root, that has been open since the session began.
-    Probe,
-    Mount,
-    Unmount,
-}
-
-impl Action {
-    /// How the action ends, if it is a change or an fsync.
-    pub(crate) fn commit(&self) -> Option<Commit> {
-        match *self {
-            Self::Overwrite { commit, .. }
-            | Self::Replace { commit, .. }
-            | Self::Append { commit, .. }
-            | Self::Stamp { commit }
-            | Self::Create { commit, .. }
-            | Self::Remove { commit, .. }
-            | Self::Move { commit, .. } => Some(commit),
-            Self::Claim { .. } => Some(Commit::Close),
-            Self::Update { .. } | Self::Probe => Some(Commit::Fsync),
-            Self::Read | Self::Stat | Self::List | Self::Mount | Self::Unmount => None,
-        }
-    }
-
-    /// How many bytes it writes, if any.
-    pub(crate) fn size(&self) -> Option<u64> {
-        match *self {
-            Self::Overwrite { size, .. }
-            | Self::Replace { size, .. }
-            | Self::Append { size, .. }
-            | Self::Claim { size }
-            | Self::Update { size, .. } => Some(size),
-            _ => None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Done,
-    /// `EEXIST`, so nothing changed.
+    /// `EEXIST` or `ENOTEMPTY`, so nothing changed.
     Exists,
     /// `ENOENT`, so nothing changed.
     Absent,
@@ -169,6 +71,7 @@ pub(crate) enum Outcome {
     Attributes {
         size: u64,
         modified_ns: u64,
+        links: u64,
     },
     Names(Vec<String>),
     /// Any other error. A change may or may not take effect, now or later.
@@ -207,6 +110,19 @@ pub(crate) struct Fault {
     pub ended: Time,
 }
 
+impl Fault {
+    /// A fault is recorded as ended just before it is undone, and retries take a moment to notice.
+    const AFTERMATH: Time = 2 * SECOND;
+
+    pub(crate) fn strikes(&self, operation: &Operation) -> bool {
+        self.kind == FaultKind::Outage || self.nodes.contains(&operation.node())
+    }
+
+    pub(crate) fn touches(&self, from: Time, until: Time) -> bool {
+        self.began <= until && from <= self.ended + Self::AFTERMATH
+    }
+}
+
 /// A check made on the spot, because it needs more than a mount's answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Subject {
@@ -215,6 +131,8 @@ pub(crate) enum Subject {
     Process,
     /// Damage that failed a read was named in the log and found by fsck.
     Damage,
+    /// An interrupted import left the whole volume or none.
+    Import,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,6 +161,10 @@ pub(crate) struct Operation {
     pub path: String,
     pub action: Action,
     pub outcome: Outcome,
+    /// Its own close or fsync told the caller that the change will survive a crash.
+    pub confirmed: bool,
+    /// That, or a later call on the same mount answered for it.
+    pub saved: bool,
 }
 
 impl Operation {
@@ -255,14 +177,13 @@ impl Operation {
         matches!(self.outcome, Outcome::Done | Outcome::Contents(_))
     }
 
-    /// The caller was told that the change will survive a crash.
-    pub(crate) fn is_durable(&self) -> bool {
-        self.succeeded() && self.action.commit().is_some_and(|commit| commit != Commit::Bare)
-    }
-
     /// The change was not refused, so it happened or may have.
     pub(crate) fn may_have_happened(&self) -> bool {
         !matches!(self.outcome, Outcome::Exists | Outcome::Absent)
+    }
+
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        self.start <= other.end && other.start <= self.end
     }
 
     /// The change took effect by this time, if ever.
@@ -284,7 +205,7 @@ impl fmt::Display for Clock {
 
 impl fmt::Display for Operation {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, start, end, path, action, outcome } = self;
+        let Self { id, start, end, path, action, outcome, .. } = self;
         let SessionId { node, number } = id.session();
         write!(out, "#{} node{node}-session{number} {}..{} ", id.0, Clock(*start), Clock(*end))?;
         write!(out, "{action:?} {path} -> {:.400}", format!("{outcome:?}"))

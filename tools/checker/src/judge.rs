@@ -6,8 +6,10 @@
 mod appends;
 mod contents;
 mod exclusion;
+mod links;
 mod liveness;
 mod names;
+mod nests;
 mod register;
 #[cfg(test)]
 mod tests;
@@ -40,6 +42,8 @@ pub(crate) fn judge(history: &History) -> Verdict {
     contents::check(&case, &mut verdict);
     appends::check(&case, &mut verdict);
     names::check(&case, &mut verdict);
+    links::check(&case, &mut verdict);
+    nests::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
     liveness::check(&case, &mut verdict);
     verdict

@@ -52,6 +52,8 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         seed: u64,
         #[command(flatten)]
+        load: client::Load,
+        #[command(flatten)]
         place: standalone::Place,
     },
     /// Notes a cut or an outage that was injected from outside. Kills and pauses are inferred.
@@ -101,6 +103,8 @@ enum Command {
         nodes: u32,
         #[arg(long)]
         seed: u64,
+        #[command(flatten)]
+        load: client::Load,
     },
     #[command(hide = true)]
     Walk(client::Client),
@@ -112,8 +116,8 @@ fn main() -> Result<ExitCode> {
         Command::Run { scenarios, options, evidence } => {
             return suite::run(&scenarios, &options, &evidence).map(exit_code);
         }
-        Command::Record { index, nodes, seconds, seed, place } => {
-            standalone::record(place.machine(index)?, nodes, seed, seconds)?;
+        Command::Record { index, nodes, seconds, seed, load, place } => {
+            standalone::record(place.machine(index)?, nodes, seed, load, seconds)?;
         }
         Command::Fault { kind, nodes, from, until, slack, history } => {
             let time = |seconds: f64| (seconds * SECOND as f64) as Time;
@@ -140,7 +144,7 @@ fn main() -> Result<ExitCode> {
         Command::Rig { scenario, evidence, scratch, options } => {
             rig::play(suite::find(&scenario)?, &options, &evidence, &scratch)?;
         }
-        Command::Work { client, nodes, seed } => client.work(nodes, seed)?,
+        Command::Work { client, nodes, seed, load } => client.work(nodes, seed, load)?,
         Command::Walk(client) => client.walk()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -2,13 +2,14 @@
 
 use std::io::Read;
 use std::process::Child;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 
+use crate::client::Load;
 use crate::process::POLL_INTERVAL;
 use crate::session::{Machine, PATIENCE, Session};
 
@@ -23,7 +24,11 @@ pub(crate) enum Order {
         label: String,
         then: Interlude,
     },
-    Unmount,
+    /// Sends the daemon's id, if asked, just as the unmount begins.
+    Unmount(Option<Sender<u32>>),
+    Terminate {
+        label: String,
+    },
     /// Lets the programs finish, so that a hang shows, and then kills the daemon.
     FinishAndKill,
 }
@@ -38,6 +43,7 @@ pub(crate) struct Node {
     pub machine: Machine,
     pub nodes: u32,
     pub seed: u64,
+    pub load: Load,
     /// Set while the node is mounted.
     pub processes: Mutex<Option<Processes>>,
 }
@@ -51,14 +57,16 @@ impl Node {
             match orders.recv_timeout(REMOUNT_DELAY) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Ok(Order::Kill { then, .. }) => then(&self.machine)?,
-                Ok(Order::Unmount | Order::FinishAndKill) | Err(RecvTimeoutError::Timeout) => {}
+                Ok(_) | Err(RecvTimeoutError::Timeout) => {}
             }
         }
     }
 
     fn serve(&self, mut session: Session, orders: &Receiver<Order>) -> Result<()> {
-        let (nodes, seed) = (self.nodes.to_string(), self.seed.to_string());
-        let mut client = session.spawn_client(&["work", "--nodes", &nodes, "--seed", &seed])?;
+        let mut verb =
+            vec!["work".into(), format!("--nodes={}", self.nodes), format!("--seed={}", self.seed)];
+        verb.extend(self.load.flags());
+        let mut client = session.spawn_client(&verb)?;
         *self.processes.lock() =
             Some(Processes { daemon: session.daemon_id(), client: client.id() });
         let order = await_order(&mut session, &mut client, orders);
@@ -68,8 +76,12 @@ impl Node {
                 session.kill(Some(client), Some(&label));
                 return then(&self.machine);
             }
-            Order::Unmount if session.finish_client(&mut client, PATIENCE) => session.unmount(),
-            Order::Unmount => session.kill(Some(client), Some("kill of a hung mount")),
+            Order::Terminate { label } => session.terminate(client, &label),
+            Order::Unmount(waiting) if session.finish_client(&mut client, PATIENCE) => {
+                waiting.map(|waiting| waiting.send(session.daemon_id()));
+                session.unmount();
+            }
+            Order::Unmount(_) => session.kill(Some(client), Some("kill of a hung mount")),
             Order::FinishAndKill => {
                 session.finish_client(&mut client, PATIENCE);
                 session.kill(Some(client), Some("kill at the end"));
@@ -86,7 +98,7 @@ fn await_order(session: &mut Session, client: &mut Child, orders: &Receiver<Orde
     loop {
         match orders.recv_timeout(POLL_INTERVAL) {
             Ok(order) => return order,
-            Err(RecvTimeoutError::Disconnected) => return Order::Unmount,
+            Err(RecvTimeoutError::Disconnected) => return Order::Unmount(None),
             Err(RecvTimeoutError::Timeout) if session.has_died() || gave_up.is_finished() => {
                 let label = "kill of a mount that had failed for good".into();
                 return Order::Kill { label, then: Box::new(|_| Ok(())) };

@@ -4,7 +4,9 @@
 //! clears everything away however it ends.
 
 mod cache;
+mod container;
 mod damage;
+mod imports;
 mod nemesis;
 mod network;
 mod store;
@@ -19,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::history::{Recorder, SURVEYOR};
 use crate::node::Node;
-use crate::scenario::Scenario;
+use crate::scenario::{Finale, Scenario};
 use crate::session::Machine;
 use crate::survey::survey;
 use crate::volume::Volume;
@@ -56,6 +58,7 @@ pub(crate) fn play(
     let count = writers + scenario.readers;
     let mut random = Rng::with_seed(options.seed);
     network::build(count)?;
+    let container = scenario.contained.then(|| container::build(scratch)).transpose()?;
     let store = Store::start(&options.tarn, &scratch.join("store"), &evidence.join("store.log"))?;
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
     volume.run("create", &[])?;
@@ -65,20 +68,33 @@ pub(crate) fn play(
         evidence: evidence.into(),
         scratch: scratch.into(),
         launcher: Vec::new(),
+        process_namespace: None,
         mount_flags: vec!["--listen".into(), format!("{}:0", network::HUB_ADDRESS)],
     };
     let mut nodes = Vec::new();
     for node in 0..count {
         let mut launcher = network::launcher(node);
+        if container.is_some() {
+            launcher.extend(container::LAUNCHER.map(String::from));
+        }
         if scenario.skewed_clocks {
             launcher.extend(skewed_clock(random.i32(-6..=6))?);
         }
-        let mount_flags = vec!["--listen".into(), format!("{}:0", network::address(node))];
-        let machine = Machine { node, launcher, mount_flags, ..surveyor.clone() };
+        let mut mount_flags = vec!["--listen".into(), format!("{}:0", network::address(node))];
+        let flags = if node < writers { scenario.writer_flags } else { scenario.reader_flags };
+        mount_flags.extend(flags[node as usize % flags.len()].split_whitespace().map(String::from));
+        let machine = Machine {
+            node,
+            launcher,
+            mount_flags,
+            process_namespace: container.clone(),
+            ..surveyor.clone()
+        };
         nodes.push(Node {
             machine,
             nodes: writers,
             seed: options.seed,
+            load: scenario.load,
             processes: Mutex::new(None),
         });
     }
@@ -96,10 +112,11 @@ pub(crate) fn play(
         running.into_iter().try_for_each(|node| node.join().expect("a node panicked"))
     })?;
     survey(&surveyor)?;
-    if scenario.damage {
-        damage::try_each_kind(&store, &surveyor, &recorder, &mut random)?;
+    match scenario.finale {
+        Some(Finale::Damage) => damage::try_each_kind(&store, &surveyor, &recorder, &mut random),
+        Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// A launcher that moves a process's wall clock, and leaves its monotonic clocks alone.

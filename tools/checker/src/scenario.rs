@@ -1,68 +1,22 @@
 //! The named scenarios: how many mounts, for how long, under which faults.
 
+mod strike;
+mod tracks;
+
+use crate::client::Load;
 use crate::judge::Promise;
-use Cache::{Corrupted, Deleted, Full, Kept};
-use Direction::{Both, Inbound, Outbound};
-use Scope::{Caller, Daemon, Everything};
-use Strike::{Cleanup, Cut, Flaky, Kill, KillDuringCleanup, Outage, Pause, Restart};
+use Cache::{Corrupted, Deleted};
+use Scope::{Daemon, Everything};
+use Strike::{Cleanup, Kill, Outage, Pause, Restart};
 use Target::{All, Any, Steward};
+pub(crate) use strike::{Blow, Cache, Direction, Party, Remote, Scope, Strike, Target};
+use tracks::*;
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Target {
-    Any,
-    Steward,
-    All,
-}
-
-/// What a killed mount finds on its disk when it returns.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Cache {
-    Kept,
-    Deleted,
-    Corrupted,
-    Full,
-}
-
-/// Which of a node's processes are paused.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Scope {
-    Daemon,
-    Caller,
-    Everything,
-}
-
-/// What a node is cut off from.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Remote {
-    Peers,
-    Store,
-    Everyone,
-}
-
-/// Which packets a cut drops.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Direction {
-    Inbound,
-    Outbound,
-    Both,
-}
-
-/// One fault. A number is its length in seconds.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Strike {
-    Kill(Target, Cache),
-    /// A clean unmount and a new mount.
-    Restart(Target),
-    /// `tarn gc` runs meanwhile.
-    Pause(Target, Scope, u64),
-    Cut(Target, Remote, Direction, u64),
-    /// Turns on this setting of the store.
-    Outage(&'static str, u64),
-    /// Sets this rate in the store.
-    Flaky(&'static str, f64, u64),
-    Cleanup,
-    /// Kills `tarn gc` and the steward in the middle of a pass.
-    KillDuringCleanup,
+/// What follows the survey.
+#[derive(Clone, Copy)]
+pub(crate) enum Finale {
+    Damage,
+    Imports,
 }
 
 pub(crate) struct Scenario {
@@ -77,61 +31,32 @@ pub(crate) struct Scenario {
     /// The mean calm before each strike, and the calm after the last.
     pub calm_seconds: u64,
     pub skewed_clocks: bool,
-    /// Ends by damaging stored objects.
-    pub damage: bool,
+    pub load: Load,
+    /// Flags of `tarn mount`. The nodes take turns at each list.
+    pub writer_flags: &'static [&'static str],
+    pub reader_flags: &'static [&'static str],
+    /// The programs are outside the daemons' process-id namespace.
+    pub contained: bool,
+    pub finale: Option<Finale>,
     /// The run fails if it never puts one of these to the test.
     pub must_test: &'static [Promise],
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 8] =
-    ["calm", "kills", "zombie", "pauses", "cuts", "store", "damage", "readers"];
-
-const KILLS: &[Strike] = &[
-    Kill(Any, Deleted),
-    Kill(Any, Corrupted),
-    Kill(Steward, Full),
-    Kill(Steward, Kept),
-    Kill(All, Deleted),
-    KillDuringCleanup,
-    Restart(Steward),
+pub(crate) const SHORT_SET: [&str; 12] = [
+    "calm",
+    "kills",
+    "zombie",
+    "pauses",
+    "cuts",
+    "store",
+    "damage",
+    "readers",
+    "variety",
+    "flags",
+    "handovers",
+    "imports",
 ];
-const SHORT_PAUSES: &[Strike] = &[
-    Pause(Any, Daemon, 1),
-    Pause(Steward, Everything, 1),
-    Pause(Any, Caller, 5),
-    Pause(Any, Everything, 5),
-    Pause(Steward, Daemon, 5),
-    Pause(All, Daemon, 5),
-];
-const LONG_PAUSES: &[Strike] = &[
-    Pause(Any, Daemon, 40),
-    Pause(Any, Caller, 40),
-    Pause(Steward, Everything, 40),
-    Pause(All, Everything, 40),
-];
-const SHORT_CUTS: &[Strike] = &[
-    Cut(Any, Remote::Peers, Inbound, 8),
-    Cut(Any, Remote::Store, Both, 8),
-    Cut(Steward, Remote::Peers, Outbound, 8),
-    Cut(Steward, Remote::Everyone, Both, 15),
-];
-const LONG_CUTS: &[Strike] = &[
-    Cut(Any, Remote::Peers, Both, 40),
-    Cut(Any, Remote::Store, Inbound, 40),
-    Cut(Any, Remote::Everyone, Outbound, 40),
-    Cut(Steward, Remote::Peers, Both, 40),
-    Cut(Steward, Remote::Store, Both, 40),
-];
-const FLAKY_STORE: &[Strike] = &[
-    Flaky("throttle_rate", 0.5, 8),
-    Flaky("lost_reply_rate", 0.2, 8),
-    Flaky("late_write_rate", 0.2, 8),
-    Flaky("error_rate", 0.2, 4),
-    Flaky("conflict_rate", 0.2, 4),
-    Flaky("tail_rate", 0.05, 4),
-];
-const SHORT_OUTAGES: &[Strike] = &[Outage("down", 10), Outage("silent", 10)];
 
 const USUAL: Scenario = Scenario {
     name: "",
@@ -141,9 +66,27 @@ const USUAL: Scenario = Scenario {
     rounds: 1,
     calm_seconds: 6,
     skewed_clocks: false,
-    damage: false,
+    load: Load { varied: false, pace: 0 },
+    writer_flags: &[""],
+    reader_flags: &[""],
+    contained: false,
+    finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
 };
+
+const VARIED: Scenario = Scenario {
+    load: Load { varied: true, pace: 20 },
+    must_test: &[
+        Promise::Durable,
+        Promise::Visible,
+        Promise::Intact,
+        Promise::Moves,
+        Promise::Links,
+    ],
+    ..USUAL
+};
+const MIXED_FLAGS: &[&str] =
+    &["--async-close", "--rejoin", "--async-close --rejoin", "--no-kernel-cache --frugal"];
 
 pub(crate) const SCENARIOS: &[Scenario] = &[
     Scenario {
@@ -175,7 +118,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         mounts: 2,
         tracks: &[&[Cleanup]],
         calm_seconds: 3,
-        damage: true,
+        finale: Some(Finale::Damage),
         must_test: &[Promise::DamageReported],
         ..USUAL
     },
@@ -220,5 +163,102 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 75,
         skewed_clocks: true,
         ..USUAL
+    },
+    Scenario { name: "variety", tracks: &[ASSORTED], calm_seconds: 8, ..VARIED },
+    Scenario {
+        name: "flags",
+        readers: 1,
+        writer_flags: MIXED_FLAGS,
+        reader_flags: &["--read-only"],
+        tracks: &[ASSORTED],
+        ..VARIED
+    },
+    Scenario { name: "handovers", tracks: &[SHORT_HANDOVERS], calm_seconds: 5, ..VARIED },
+    Scenario {
+        name: "imports",
+        mounts: 1,
+        calm_seconds: 1,
+        finale: Some(Finale::Imports),
+        must_test: &[Promise::Imports],
+        ..USUAL
+    },
+    Scenario {
+        name: "containers",
+        contained: true,
+        tracks: &[ASSORTED, KILLS],
+        calm_seconds: 12,
+        ..VARIED
+    },
+    Scenario {
+        name: "async-close",
+        mounts: 6,
+        writer_flags: &["--async-close"],
+        tracks: &[KILLS, SHORT_PAUSES, SHORT_HANDOVERS, SHORT_OUTAGES],
+        calm_seconds: 18,
+        ..VARIED
+    },
+    Scenario {
+        name: "rejoins",
+        writer_flags: &["--rejoin"],
+        tracks: &[&[
+            Pause(Any, Daemon, 40),
+            Pause(Steward, Everything, 40),
+            Pause(All, Daemon, 40),
+            Pause(Any, Daemon, 5),
+        ]],
+        calm_seconds: 42,
+        must_test: &[Promise::Fenced, Promise::Rejoins],
+        ..VARIED
+    },
+    Scenario {
+        name: "read-only",
+        mounts: 2,
+        readers: 3,
+        reader_flags: &["--read-only"],
+        tracks: &[KILLS, SHORT_PAUSES, SHORT_CUTS, SHORT_HANDOVERS],
+        calm_seconds: 20,
+        ..VARIED
+    },
+    Scenario {
+        name: "long-handovers",
+        mounts: 6,
+        readers: 1,
+        tracks: &[SHORT_HANDOVERS, LONG_HANDOVERS, FLAKY_STORE],
+        rounds: 2,
+        calm_seconds: 10,
+        ..VARIED
+    },
+    Scenario {
+        name: "interruptions",
+        mounts: 6,
+        tracks: &[INTERRUPTIONS],
+        calm_seconds: 15,
+        ..VARIED
+    },
+    Scenario {
+        name: "partial-cuts",
+        mounts: 12,
+        tracks: &[PARTIAL_CUTS],
+        calm_seconds: 12,
+        ..VARIED
+    },
+    Scenario {
+        name: "full-load",
+        mounts: 25,
+        load: Load { varied: true, pace: 100 },
+        tracks: &[
+            KILLS,
+            SHORT_PAUSES,
+            LONG_PAUSES,
+            SHORT_CUTS,
+            LONG_CUTS,
+            PARTIAL_CUTS,
+            SHORT_HANDOVERS,
+            FLAKY_STORE,
+            SHORT_OUTAGES,
+        ],
+        calm_seconds: 75,
+        skewed_clocks: true,
+        ..VARIED
     },
 ];

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::Signal;
 
 use crate::history::{
-    Action, Fault, FaultKind, OperationId, Outcome, Recorder, SECOND, SessionId, Subject, now,
+    Action, Fault, FaultKind, Mode, OperationId, Outcome, Recorder, SECOND, SessionId, Subject, now,
 };
 use crate::process;
 use crate::volume::Volume;
@@ -33,12 +34,23 @@ pub(crate) struct Machine {
     pub scratch: PathBuf,
     /// A command that runs the daemon, such as `nsenter`.
     pub launcher: Vec<String>,
+    /// If set, the daemon runs in this namespace, and cannot see the programs that call it.
+    pub process_namespace: Option<PathBuf>,
     pub mount_flags: Vec<String>,
 }
 
 impl Machine {
     pub(crate) fn cache(&self) -> PathBuf {
         self.scratch.join(format!("cache{}", self.node))
+    }
+
+    fn mode(&self) -> Mode {
+        let has = |flag| self.mount_flags.iter().any(|given| given == flag);
+        Mode {
+            async_close: has("--async-close"),
+            rejoin: has("--rejoin"),
+            read_only: has("--read-only"),
+        }
     }
 
     /// Tarn writes it once the mount is usable.
@@ -81,7 +93,8 @@ impl<'a> Session<'a> {
         let first_id = OperationId::new(SessionId { node: machine.node, number }, 1);
         let recorder = Recorder::open(&machine.evidence_file(number, "jsonl"), first_id)?;
         let log = File::create(machine.evidence_file(number, "log"))?;
-        let mut daemon = Command::new("env")
+        let mut command = Command::new("env");
+        command
             .arg(format!("RUST_LOG={}", std::env::var("RUST_LOG").unwrap_or("info".into())))
             .arg("NO_COLOR=1")
             .args(&machine.launcher)
@@ -95,15 +108,16 @@ impl<'a> Session<'a> {
             .args(&machine.mount_flags)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()?;
-        let mounted =
-            recorder.operation("", &Action::Mount, |_| outcome(await_mount(machine, &mut daemon)));
+            .stderr(log);
+        let mut daemon = process::spawn_in(machine.process_namespace.as_deref(), &mut command)?;
+        let mounted = recorder.operation("", &Action::Mount(machine.mode()), |_| {
+            outcome(await_mount(machine, &mut daemon))
+        });
         Ok((mounted == Outcome::Done).then_some(Self { machine, number, daemon, recorder }))
     }
 
     /// Starts this program's `verb` on the mount.
-    pub(crate) fn spawn_client(&self, verb: &[&str]) -> Result<Child> {
+    pub(crate) fn spawn_client(&self, verb: &[String]) -> Result<Child> {
         let mut client = Command::new("/proc/self/exe");
         client.args(verb).arg("--mount").arg(self.machine.mount_point());
         client.arg("--history").arg(self.machine.evidence_file(self.number, "jsonl"));
@@ -113,6 +127,7 @@ impl<'a> Session<'a> {
             "--session",
             &self.number.to_string(),
         ]);
+        client.args(self.machine.mode().rejoin.then_some("--rejoins"));
         Ok(client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?)
     }
 
@@ -149,6 +164,16 @@ impl<'a> Session<'a> {
             self.inspect_exit(status);
         }
         self.kill(None, None);
+    }
+
+    /// Sends SIGTERM, which must end the daemon although its programs are still at work.
+    pub(crate) fn terminate(mut self, client: Child, label: &str) {
+        let fault = self.kill_fault(label, now());
+        process::signal(self.daemon.id(), Signal::TERM);
+        let status = process::wait(&mut self.daemon, PATIENCE);
+        self.inspect_exit(status);
+        self.recorder.fault(Fault { ended: now(), ..fault });
+        self.kill(Some(client), None);
     }
 
     /// Ends the daemon and then the client. In that order, no write is cut short by its caller's

@@ -8,6 +8,7 @@ use std::{fs, thread};
 use anyhow::Result;
 use parking_lot::Mutex;
 
+use crate::client::Load;
 use crate::history::{Fault, FaultKind, Recorder, SECOND, now};
 use crate::node::Node;
 use crate::session::Machine;
@@ -36,16 +37,30 @@ impl Place {
         fs::create_dir_all(&evidence)?;
         fs::create_dir_all(&scratch)?;
         let scratch = fs::canonicalize(scratch)?;
-        Ok(Machine { volume, node, evidence, scratch, launcher: Vec::new(), mount_flags })
+        Ok(Machine {
+            volume,
+            node,
+            evidence,
+            scratch,
+            launcher: Vec::new(),
+            process_namespace: None,
+            mount_flags,
+        })
     }
 }
 
 /// Works for `seconds`, then unmounts. Notes any time that the whole machine stood still.
-pub(crate) fn record(machine: Machine, nodes: u32, seed: u64, seconds: i64) -> Result<()> {
+pub(crate) fn record(
+    machine: Machine,
+    nodes: u32,
+    seed: u64,
+    load: Load,
+    seconds: i64,
+) -> Result<()> {
     let index = machine.node;
     let recorder =
         Recorder::for_notes(&machine.evidence.join(format!("node{index}-pauses.jsonl")))?;
-    let node = &Node { machine, nodes, seed, processes: Mutex::new(None) };
+    let node = &Node { machine, nodes, seed, load, processes: Mutex::new(None) };
     let (orders, received) = mpsc::channel();
     thread::scope(|scope| {
         let running = scope.spawn(move || node.run(&received));

@@ -16,7 +16,7 @@ pub(crate) fn read_everything(machine: &Machine) -> Result<PathBuf> {
     fs::remove_dir_all(machine.cache()).ok();
     let log = machine.evidence_file(machine.next_session(), "log");
     let Some(session) = Session::mount(machine)? else { return Ok(log) };
-    let mut client = session.spawn_client(&["walk"])?;
+    let mut client = session.spawn_client(&["walk".into()])?;
     if session.finish_client(&mut client, WALK_LIMIT) {
         session.unmount();
     } else {

@@ -1,17 +1,26 @@
 //! The system calls behind each action.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::{AsRawFd, IntoRawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::content::{describe, generate};
-use crate::history::{Action, Commit, EntryKind, OperationId, Outcome, Recorder};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, Timespec, Timestamps, XattrFlags};
+
+use super::locking::{Locker, Update};
+use super::nests;
+use super::reading::{LABEL, Reader};
+use super::steps::{
+    During, close, finish_names, make_parent, open, unless_absent, unless_exists, with_parent,
+};
+use crate::content::generate;
+use crate::history::{
+    Action, CONTESTED, Commit, EntryKind, OperationId, Outcome, Recorder, Shrink,
+};
 
 /// Keeps a thread from spinning on a dead mount.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
@@ -22,11 +31,13 @@ pub(super) struct Caller<'a> {
     recorder: &'a Recorder,
     /// The last file that was fsynced. It stays open, so that no close can cover for the fsync.
     synced: Option<File>,
+    reader: Reader,
+    locker: Locker,
 }
 
 impl<'a> Caller<'a> {
     pub(super) fn new(mount: &'a Path, recorder: &'a Recorder) -> Self {
-        Self { mount, recorder, synced: None }
+        Self { mount, recorder, synced: None, reader: Reader::default(), locker: Locker::default() }
     }
 
     pub(super) fn call(&mut self, path: &str, action: Action) -> Outcome {
@@ -42,15 +53,17 @@ impl<'a> Caller<'a> {
 
     /// The judge only calls a mixture of writes a tear if it stays.
     pub(super) fn read_twice(&mut self, path: &str) {
-        self.call(path, Action::Read);
-        self.call(path, Action::Read);
+        self.call(path, Action::READ);
+        self.call(path, Action::READ);
     }
 
     fn perform(&mut self, id: OperationId, path: &Path, action: &Action) -> io::Result<Outcome> {
         let bytes = generate(id, action.size().unwrap_or(0));
         match *action {
             Action::Overwrite { slot, size, commit, closing_dups } => {
-                let file = open(path, File::options().write(true).create(true))?;
+                let flags = if commit == Commit::Synchronous { libc::O_DSYNC } else { 0 };
+                let file =
+                    open(path, File::options().write(true).create(true).custom_flags(flags))?;
                 let write = || file.write_all_at(&bytes, slot * size).during("write");
                 if closing_dups { while_closing_dups(&file, write) } else { write() }?;
                 self.finish(file, commit)
@@ -69,7 +82,28 @@ impl<'a> Caller<'a> {
                 self.finish(file, commit)
             }
             Action::Claim { .. } => self.create_file(path, &bytes, Commit::Close),
-            Action::Update { flock, .. } => update(path, &bytes, flock),
+            Action::Update { slot, size, lock, mapped, commit } => {
+                let update = Update { offset: slot * size, bytes: &bytes, lock, commit };
+                if mapped { self.locker.store(path, &update) } else { update.write(path) }
+            }
+            Action::Rewrite { size, hole, shrink, commit } => {
+                let file = rewrite(id, path, size, hole, shrink)?;
+                self.finish(file, commit)
+            }
+            Action::Label { commit: Commit::Bare, .. } => with_file(path, || {
+                rustix::fs::setxattr(path, LABEL, &bytes, XattrFlags::empty()).during("setxattr")
+            }),
+            Action::Label { commit, .. } => {
+                let file = open(path, File::options().write(true).create(true))?;
+                rustix::fs::fsetxattr(&file, LABEL, &bytes, XattrFlags::empty())
+                    .during("fsetxattr")?;
+                self.finish(file, commit)
+            }
+            Action::Stamp { commit: Commit::Bare } => with_file(path, || {
+                let time = Timespec::try_from(Duration::from_nanos(id.0)).expect("ids are small");
+                let times = Timestamps { last_access: time, last_modification: time };
+                rustix::fs::utimensat(CWD, path, &times, AtFlags::empty()).during("utimensat")
+            }),
             Action::Stamp { commit } => {
                 let file = open(path, File::options().write(true).create(true))?;
                 file.set_modified(UNIX_EPOCH + Duration::from_nanos(id.0)).during("futimens")?;
@@ -83,12 +117,32 @@ impl<'a> Caller<'a> {
                 });
                 unless_exists(created, |()| finish_names(&[path], commit))
             }
+            Action::Insert => match File::create_new(path).during("open") {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(Outcome::Absent),
+                created => unless_exists(created, |file| self.finish(file, Commit::Close)),
+            },
+            Action::Link { ref from, commit } => {
+                match with_parent(path, || {
+                    fs::hard_link(self.mount.join(from), path).during("link")
+                }) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => Ok(Outcome::Absent),
+                    linked => unless_exists(linked, |()| finish_names(&[path], commit)),
+                }
+            }
             Action::Remove { kind, commit } => {
                 let removed = match kind {
                     EntryKind::Directory => fs::remove_dir(path).during("rmdir"),
                     _ => fs::remove_file(path).during("unlink"),
                 };
-                unless_absent(removed, |()| finish_names(&[path], commit))
+                match removed {
+                    Err(error)
+                        if error.kind() == ErrorKind::DirectoryNotEmpty
+                            && path.starts_with(self.mount.join(CONTESTED)) =>
+                    {
+                        Ok(Outcome::Exists)
+                    }
+                    _ => unless_absent(removed, |()| finish_names(&[path], commit)),
+                }
             }
             Action::Move { ref to, commit } => {
                 let to = self.mount.join(to);
@@ -96,11 +150,12 @@ impl<'a> Caller<'a> {
                 let moved = fs::rename(path, &to).during("rename");
                 unless_absent(moved, |()| finish_names(&[path, &to], commit))
             }
-            Action::Read => unless_absent(File::open(path).during("open"), |file| read(&file)),
-            Action::Stat => unless_absent(fs::symlink_metadata(path).during("stat"), |found| {
-                let modified_ns = found.mtime() as u64 * 1_000_000_000 + found.mtime_nsec() as u64;
-                Ok(Outcome::Attributes { size: found.len(), modified_ns })
-            }),
+            Action::BuildNest => nests::build(path, id),
+            Action::Nest { moved, into } => nests::move_into(path, moved, into),
+            Action::Exchange => nests::exchange(path),
+            Action::Census => nests::census(path),
+            Action::Read(ref manner) => self.reader.read(self.mount, path, manner),
+            Action::Stat(ref manner) => self.reader.stat(path, manner),
             Action::List => unless_absent(fs::read_dir(path).during("opendir"), |entries| {
                 let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
                 names.collect::<io::Result<_>>().during("readdir").map(Outcome::Names)
@@ -113,7 +168,7 @@ impl<'a> Caller<'a> {
                 };
                 file.sync_all().during("fsync").map(|()| Outcome::Done)
             }
-            Action::Mount | Action::Unmount => unreachable!("clients do not manage their mount"),
+            Action::Mount(_) | Action::Unmount => unreachable!("clients do not manage their mount"),
         }
     }
 
@@ -125,54 +180,48 @@ impl<'a> Caller<'a> {
     }
 
     fn finish(&mut self, file: File, commit: Commit) -> io::Result<Outcome> {
-        if commit == Commit::Fsync {
-            self.synced = None;
-            file.sync_all().during("fsync")?;
-            self.synced = Some(file);
-        } else {
-            close(file)?;
+        match commit {
+            Commit::Fsync => {
+                self.synced = None;
+                file.sync_all().during("fsync")?;
+                self.synced = Some(file);
+            }
+            Commit::Synchronous => self.synced = Some(file),
+            Commit::Close | Commit::Bare => close(file)?,
         }
         Ok(Outcome::Done)
     }
 }
 
-fn finish_names(paths: &[&Path], commit: Commit) -> io::Result<Outcome> {
-    if commit == Commit::Fsync {
-        for directory in paths.iter().filter_map(|path| path.parent()) {
-            File::open(directory).during("opendir")?.sync_all().during("fsync of directory")?;
+/// Changes a file by its name, having made the file if it was not there.
+fn with_file(path: &Path, change: impl Fn() -> io::Result<()>) -> io::Result<Outcome> {
+    match change() {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            close(open(path, File::options().write(true).create(true))?).and_then(|()| change())
+        }
+        other => other,
+    }
+    .map(|()| Outcome::Done)
+}
+
+/// Unless it starts from nothing it writes too much, so that there are bytes that must not return.
+fn rewrite(id: OperationId, path: &Path, size: u64, hole: u64, shrink: Shrink) -> io::Result<File> {
+    let on_open = shrink == Shrink::OnOpen;
+    let file = open(path, File::options().write(true).create(true).truncate(on_open))?;
+    let written = if on_open { size } else { size + hole + 4_112 };
+    file.write_all_at(&generate(id, written), 0).during("write")?;
+    match shrink {
+        Shrink::OnOpen => {}
+        Shrink::Truncate => file.set_len(size).during("ftruncate")?,
+        Shrink::Punch => {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&file, flags, size, written - size).during("fallocate")?;
         }
     }
-    Ok(Outcome::Done)
-}
-
-fn update(path: &Path, bytes: &[u8], flock: bool) -> io::Result<Outcome> {
-    let file = open(path, File::options().read(true).write(true).create(true))?;
-    while let Err(error) = if flock { file.lock() } else { lock_range(&file) } {
-        if error.kind() != ErrorKind::Interrupted {
-            return Err(error).during("lock");
-        }
+    if hole > 0 || shrink == Shrink::Punch {
+        file.set_len(size + hole).during("ftruncate")?;
     }
-    let previous = read(&file)?;
-    file.write_all_at(bytes, 0).during("write")?;
-    file.sync_all().during("fsync")?;
-    close(file).map(|()| previous)
-}
-
-fn lock_range(file: &File) -> io::Result<()> {
-    let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_SET as _);
-    let range = libc::flock { l_type, l_whence, l_start: 0, l_len: 1, l_pid: 0 };
-    // SAFETY: the descriptor is open, and `range` outlives the call.
-    checked(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLKW, &range) })
-}
-
-fn read(mut file: &File) -> io::Result<Outcome> {
-    let (size, mut bytes) = (file.metadata().during("fstat")?.len(), Vec::new());
-    let length = file.read_to_end(&mut bytes).during("read")? as u64;
-    // The workload never shrinks a file.
-    if length < size {
-        return Err(io::Error::other(format!("read: got {length} of the {size} bytes in fstat")));
-    }
-    Ok(Outcome::Contents(describe(&bytes)))
+    Ok(file)
 }
 
 /// Each close of a dup asks for a commit, which must not catch half of the write.
@@ -190,64 +239,4 @@ fn while_closing_dups(file: &File, write: impl FnOnce() -> io::Result<()>) -> io
         writing.store(false, Ordering::Relaxed);
         written
     })
-}
-
-fn open(path: &Path, options: &OpenOptions) -> io::Result<File> {
-    with_parent(path, || options.open(path).during("open"))
-}
-
-fn with_parent<T>(path: &Path, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    match create() {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            make_parent(path).and_then(|()| create())
-        }
-        other => other,
-    }
-}
-
-fn make_parent(path: &Path) -> io::Result<()> {
-    let parent = path.parent().expect("paths are inside the mount");
-    // Its error is not an answer about `path`, so it must not pass for a refusal.
-    fs::create_dir_all(parent).map_err(|error| io::Error::other(format!("mkdir -p: {error}")))
-}
-
-/// Unlike dropping the file, this reports errors.
-fn close(file: File) -> io::Result<()> {
-    // SAFETY: `into_raw_fd` hands over the descriptor, so it is closed only here.
-    checked(unsafe { libc::close(file.into_raw_fd()) }).during("close")
-}
-
-fn checked(status: libc::c_int) -> io::Result<()> {
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-fn unless_absent<T>(
-    first: io::Result<T>,
-    rest: impl FnOnce(T) -> io::Result<Outcome>,
-) -> io::Result<Outcome> {
-    match first {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Outcome::Absent),
-        other => rest(other?),
-    }
-}
-
-fn unless_exists<T>(
-    first: io::Result<T>,
-    rest: impl FnOnce(T) -> io::Result<Outcome>,
-) -> io::Result<Outcome> {
-    match first {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Outcome::Exists),
-        other => rest(other?),
-    }
-}
-
-trait During {
-    /// Adds the name of the system call to its error.
-    fn during(self, call: &str) -> Self;
-}
-
-impl<T> During for io::Result<T> {
-    fn during(self, call: &str) -> Self {
-        self.map_err(|error| io::Error::new(error.kind(), format!("{call}: {error}")))
-    }
 }

@@ -6,7 +6,7 @@ use std::thread;
 use parking_lot::Mutex;
 
 use super::calls::Caller;
-use crate::history::{Action, Outcome, Recorder};
+use crate::history::{Action, Manner, Outcome, Recorder};
 
 const THREADS: usize = 48;
 
@@ -32,7 +32,12 @@ pub(super) fn walk(mount: &Path, recorder: &Recorder) {
 
 /// Returns the paths directly under `path`.
 fn visit(caller: &mut Caller, mount: &Path, path: &str) -> Vec<String> {
-    caller.call(path, Action::Stat);
+    caller.call(path, Action::STAT);
+    if path.ends_with("/labelled") {
+        caller.call(path, Action::Read(Manner::Label));
+    } else if path.ends_with("/nest") {
+        caller.call(path, Action::Census);
+    }
     match mount.join(path).symlink_metadata() {
         Ok(found) if found.is_file() => caller.read_twice(path),
         Ok(found) if found.is_dir() => {

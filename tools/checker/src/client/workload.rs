@@ -3,13 +3,17 @@
 //! The tree has one area for each node. Half of a node's changes go to its own area, so that
 //! leases settle; the rest, and most reads, go to areas drawn with a heavy skew, so that they move.
 
+mod pace;
+mod variety;
+
 use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
 
 use super::calls::Caller;
-use crate::history::{Action, Commit, EntryKind, Outcome, SECOND, now};
+use crate::history::{Action, Commit, EntryKind, Lock, Outcome, SECOND, now};
+pub(super) use pace::Pace;
 
 /// Logs and pools of names start afresh this often. That keeps logs short, and keeps one change
 /// of unknown outcome from excusing every later answer about its name.
@@ -32,7 +36,8 @@ impl Workload {
         Self { node, nodes, random }
     }
 
-    pub(super) fn everyday(&mut self, caller: &mut Caller) {
+    /// Whether the next step writes, its area, and a recent generation of that area.
+    fn choose_place(&mut self) -> (bool, String, String) {
         let is_writer = self.node < self.nodes;
         let writing = is_writer && self.random.bool();
         let at_home = is_writer && self.random.f64() < if writing { 0.5 } else { 0.1 };
@@ -40,6 +45,11 @@ impl Workload {
         let area = format!("area{area}");
         let age = if writing { 0 } else { i64::from(self.skewed(4)) };
         let recent = format!("{area}/generation{}", now() / GENERATION - age);
+        (writing, area, recent)
+    }
+
+    pub(super) fn everyday(&mut self, caller: &mut Caller) {
+        let (writing, area, recent) = self.choose_place();
         match self.random.u32(0..100) {
             0..20 => self.overwrite(caller, &area, writing),
             20..32 => self.replace(caller, &area, writing),
@@ -68,7 +78,9 @@ impl Workload {
     /// Only one thread of a process may do this, because fcntl locks belong to the process.
     pub(super) fn locking(&mut self, caller: &mut Caller) {
         let counter = self.skewed(self.nodes.max(2));
-        let action = Action::Update { size: 64, flock: counter % 2 == 1 };
+        let lock = if counter % 2 == 1 { Lock::Flock } else { Lock::Fcntl };
+        let action =
+            Action::Update { slot: 0, size: 64, lock, mapped: false, commit: Commit::Fsync };
         caller.call(&format!("locked/counter{counter}"), action);
         self.rest(40 * u64::from(self.nodes));
     }
@@ -90,7 +102,7 @@ impl Workload {
     fn replace(&mut self, caller: &mut Caller, area: &str, writing: bool) {
         let path = format!("{area}/replaced{}", self.skewed(2));
         let (size, commit) = (16 * self.random.u64(1..1_000), self.name_commit());
-        caller.call(&path, if writing { Action::Replace { size, commit } } else { Action::Read });
+        caller.call(&path, if writing { Action::Replace { size, commit } } else { Action::READ });
     }
 
     fn append(&mut self, caller: &mut Caller, recent: &str, writing: bool) {
@@ -98,22 +110,22 @@ impl Workload {
             true => {
                 Action::Append { size: 16 * self.random.u64(1..400), commit: self.file_commit() }
             }
-            false if self.random.bool() => Action::Read,
-            false => Action::Stat,
+            false if self.random.bool() => Action::READ,
+            false => Action::STAT,
         };
         caller.call(&format!("{recent}/log"), action);
     }
 
     fn stamp(&mut self, caller: &mut Caller, area: &str, writing: bool) {
         let action =
-            if writing { Action::Stamp { commit: self.file_commit() } } else { Action::Stat };
+            if writing { Action::Stamp { commit: self.file_commit() } } else { Action::STAT };
         caller.call(&format!("{area}/stamped"), action);
     }
 
     fn claim(&mut self, caller: &mut Caller, writing: bool) {
         let time = now();
         let path = format!("claims/generation{}/{}", time / GENERATION, time / CLAIM_INTERVAL);
-        caller.call(&path, if writing { Action::Claim { size: 32 } } else { Action::Read });
+        caller.call(&path, if writing { Action::Claim { size: 32 } } else { Action::READ });
     }
 
     /// Tokens are planted in one directory, and whoever gets there first renames each into
@@ -154,8 +166,8 @@ impl Workload {
                     caller.call(&path, Action::Remove { kind, commit: self.name_commit() })
                 }
                 (false, 0) => caller.call(&directory, Action::List),
-                (false, 1) => caller.call(&directory, Action::Stat),
-                (false, _) => caller.call(&path, Action::Stat),
+                (false, 1) => caller.call(&directory, Action::STAT),
+                (false, _) => caller.call(&path, Action::STAT),
             };
         }
     }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Action, Event, Fault, FaultKind, Inspection, Operation, OperationId, Outcome, SECOND, SURVEYOR,
-    SessionId, Time,
+    Action, Event, Fault, FaultKind, Inspection, Manner, Mode, Operation, OperationId, Outcome,
+    SECOND, SURVEYOR, SessionId, Time,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +17,7 @@ pub(crate) struct Lifetime {
     /// When its first operation, the mount, ended.
     pub mounted: Time,
     pub last_seen: Time,
+    pub mode: Mode,
 }
 
 #[derive(Default)]
@@ -47,9 +48,16 @@ impl History {
         for event in events {
             match event {
                 Event::Began { id, at, path, action } => {
-                    let (start, outcome) = (at - margin, Outcome::Unfinished);
-                    let operation =
-                        Operation { id, start, end: at + margin, path, action, outcome };
+                    let operation = Operation {
+                        id,
+                        start: at - margin,
+                        end: at + margin,
+                        path,
+                        action,
+                        outcome: Outcome::Unfinished,
+                        confirmed: false,
+                        saved: false,
+                    };
                     if operations.insert(id, operation).is_some() {
                         bail!(
                             "{:?} was recorded twice; each node needs its own index",
@@ -75,12 +83,14 @@ impl History {
         history.infer_kills();
         history.infer_absences();
         history.operations.sort_by_key(|operation| operation.start);
+        history.note_what_was_saved();
         Ok(history)
     }
 
     fn note_lifetimes(&mut self) {
-        for Operation { id, end, .. } in &self.operations {
-            let first = Lifetime { mounted: *end, last_seen: *end };
+        for Operation { id, end, action, .. } in &self.operations {
+            let mode = if let Action::Mount(mode) = action { *mode } else { Mode::default() };
+            let first = Lifetime { mounted: *end, last_seen: *end, mode };
             let lifetime = self.sessions.entry(id.session()).or_insert(first);
             lifetime.last_seen = lifetime.last_seen.max(*end);
         }
@@ -94,7 +104,7 @@ impl History {
     /// A machine that loses power records nothing: its history just stops.
     fn infer_kills(&mut self) {
         let never_killed = |operation: &&Operation| match operation.action {
-            Action::Mount => !operation.succeeded(),
+            Action::Mount(_) => !operation.succeeded(),
             Action::Unmount => operation.succeeded(),
             _ => false,
         };
@@ -127,10 +137,12 @@ impl History {
         let mut questions = HashMap::new();
         for Operation { path, action, .. } in &self.operations {
             let (path, question) = match action {
-                Action::Create { .. } | Action::Claim { .. } => (parent(path), Action::List),
+                _ if action.creates() => (parent(path), Action::List),
                 Action::Move { to, .. } => (parent(to), Action::List),
-                Action::Stamp { .. } => (path.as_str(), Action::Stat),
-                _ if action.size().is_some() => (path.as_str(), Action::Read),
+                Action::Stamp { .. } => (path.as_str(), Action::STAT),
+                Action::Label { .. } => (path.as_str(), Action::Read(Manner::Label)),
+                Action::BuildNest => (path.as_str(), Action::Census),
+                _ if action.size().is_some() => (path.as_str(), Action::READ),
                 _ => continue,
             };
             questions.insert(path, question);

@@ -15,12 +15,12 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             continue;
         }
         for observer in operations {
-            let owed = appends.iter().filter(|it| it.succeeded() && it.end < observer.start);
+            let owed = appends.iter().filter(|it| case.timeline.is_owed(it, observer));
             let owed: Vec<_> = owed.copied().collect();
             if let Some(pieces) = pieces_read(observer) {
                 check_records(case, verdict, observer, pieces);
                 check_complete(case, verdict, observer, pieces, &owed);
-            } else if observer.action == Action::Stat {
+            } else if matches!(observer.action, Action::Stat(_)) {
                 check_size(case, verdict, observer, &owed);
             }
         }

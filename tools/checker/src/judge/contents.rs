@@ -19,6 +19,15 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Some(Action::Replace { .. } | Action::Claim { .. }) => {
                 check_whole_files(case, verdict, operations);
             }
+            Some(Action::Label { .. }) => {
+                let of_label = |it: &&Operation| it.action != Action::READ;
+                check_whole_files(
+                    case,
+                    verdict,
+                    &operations.iter().copied().filter(of_label).collect::<Vec<_>>(),
+                );
+            }
+            Some(Action::Rewrite { .. }) => check_rewrites(case, verdict, operations),
             Some(Action::Stamp { .. }) => check_stamps(case, verdict, operations),
             _ => {}
         }
@@ -30,7 +39,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
 pub(super) fn pieces_read(operation: &Operation) -> Option<&[Piece]> {
     match (&operation.action, &operation.outcome) {
         (_, Outcome::Contents(pieces)) => Some(pieces),
-        (Action::Read, Outcome::Absent) => Some(&[]),
+        (Action::Read(_), Outcome::Absent) => Some(&[]),
         _ => None,
     }
 }
@@ -49,9 +58,11 @@ fn check_provenance(case: &Case, verdict: &mut Verdict, reader: &Operation) {
         position += piece.length;
         let Origin::Write(id, offset) = piece.origin else { return piece.origin == Origin::Zeros };
         writer(case, piece).is_some_and(|write| {
-            let in_place = match write.action {
-                Action::Overwrite { slot, size, .. } => at == slot * size + offset,
-                Action::Append { .. } => true,
+            let in_place = match (&write.action, write.action.slot()) {
+                (_, Some((slot, size))) => at == slot * size + offset,
+                (Action::Append { .. }, _) => true,
+                // It wrote more, but cut that off before committing.
+                (Action::Rewrite { size, .. }, _) => at == offset && position <= *size,
                 _ => at == offset,
             };
             let this_file = write.path == reader.path || staged_by(&reader.path) == Some(id);
@@ -65,10 +76,8 @@ fn check_provenance(case: &Case, verdict: &mut Verdict, reader: &Operation) {
 fn check_slots(case: &Case, verdict: &mut Verdict, operations: &[&Operation], size: u64) {
     let mut slots = HashMap::<u64, Vec<&Operation>>::new();
     for operation in operations {
-        match operation.action {
-            Action::Overwrite { slot, .. } => slots.entry(slot).or_default().push(operation),
-            Action::Update { .. } => slots.entry(0).or_default().push(operation),
-            _ => {}
+        if let Some((slot, _)) = operation.action.slot() {
+            slots.entry(slot).or_default().push(operation);
         }
     }
     for (slot, writes) in slots {
@@ -118,6 +127,31 @@ fn check_whole_files(case: &Case, verdict: &mut Verdict, operations: &[&Operatio
     check_freshness(case, verdict, &writes, &reads);
 }
 
+/// Files that are truncated and written in one commit, by one thread of each mount. A read that
+/// overlaps a rewrite may mix two versions, but never finds the file empty.
+fn check_rewrites(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
+    let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
+    let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
+    for reader in operations {
+        let Some(pieces) = pieces_read(reader) else { continue };
+        reads.push((*reader, excerpt(pieces, 0, 1)));
+        let Some(write) = pieces.first().and_then(|piece| writer(case, piece)) else { continue };
+        let Action::Rewrite { size, hole, .. } = write.action else { continue };
+        if !writes.iter().any(|write| write.overlaps(reader)) {
+            let expected = [(Origin::Write(write.id, 0), size), (Origin::Zeros, hole)];
+            let expected = expected.into_iter().filter(|(_, length)| *length > 0);
+            let whole = expected.eq(pieces.iter().map(|piece| (piece.origin, piece.length)));
+            // A rewrite may land late, or be lost, during one read but not during two.
+            let disturbed = case.timeline.is_disturbed(reader.start, reader.end);
+            let kept = whole || disturbed && mixtures_seen.insert(pieces);
+            verdict.check(&[Promise::Intact], kept, || {
+                format!("a file that is not as its last rewrite left it\n{reader}\n{write}")
+            });
+        }
+    }
+    check_freshness(case, verdict, &writes, &reads);
+}
+
 fn is_claim(write: &Operation) -> bool {
     matches!(write.action, Action::Claim { .. })
 }
@@ -158,7 +192,7 @@ fn check_stamps(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
     let stamps: Vec<_> =
         operations.iter().copied().filter(|it| it.action.commit().is_some()).collect();
     let register = Register::new(&case.timeline, &stamps);
-    for observer in operations.iter().filter(|it| it.action == Action::Stat) {
+    for observer in operations.iter().filter(|it| matches!(it.action, Action::Stat(_))) {
         let stamp = match observer.outcome {
             Outcome::Attributes { modified_ns, .. } if modified_ns < OperationId::LIMIT => {
                 let stamp = case.by_id.get(&OperationId(modified_ns)).copied();
@@ -174,7 +208,7 @@ fn check_stamps(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
 
 /// A staged file that is left at the end was never renamed, so it cannot also be the target.
 fn check_staged_files(case: &Case, verdict: &mut Verdict) {
-    for leftover in case.history.operations.iter().filter(|it| it.action == Action::Read) {
+    for leftover in case.history.operations.iter().filter(|it| it.action == Action::READ) {
         let Some(replace) = staged_by(&leftover.path).and_then(|id| case.by_id.get(&id)) else {
             continue;
         };
@@ -183,7 +217,7 @@ fn check_staged_files(case: &Case, verdict: &mut Verdict) {
             reader.node() == SURVEYOR
                 && first.is_some_and(|piece| piece.origin == Origin::Write(replace.id, 0))
         });
-        verdict.check(&[Promise::Visible], !in_both && !replace.is_durable(), || {
+        verdict.check(&[Promise::Visible], !in_both && !replace.saved, || {
             format!("a rename left its source behind\n{leftover}\n{replace}")
         });
     }
@@ -195,7 +229,7 @@ fn staged_by(path: &str) -> Option<OperationId> {
 }
 
 /// The pieces of `length` bytes from `start`. Past the end of the file they are zeros.
-fn excerpt(pieces: &[Piece], start: u64, length: u64) -> Vec<Piece> {
+pub(super) fn excerpt(pieces: &[Piece], start: u64, length: u64) -> Vec<Piece> {
     let endless_zeros = Piece { origin: Origin::Zeros, length: start + length };
     let (mut position, mut within) = (0, Vec::<Piece>::new());
     for piece in pieces.iter().chain([&endless_zeros]) {

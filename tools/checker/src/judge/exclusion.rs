@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::contents::excerpt;
 use super::{Case, Promise, Verdict};
 use crate::history::{Action, Operation, Outcome};
 
@@ -11,14 +12,16 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         for operation in operations {
             // Holders of a lock compete for the right to succeed the value that they read.
             let prize = match (&operation.action, &operation.outcome) {
-                (Action::Update { .. }, Outcome::Contents(previous)) => previous.as_slice(),
-                (Action::Claim { .. } | Action::Move { .. }, _) => &[],
+                (&Action::Update { slot, size, .. }, Outcome::Contents(previous)) => {
+                    (slot, excerpt(previous, slot * size, size))
+                }
+                (Action::Claim { .. } | Action::Move { .. }, _) => (0, Vec::new()),
                 _ => continue,
             };
             let rival = operation.succeeded().then(|| winners.insert(prize, operation)).flatten();
             // A crash may undo a bare rename, and so let another win.
             let rival = rival.filter(|rival| {
-                (rival.is_durable() && operation.is_durable())
+                (rival.saved && operation.saved)
                     || !case.timeline.is_disturbed(rival.start, operation.end.max(rival.end))
             });
             verdict.check(&[Promise::Exclusive], rival.is_none(), || {

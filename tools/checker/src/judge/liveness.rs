@@ -1,25 +1,22 @@
 //! Rules for which operations must fail, and which must not.
 
+use std::collections::HashMap;
+
 use super::{Case, Promise, Verdict};
-use crate::history::{Action, Commit, Outcome, Subject};
+use crate::history::{Action, CONTESTED, Operation, Outcome, SECOND, Subject, Time};
+
+/// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
+const REJOINING: Time = 20 * SECOND;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
-    let timeline = &case.timeline;
     for operation in &case.history.operations {
-        if !timeline.excuses_failure(operation) {
-            let failed = matches!(operation.outcome, Outcome::Failed(_));
-            verdict.check(&[Promise::Undisturbed], !failed, || {
+        if !case.timeline.excuses_failure(operation) {
+            verdict.check(&[Promise::Undisturbed], !is_error(operation), || {
                 format!("an error on a mount that no fault had touched\n{operation}")
             });
         }
-        if operation.action.commit() == Some(Commit::Fsync) && timeline.is_zombie(operation) {
-            verdict.check(&[Promise::Fenced], !operation.succeeded(), || {
-                format!("an fsync succeeded after a pause of 40 s\n{operation}")
-            });
-        }
-        if operation.action.commit().is_some_and(|commit| commit != Commit::Bare)
-            && operation.action != Action::Probe
-            && let Some(outage) = timeline.outage_at_start(operation)
+        if case.history.waits_for_store(operation)
+            && let Some(outage) = case.timeline.outage_at_start(operation)
         {
             let impossible = operation.succeeded() && operation.end < outage.ended;
             verdict.check(&[Promise::NoDivergence], !impossible, || {
@@ -27,12 +24,64 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             });
         }
     }
+    check_zombies(case, verdict);
+    check_rejoining(case, verdict);
     for inspection in &case.history.inspections {
         let promise = match inspection.subject {
             Subject::Fsck => Promise::Sound,
             Subject::Process => Promise::Undisturbed,
             Subject::Damage => Promise::DamageReported,
+            Subject::Import => Promise::Imports,
         };
         verdict.check(&[promise], inspection.passed, || inspection.detail.clone());
+    }
+}
+
+/// `ESTALE` is the documented answer to a call whose names other mounts keep moving.
+fn is_error(operation: &Operation) -> bool {
+    let Outcome::Failed(error) = &operation.outcome else { return false };
+    !(operation.path.starts_with(CONTESTED) && error.contains("Stale file handle"))
+}
+
+/// With `--rejoin`, only descriptors from before the pause must fail: the probe's is one.
+fn check_zombies(case: &Case, verdict: &mut Verdict) {
+    let mut probe_opened = HashMap::new();
+    for fsync in case.history.operations.iter().filter(|it| it.action.is_fsync()) {
+        let (mode, session) = (case.history.mode(fsync), fsync.id.session());
+        let is_probe = fsync.action == Action::Probe;
+        if is_probe && fsync.succeeded() {
+            probe_opened.entry(session).or_insert(fsync.end);
+        }
+        let must_fail = if mode.rejoin {
+            let opened = probe_opened.get(&session).filter(|_| is_probe);
+            opened.is_some_and(|opened| case.timeline.has_lapsed_since(*opened, fsync))
+        } else {
+            !mode.read_only && case.timeline.is_zombie(fsync)
+        };
+        if must_fail {
+            verdict.check(&[Promise::Fenced], !fsync.succeeded(), || {
+                format!("an fsync succeeded after a pause of 40 s\n{fsync}")
+            });
+        }
+    }
+}
+
+fn check_rejoining(case: &Case, verdict: &mut Verdict) {
+    for (session, lifetime) in case.history.sessions.iter().filter(|(_, it)| it.mode.rejoin) {
+        for pause in case.timeline.lapsing_pauses() {
+            let (from, until) = (pause.ended + 3 * SECOND, pause.ended + REJOINING);
+            if pause.nodes.contains(&session.node)
+                && lifetime.mounted < pause.began
+                && until < lifetime.last_seen
+                && !case.timeline.is_disturbed(from, until)
+            {
+                let recovered = case.history.operations.iter().any(|it| {
+                    it.id.session() == *session && it.confirmed && it.start > pause.ended
+                });
+                verdict.check(&[Promise::Rejoins], recovered, || {
+                    format!("{session:?} confirmed nothing after {}", pause.label)
+                });
+            }
+        }
     }
 }

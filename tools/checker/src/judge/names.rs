@@ -56,7 +56,7 @@ fn gather_changes<'a>(case: &Case<'a>) -> Directories<'a> {
             }
         };
         match &operation.action {
-            Action::Create { .. } | Action::Claim { .. } => note(&operation.path, true),
+            action if action.creates() => note(&operation.path, true),
             Action::Remove { .. } => note(&operation.path, false),
             Action::Move { to, .. } => {
                 note(&operation.path, false);
@@ -73,8 +73,8 @@ fn gather_lookups<'a>(case: &Case<'a>, directories: &mut Directories<'a>) {
     for operation in &case.history.operations {
         let found = match (&operation.action, &operation.outcome) {
             (_, Outcome::Failed(_) | Outcome::Unfinished) => continue,
-            (Action::Create { .. } | Action::Claim { .. }, Outcome::Done)
-            | (_, Outcome::Absent) => false,
+            (action, Outcome::Done) if action.creates() => false,
+            (_, Outcome::Absent) => false,
             _ => true,
         };
         let names = directories.get_mut(parent(&operation.path));
@@ -135,14 +135,20 @@ fn check_presence(case: &Case, verdict: &mut Verdict, name: &str, history: &Name
     }
 }
 
-/// A token is planted once and renamed once, so it is never under both names or under neither.
+/// A token is planted once and renamed once, so until it is removed it is never under both names
+/// or under neither.
 fn check_rename(case: &Case, verdict: &mut Verdict, token: &str, source: &Name, target: &Name) {
-    let planted = source.changes.iter().find(|(change, present)| *present && change.is_durable());
+    let planted = source.changes.iter().find(|(change, present)| *present && change.saved);
     let Some((planted, _)) = planted else { return };
+    let removals = target.changes.iter().filter(|(_, present)| !present);
+    let removed_from = removals.map(|(removal, _)| removal.start).min().unwrap_or(Time::MAX);
     let (mut shows_renamed, mut shows_unrenamed) = (Vec::new(), Vec::new());
     for (name, found_if_renamed) in [(source, false), (target, true)] {
         for &(observer, found) in &name.sightings {
-            if observer.start > planted.end && observer.action.commit().is_none() {
+            if observer.start > planted.end
+                && observer.end < removed_from
+                && observer.action.commit().is_none()
+            {
                 let side = if found == found_if_renamed {
                     &mut shows_renamed
                 } else {
@@ -176,7 +182,7 @@ fn check_mtimes(
     names: &BTreeMap<&str, Name>,
 ) {
     let changes = names.values().flat_map(|name| &name.changes).map(|(change, _)| *change);
-    let durable: Vec<_> = changes.filter(|change| change.is_durable()).collect();
+    let durable: Vec<_> = changes.filter(|change| change.confirmed).collect();
     let register = Register::new(&case.timeline, &durable);
     let mut first_to_see = HashMap::new();
     for observer in observers {

@@ -11,7 +11,7 @@ use crate::history::{Operation, Time};
 pub(super) struct Register<'a> {
     timeline: &'a Timeline<'a>,
     succeeded: Frontier<'a>,
-    durable: Frontier<'a>,
+    saved: Frontier<'a>,
 }
 
 impl<'a> Register<'a> {
@@ -19,9 +19,8 @@ impl<'a> Register<'a> {
         let frontier = |test: fn(&Operation) -> bool| {
             Frontier::new(changes.iter().copied().filter(|change| test(change)).collect())
         };
-        let (succeeded, durable) =
-            (frontier(Operation::succeeded), frontier(Operation::is_durable));
-        Self { timeline, succeeded, durable }
+        let (succeeded, saved) = (frontier(Operation::succeeded), frontier(|change| change.saved));
+        Self { timeline, succeeded, saved }
     }
 
     /// Checks an observation of a value whose write was over by `settled`, which for the initial
@@ -46,7 +45,7 @@ impl<'a> Register<'a> {
     fn newest_owed_to(&self, observer: &Operation) -> Option<&'a Operation> {
         let newest = self.succeeded.newest_before(observer.start)?;
         if self.timeline.is_disturbed(newest.start, observer.end) {
-            self.durable.newest_before(observer.start)
+            self.saved.newest_before(observer.start)
         } else {
             Some(newest)
         }

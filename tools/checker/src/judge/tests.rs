@@ -3,8 +3,8 @@
 use super::Promise::{self, *};
 use crate::content::{Origin, Piece};
 use crate::history::{
-    Action, Commit, EntryKind, Event, Fault, FaultKind, History, Inspection, OperationId, Outcome,
-    SECOND, SURVEYOR, SessionId, Subject,
+    Action, Commit, EntryKind, Event, Fault, FaultKind, History, Inspection, Lock, Mode,
+    OperationId, Outcome, SECOND, SURVEYOR, SessionId, Subject,
 };
 
 const SIZE: u64 = 64;
@@ -25,7 +25,7 @@ impl Story {
     fn new() -> Self {
         let mut story = Self::default();
         for node in [0, 1, 2, SURVEYOR] {
-            story.done(node, "", Action::Mount);
+            story.done(node, "", Action::Mount(Mode::default()));
         }
         story
     }
@@ -47,7 +47,7 @@ impl Story {
     }
 
     fn read(&mut self, node: u32, path: &str, pieces: &[Piece]) {
-        self.add(node, path, Action::Read, Outcome::Contents(pieces.into()));
+        self.add(node, path, Action::READ, Outcome::Contents(pieces.into()));
     }
 
     fn list(&mut self, node: u32, path: &str, names: &[&str]) {
@@ -56,7 +56,7 @@ impl Story {
     }
 
     fn stat(&mut self, node: u32, path: &str, size: u64, modified_ns: u64) {
-        self.add(node, path, Action::Stat, Outcome::Attributes { size, modified_ns });
+        self.add(node, path, Action::STAT, Outcome::Attributes { size, modified_ns, links: 1 });
     }
 
     /// The story goes on from the fault's end.
@@ -160,7 +160,7 @@ fn a_replaced_file_is_never_absent_or_partial() {
     assert_breaks(&[Visible], |story, wrong| {
         let id = story.done(0, "f", REPLACE);
         let outcome = if wrong { Outcome::Absent } else { Outcome::Contents(vec![whole(id)]) };
-        story.add(1, "f", Action::Read, outcome);
+        story.add(1, "f", Action::READ, outcome);
     });
     assert_breaks(&[Intact], |story, wrong| {
         let id = story.done(0, "f", REPLACE);
@@ -248,7 +248,7 @@ fn a_mount_that_is_cut_off_fails_rather_than_lies() {
         story.done(0, "f", OVERWRITE);
         let outcome =
             if wrong { Outcome::Contents(vec![whole(old)]) } else { Outcome::Failed("EIO".into()) };
-        story.add(1, "f", Action::Read, outcome);
+        story.add(1, "f", Action::READ, outcome);
     });
 }
 
@@ -269,7 +269,13 @@ fn an_exclusive_create_has_one_winner() {
 #[test]
 fn a_lock_holder_sees_what_the_last_one_wrote() {
     assert_breaks(&[Exclusive], |story, wrong| {
-        let update = Action::Update { size: SIZE, flock: true };
+        let update = Action::Update {
+            slot: 0,
+            size: SIZE,
+            lock: Lock::Flock,
+            mapped: false,
+            commit: Commit::Fsync,
+        };
         let first = story.add(0, "f", update.clone(), Outcome::Contents(vec![]));
         story.rewind(2);
         story.add(

@@ -3,8 +3,6 @@
 use super::Promise;
 use crate::history::{Action, Fault, FaultKind, History, Operation, SECOND, SURVEYOR, Time};
 
-/// A fault is recorded as ended just before it is undone, and retries take a moment to notice.
-const AFTERMATH: Time = 2 * SECOND;
 /// A 40 s pause, less the error in measuring one.
 const LAPSING_PAUSE: Time = 39 * SECOND;
 /// A 1 s pause, plus that error. It is well short of the silence for which a writer is sealed.
@@ -27,15 +25,24 @@ impl<'a> Timeline<'a> {
     /// Whether a change that was never synced could have been lost in this interval. A fault on
     /// any node counts, since the caller cannot know which mount held the change.
     pub(super) fn is_disturbed(&self, from: Time, until: Time) -> bool {
-        self.faults.iter().any(|fault| touches(fault, from, until))
+        self.faults.iter().any(|fault| fault.touches(from, until))
+    }
+
+    /// Whether the observer must see the change, or what came after it.
+    pub(super) fn is_owed(&self, change: &Operation, observer: &Operation) -> bool {
+        change.succeeded()
+            && change.end < observer.start
+            && (change.saved || !self.is_disturbed(change.start, observer.end))
     }
 
     pub(super) fn excuses_failure(&self, failed: &Operation) -> bool {
         self.faults.iter().any(|fault| {
-            let concurrent = touches(fault, failed.start, failed.end);
+            let concurrent = fault.touches(failed.start, failed.end);
             match fault.kind {
                 // Mounting may be refused while the store or a live steward cannot be reached.
-                kind if failed.action == Action::Mount => concurrent && kind != FaultKind::Kill,
+                kind if matches!(failed.action, Action::Mount(_)) => {
+                    concurrent && kind != FaultKind::Kill
+                }
                 FaultKind::Pause if fault.ended - fault.in_force <= HARMLESS_PAUSE => false,
                 FaultKind::Outage if fault.ended - fault.in_force <= SURVIVABLE_OUTAGE => {
                     concurrent
@@ -47,10 +54,14 @@ impl<'a> Timeline<'a> {
 
     /// Whether the operation started on a mount that had been paused for longer than any lease.
     pub(super) fn is_zombie(&self, operation: &Operation) -> bool {
-        let mounted = self.history.sessions[&operation.id.session()].mounted;
+        self.has_lapsed_since(self.history.sessions[&operation.id.session()].mounted, operation)
+    }
+
+    /// The same, of a pause that began after `since`.
+    pub(super) fn has_lapsed_since(&self, since: Time, operation: &Operation) -> bool {
         self.lapsing_pauses().any(|pause| {
             pause.nodes.contains(&operation.node())
-                && mounted < pause.began
+                && since < pause.began
                 && pause.in_force < operation.start
         })
     }
@@ -65,18 +76,15 @@ impl<'a> Timeline<'a> {
     pub(super) fn at_stake(&self, change: &Operation, observer: &Operation) -> Vec<Promise> {
         let is_near = |fault: &Fault| {
             [change, observer].iter().any(|operation| {
-                strikes(fault, operation) && touches(fault, operation.start, operation.end)
+                fault.strikes(operation) && fault.touches(operation.start, operation.end)
             })
         };
         let either_near = |kind| self.of_kind(kind).any(is_near);
         let writer_killed = self.of_kind(FaultKind::Kill).any(|kill| {
-            strikes(kill, change) && (change.start..observer.start).contains(&kill.in_force)
+            kill.strikes(change) && (change.start..observer.start).contains(&kill.in_force)
         });
         let stakes = [
-            (
-                Promise::Durable,
-                change.is_durable() && (writer_killed || observer.node() == SURVEYOR),
-            ),
+            (Promise::Durable, change.saved && (writer_killed || observer.node() == SURVEYOR)),
             (Promise::Visible, true),
             (Promise::Fenced, self.lapsing_pauses().any(is_near) || self.is_zombie(observer)),
             (Promise::NoDivergence, either_near(FaultKind::Outage) || either_near(FaultKind::Cut)),
@@ -88,22 +96,14 @@ impl<'a> Timeline<'a> {
     /// Whether the fault hit the operation's own mount, before the operation ended.
     fn struck_before(&self, fault: &Fault, operation: &Operation) -> bool {
         let mounted = self.history.sessions[&operation.id.session()].mounted;
-        strikes(fault, operation) && mounted <= fault.ended && fault.began <= operation.end
+        fault.strikes(operation) && mounted <= fault.ended && fault.began <= operation.end
     }
 
-    fn lapsing_pauses(&self) -> impl Iterator<Item = &'a Fault> {
+    pub(super) fn lapsing_pauses(&self) -> impl Iterator<Item = &'a Fault> {
         self.of_kind(FaultKind::Pause).filter(|pause| pause.ended - pause.in_force >= LAPSING_PAUSE)
     }
 
     fn of_kind(&self, kind: FaultKind) -> impl Iterator<Item = &'a Fault> {
         self.faults.iter().copied().filter(move |fault| fault.kind == kind)
     }
-}
-
-fn strikes(fault: &Fault, operation: &Operation) -> bool {
-    fault.kind == FaultKind::Outage || fault.nodes.contains(&operation.node())
-}
-
-fn touches(fault: &Fault, from: Time, until: Time) -> bool {
-    fault.began <= until && from <= fault.ended + AFTERMATH
 }

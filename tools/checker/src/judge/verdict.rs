@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{Action, Commit, History, Operation, Outcome, SECOND, SURVEYOR};
+use crate::history::{History, Operation, Outcome, SECOND, SURVEYOR};
 
 const EXAMPLES_KEPT: usize = 8;
 
@@ -20,12 +20,16 @@ pub(crate) enum Promise {
     Exclusive,
     Appends,
     Directories,
+    Moves,
+    Links,
+    Rejoins,
+    Imports,
     Undisturbed,
     Sound,
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 11] = [
+const PROMISES: [(Promise, &str); 15] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -34,6 +38,10 @@ const PROMISES: [(Promise, &str); 11] = [
     (Promise::Exclusive, "O_EXCL, locks and renames have one winner"),
     (Promise::Appends, "O_APPEND loses and overlaps nothing"),
     (Promise::Directories, "Listings and directory mtimes are fresh"),
+    (Promise::Moves, "Moves of directories make no loop and lose nothing"),
+    (Promise::Links, "Link counts are right"),
+    (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
+    (Promise::Imports, "An import is whole or absent"),
     (Promise::Undisturbed, "Unaffected mounts see no errors; nothing hangs"),
     (Promise::Sound, "fsck passes"),
     (Promise::DamageReported, "Damaged objects give errors, and are named"),
@@ -51,6 +59,9 @@ pub(crate) struct Verdict {
     operations: usize,
     changes: usize,
     fsyncs: usize,
+    /// In the median second.
+    usual_changes: usize,
+    usual_fsyncs: usize,
     errors: usize,
     sessions: usize,
     seconds: i64,
@@ -67,16 +78,26 @@ impl Verdict {
         let first = load().map(|operation| operation.start).min().unwrap_or(0);
         let last = load().map(|operation| operation.end).max().unwrap_or(0);
         let longest = operations.iter().map(|operation| operation.end - operation.start).max();
+        let is_change = |it: &Operation| it.succeeded() && it.action.is_change();
+        let is_fsync = |it: &Operation| it.succeeded() && it.action.is_fsync();
+        let usual = |test: fn(&Operation) -> bool| {
+            let mut seconds = vec![0; ((last - first) / SECOND + 1) as usize];
+            load()
+                .filter(|it| test(it))
+                .for_each(|it| seconds[((it.end - first) / SECOND) as usize] += 1);
+            seconds.sort_unstable();
+            seconds[seconds.len() / 2]
+        };
         let mut faults = BTreeMap::new();
         for fault in &history.faults {
             *faults.entry(fault.label.clone()).or_default() += 1;
         }
         Self {
             operations: operations.len(),
-            changes: count(|it| {
-                it.succeeded() && it.action.commit().is_some() && it.action != Action::Probe
-            }),
-            fsyncs: count(|it| it.succeeded() && it.action.commit() == Some(Commit::Fsync)),
+            changes: count(is_change),
+            fsyncs: count(is_fsync),
+            usual_changes: usual(is_change),
+            usual_fsyncs: usual(is_fsync),
             errors: count(|it| matches!(it.outcome, Outcome::Failed(_))),
             sessions: history.sessions.len(),
             seconds: (last - first) / SECOND,
@@ -117,6 +138,14 @@ impl fmt::Display for Verdict {
             "{operations} operations in {seconds} s on {sessions} mounts: {changes} changes, \
              {fsyncs} fsyncs, {errors} errors, longest wait {:.1} s",
             self.longest_wait_seconds
+        )?;
+        writeln!(
+            out,
+            "each second: {} changes and {} fsyncs on average, {} and {} in the median one",
+            *changes as i64 / seconds.max(&1),
+            *fsyncs as i64 / seconds.max(&1),
+            self.usual_changes,
+            self.usual_fsyncs
         )?;
         for (label, count) in &self.faults {
             writeln!(out, "{count:>6} x {label}")?;

@@ -1,5 +1,8 @@
 //! Injects a scenario's faults, and records each.
 
+mod handover;
+mod intrusion;
+
 use std::process::Stdio;
 use std::sync::mpsc::Sender;
 use std::thread::{self, sleep};
@@ -8,18 +11,20 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::store::Store;
 use super::{cache, network};
 use crate::history::{Fault, FaultKind, Recorder, now};
 use crate::node::{Node, Order};
-use crate::process::POLL_INTERVAL;
-use crate::scenario::{Cache, Scenario, Scope, Strike, Target};
+use crate::process::{self, POLL_INTERVAL};
+use crate::scenario::{Cache, Direction, Remote, Scenario, Scope, Strike, Target};
 use crate::volume::Volume;
 
 /// How long a fault waits for a target that is between mounts.
 const MOUNT_WAIT: Duration = Duration::from_secs(30);
+/// How far an old cache is behind.
+const CACHE_AGE: Duration = Duration::from_secs(6);
 
 pub(super) struct Victim<'a> {
     node: &'a Node,
@@ -56,6 +61,20 @@ struct Chosen<'a> {
     _turns: Vec<MutexGuard<'a, ()>>,
 }
 
+impl<'a> Chosen<'a> {
+    /// Waits for their turns, and for them to be mounted.
+    fn new(victims: Vec<&'a Victim<'a>>) -> Self {
+        let turns = victims.iter().map(|victim| victim.turn.lock()).collect();
+        let deadline = Instant::now() + MOUNT_WAIT;
+        while victims.iter().any(|it| it.node.processes.lock().is_none())
+            && Instant::now() < deadline
+        {
+            sleep(POLL_INTERVAL);
+        }
+        Self { victims, _turns: turns }
+    }
+}
+
 impl Nemesis<'_> {
     /// Plays every track, and ends by killing every mount.
     pub(super) fn play(self, scenario: &Scenario, rounds: u32, random: &mut Rng) -> Result<()> {
@@ -86,27 +105,49 @@ impl Nemesis<'_> {
         let seconds = |count| move || sleep(Duration::from_secs(count));
         match strike {
             Strike::Kill(target, fate) => {
-                kill(&self.choose(target, &mut random), strike, fate, &mut random);
+                let chosen = self.choose(target, &mut random);
+                if matches!(fate, Cache::Old) {
+                    chosen
+                        .victims
+                        .iter()
+                        .try_for_each(|it| cache::set_aside(&it.node.machine.cache()))?;
+                    sleep(CACHE_AGE);
+                }
+                kill(&chosen, strike, fate, &mut random);
                 Ok(())
+            }
+            Strike::Terminate(target) => {
+                for victim in self.choose(target, &mut random).victims {
+                    victim.order(Order::Terminate { label: format!("{strike:?}") });
+                }
+                Ok(())
+            }
+            Strike::Handover(party, blow) => self.hand_over(strike, party, blow, random),
+            Strike::Chain(first, delay_ms, second) => thread::scope(|scope| {
+                let (fork, delay) = (random.fork(), random.u64(delay_ms / 2..=delay_ms * 3 / 2));
+                let first = scope.spawn(|| self.strike(*first, fork));
+                sleep(Duration::from_millis(delay));
+                self.strike(*second, random).and(first.join().expect("a strike panicked"))
+            }),
+            Strike::Intrusion(length) => {
+                let Some(address) = self.volume.steward_address() else { return Ok(()) };
+                self.event(strike, || intrusion::intrude(&address, length, &mut random))
             }
             Strike::Restart(target) => {
                 let chosen = self.choose(target, &mut random);
-                let unmount = |victim: &&Victim| victim.order(Order::Unmount);
+                let unmount = |victim: &&Victim| victim.order(Order::Unmount(None));
                 self.event(strike, || chosen.victims.iter().for_each(unmount))
             }
             Strike::Pause(target, scope, length) => {
                 self.pause(strike, &self.choose(target, &mut random), scope, length)
             }
-            Strike::Cut(target, remote, direction, length) => {
-                let chosen = self.choose(target, &mut random);
-                let switch = |on| {
-                    chosen.victims.iter().try_for_each(|victim| match on {
-                        true => network::cut(victim.index(), remote, direction),
-                        false => network::heal(victim.index()),
-                    })
-                };
-                self.hold(strike, FaultKind::Cut, &chosen.victims, switch, seconds(length))
-            }
+            Strike::Cut(target, remote, direction, length) => self.cut(
+                strike,
+                &self.choose(target, &mut random).victims,
+                remote,
+                direction,
+                length,
+            ),
             Strike::Outage(setting, length) => {
                 let switch = |on| self.store.set(setting, on);
                 self.hold(strike, FaultKind::Outage, &[], switch, seconds(length))
@@ -128,6 +169,25 @@ impl Nemesis<'_> {
         }
     }
 
+    fn cut(
+        &self,
+        strike: Strike,
+        victims: &[&Victim],
+        remote: Remote,
+        direction: Direction,
+        length: u64,
+    ) -> Result<()> {
+        let is_partial = matches!(remote, Remote::Steward | Remote::OtherPeers);
+        let steward = is_partial.then(|| self.steward()).flatten().map_or(0, Victim::index);
+        let switch = |on| {
+            victims.iter().try_for_each(|victim| match on {
+                true => network::cut(victim.index(), remote, direction, steward),
+                false => network::heal(victim.index()),
+            })
+        };
+        self.hold(strike, FaultKind::Cut, victims, switch, || sleep(Duration::from_secs(length)))
+    }
+
     fn pause(&self, strike: Strike, chosen: &Chosen, scope: Scope, length: u64) -> Result<()> {
         let (mut victims, mut ids) = (Vec::new(), Vec::new());
         for victim in &chosen.victims {
@@ -139,13 +199,7 @@ impl Nemesis<'_> {
                 Scope::Everything => vec![processes.daemon, processes.client],
             });
         }
-        let switch = |on| {
-            for pid in ids.iter().filter_map(|id| Pid::from_raw(*id as i32)) {
-                // A mount that had already failed may have been replaced meanwhile.
-                kill_process(pid, if on { Signal::STOP } else { Signal::CONT }).ok();
-            }
-            Ok(())
-        };
+        let switch = |on| freeze(&ids, on);
         let kind =
             if matches!(scope, Scope::Caller) { FaultKind::Nuisance } else { FaultKind::Pause };
         let half = Duration::from_secs(length) / 2;
@@ -200,14 +254,7 @@ impl Nemesis<'_> {
             Target::Any => any.into_iter().collect(),
             Target::Steward => self.steward().or(any).into_iter().collect(),
         };
-        let turns = victims.iter().map(|victim| victim.turn.lock()).collect();
-        let deadline = Instant::now() + MOUNT_WAIT;
-        while victims.iter().any(|it| it.node.processes.lock().is_none())
-            && Instant::now() < deadline
-        {
-            sleep(POLL_INTERVAL);
-        }
-        Chosen { victims, _turns: turns }
+        Chosen::new(victims)
     }
 
     fn steward(&self) -> Option<&Victim<'_>> {
@@ -220,6 +267,11 @@ impl Nemesis<'_> {
         }
         steward
     }
+}
+
+fn freeze(ids: &[u32], on: bool) -> Result<()> {
+    ids.iter().for_each(|id| process::signal(*id, if on { Signal::STOP } else { Signal::CONT }));
+    Ok(())
 }
 
 /// The node records the fault, since it knows the moment.

@@ -38,10 +38,13 @@ pub(super) fn build(nodes: u32) -> Result<()> {
 }
 
 /// Drops packets where they arrive, so that no sender is told, as in a real partition.
-pub(super) fn cut(node: u32, remote: Remote, direction: Direction) -> Result<()> {
+pub(super) fn cut(node: u32, remote: Remote, direction: Direction, steward: u32) -> Result<()> {
+    let steward = address(steward);
     let rule = |field: char| match remote {
         Remote::Store => format!("tcp {field}port {STORE_PORT} drop;"),
         Remote::Peers => format!("tcp {field}port {STORE_PORT} accept; meta protocol ip drop;"),
+        Remote::Steward => format!("ip {field}addr {steward} drop;"),
+        Remote::OtherPeers => format!("ip {field}addr != {{ {steward}, {HUB_ADDRESS} }} drop;"),
         Remote::Everyone => "meta protocol ip drop;".into(),
     };
     let drop_at = |place: &str, device: &str, field| {

@@ -1,0 +1,127 @@
+//! The ways to look at a file.
+
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use rustix::io::Errno;
+
+use super::mapping::Mapping;
+use super::steps::{During, unless_absent};
+use crate::content::describe;
+use crate::history::{Manner, Outcome};
+
+pub(super) const LABEL: &str = "user.label";
+/// Long enough for a fault, or a cleanup, to come between the open and the read.
+const LINGERING: Duration = Duration::from_secs(5);
+const HELD_MAX: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Reader {
+    /// Each with its inode number.
+    held: HashMap<PathBuf, (File, u64)>,
+}
+
+impl Reader {
+    pub(super) fn read(
+        &mut self,
+        mount: &Path,
+        path: &Path,
+        manner: &Manner,
+    ) -> io::Result<Outcome> {
+        let opened = match manner {
+            Manner::Label => return read_label(path),
+            Manner::Held => return self.through_held(path, read_blindly),
+            Manner::Alias(alias) => match File::open(mount.join(alias)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => File::open(path),
+                opened => opened,
+            },
+            _ => File::open(path),
+        };
+        unless_absent(opened.during("open"), |file| match manner {
+            Manner::Shrinking => read_at_least(&file, 0),
+            Manner::Mapped => match file.metadata().during("fstat")?.len() {
+                0 => Ok(Outcome::Contents(Vec::new())),
+                size => Mapping::new(&file, size as usize, false)?.load(),
+            },
+            Manner::Lingering => {
+                thread::sleep(LINGERING);
+                read(&file)
+            }
+            _ => read(&file),
+        })
+    }
+
+    pub(super) fn stat(&mut self, path: &Path, manner: &Manner) -> io::Result<Outcome> {
+        match manner {
+            Manner::Held => {
+                self.through_held(path, |file| file.metadata().during("fstat").map(attributes))
+            }
+            _ => unless_absent(fs::symlink_metadata(path).during("stat"), |found| {
+                Ok(attributes(found))
+            }),
+        }
+    }
+
+    /// A crash may undo a file's creation, so the answer counts only if the name still leads to
+    /// the held file. That is asked afterwards, when it can no longer refresh any cache.
+    fn through_held(
+        &mut self,
+        path: &Path,
+        look: impl Fn(&File) -> io::Result<Outcome>,
+    ) -> io::Result<Outcome> {
+        if let Some((file, inode)) = self.held.get(path) {
+            let answer = look(file);
+            if fs::metadata(path).is_ok_and(|found| found.ino() == *inode) {
+                return answer;
+            }
+        }
+        if self.held.len() >= HELD_MAX {
+            self.held.clear();
+        }
+        unless_absent(File::open(path).during("open"), |file| {
+            let (inode, answer) = (file.metadata().during("fstat")?.ino(), look(&file));
+            self.held.insert(path.into(), (file, inode));
+            answer
+        })
+    }
+}
+
+/// Reads a file that never shrinks.
+pub(super) fn read(file: &File) -> io::Result<Outcome> {
+    read_at_least(file, file.metadata().during("fstat")?.len())
+}
+
+fn read_at_least(mut file: &File, size: u64) -> io::Result<Outcome> {
+    let mut bytes = Vec::new();
+    let length = file.read_to_end(&mut bytes).during("read")? as u64;
+    if length < size {
+        return Err(io::Error::other(format!("read: got {length} of the {size} bytes in fstat")));
+    }
+    Ok(Outcome::Contents(describe(&bytes)))
+}
+
+/// Makes no fstat, which could refresh a stale size before the read meets it.
+fn read_blindly(mut file: &File) -> io::Result<Outcome> {
+    let mut bytes = Vec::with_capacity(1 << 16);
+    file.rewind().during("lseek")?;
+    file.take(u64::MAX).read_to_end(&mut bytes).during("read")?;
+    Ok(Outcome::Contents(describe(&bytes)))
+}
+
+fn read_label(path: &Path) -> io::Result<Outcome> {
+    let mut bytes = vec![0; 65_536];
+    match rustix::fs::getxattr(path, LABEL, &mut bytes) {
+        Err(Errno::NOENT | Errno::NODATA) => Ok(Outcome::Absent),
+        length => Ok(Outcome::Contents(describe(&bytes[..length.during("getxattr")?]))),
+    }
+}
+
+fn attributes(found: Metadata) -> Outcome {
+    let modified_ns = found.mtime() as u64 * 1_000_000_000 + found.mtime_nsec() as u64;
+    Outcome::Attributes { size: found.len(), modified_ns, links: found.nlink() }
+}

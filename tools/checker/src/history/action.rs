@@ -1,0 +1,219 @@
+//! What a client can ask of a mount.
+
+use serde::{Deserialize, Serialize};
+
+/// The call whose success ends a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Commit {
+    /// The namespace call itself: visible everywhere, but not promised to survive a crash.
+    Bare,
+    Close,
+    /// Of the file, or for a change to a name, of its directories.
+    Fsync,
+    /// The write itself, under `O_DSYNC`.
+    Synchronous,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EntryKind {
+    File,
+    Directory,
+    Symlink,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lock {
+    Flock,
+    Fcntl,
+    /// On the bytes of one slot only.
+    OpenDescription,
+}
+
+/// How a rewrite gets rid of the bytes past its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Shrink {
+    OnOpen,
+    Truncate,
+    Punch,
+}
+
+/// How a file is looked at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Manner {
+    Plain,
+    /// As `Plain`, but a read may end short of the size in `fstat`.
+    Shrinking,
+    /// Through a descriptor that was opened earlier.
+    Held,
+    Mapped,
+    /// Seconds after opening it, by when it has been replaced.
+    Lingering,
+    /// Through this hard link, if it is there.
+    Alias(String),
+    /// Its extended attribute, and not its bytes.
+    Label,
+}
+
+/// The flags of `tarn mount` that change what is promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mode {
+    pub async_close: bool,
+    pub rejoin: bool,
+    pub read_only: bool,
+}
+
+/// How many directories of a nest are moved into one another.
+pub(crate) const NESTED: u8 = 4;
+/// Under this directory, mounts move and remove the names that other calls are resolving.
+pub(crate) const CONTESTED: &str = "contested/";
+
+/// A short run of system calls on one path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Action {
+    /// One `pwrite` of `size` bytes at `slot * size`, perhaps while another thread closes dups.
+    Overwrite {
+        slot: u64,
+        size: u64,
+        commit: Commit,
+        closing_dups: bool,
+    },
+    /// Writes and closes `staging/ID`, then renames it over the path.
+    Replace {
+        size: u64,
+        commit: Commit,
+    },
+    /// One `write` under `O_APPEND`.
+    Append {
+        size: u64,
+        commit: Commit,
+    },
+    /// Creates the file with `O_EXCL`, writes it and closes it.
+    Claim {
+        size: u64,
+    },
+    /// Takes a lock, reads the file and overwrites a slot, perhaps through a mapping made earlier.
+    /// It fsyncs before unlocking, or else unlocks before closing.
+    Update {
+        slot: u64,
+        size: u64,
+        lock: Lock,
+        mapped: bool,
+        commit: Commit,
+    },
+    /// Leaves the file, in place, as `size` new bytes and then a hole.
+    Rewrite {
+        size: u64,
+        hole: u64,
+        shrink: Shrink,
+        commit: Commit,
+    },
+    /// Sets an extended attribute.
+    Label {
+        size: u64,
+        commit: Commit,
+    },
+    /// Sets the mtime to the operation's id.
+    Stamp {
+        commit: Commit,
+    },
+    Create {
+        kind: EntryKind,
+        commit: Commit,
+    },
+    /// Creates an empty file with `O_EXCL` and closes it, unless its directory has gone.
+    Insert,
+    Link {
+        from: String,
+        commit: Commit,
+    },
+    Remove {
+        kind: EntryKind,
+        commit: Commit,
+    },
+    Move {
+        to: String,
+        commit: Commit,
+    },
+    /// Makes a nest in one step: numbered directories, and `left` and `right` with a marker each.
+    BuildNest,
+    /// Moves one numbered directory of a nest into another, or to the top.
+    Nest {
+        moved: u8,
+        into: Option<u8>,
+    },
+    /// Swaps a nest's `left` and `right`.
+    Exchange,
+    /// Names every numbered directory that can be reached from the top of a nest.
+    Census,
+    Read(Manner),
+    Stat(Manner),
+    List,
+    /// An fsync of a clean file, or of the root, that has been open since the session began.
+    Probe,
+    Mount(Mode),
+    Unmount,
+}
+
+impl Action {
+    pub(crate) const READ: Self = Self::Read(Manner::Plain);
+    pub(crate) const STAT: Self = Self::Stat(Manner::Plain);
+
+    /// How the action ends, if it is a change or an fsync.
+    pub(crate) fn commit(&self) -> Option<Commit> {
+        match *self {
+            Self::Overwrite { commit, .. }
+            | Self::Replace { commit, .. }
+            | Self::Append { commit, .. }
+            | Self::Update { commit, .. }
+            | Self::Rewrite { commit, .. }
+            | Self::Label { commit, .. }
+            | Self::Link { commit, .. }
+            | Self::Stamp { commit }
+            | Self::Create { commit, .. }
+            | Self::Remove { commit, .. }
+            | Self::Move { commit, .. } => Some(commit),
+            Self::Nest { .. } | Self::Exchange => Some(Commit::Bare),
+            Self::Claim { .. } | Self::Insert => Some(Commit::Close),
+            Self::BuildNest | Self::Probe => Some(Commit::Fsync),
+            Self::Read(_) | Self::Stat(_) | Self::List | Self::Census => None,
+            Self::Mount(_) | Self::Unmount => None,
+        }
+    }
+
+    pub(crate) fn is_change(&self) -> bool {
+        self.commit().is_some() && *self != Self::Probe
+    }
+
+    pub(crate) fn is_fsync(&self) -> bool {
+        matches!(self.commit(), Some(Commit::Fsync | Commit::Synchronous))
+    }
+
+    /// It makes its name, and succeeds only if that was not there.
+    pub(crate) fn creates(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Claim { .. } | Self::Insert | Self::Link { .. })
+    }
+
+    /// The number and size of the slot that it overwrites in place.
+    pub(crate) fn slot(&self) -> Option<(u64, u64)> {
+        match *self {
+            Self::Overwrite { slot, size, .. } | Self::Update { slot, size, .. } => {
+                Some((slot, size))
+            }
+            _ => None,
+        }
+    }
+
+    /// How many bytes it writes, if any.
+    pub(crate) fn size(&self) -> Option<u64> {
+        match *self {
+            Self::Overwrite { size, .. }
+            | Self::Replace { size, .. }
+            | Self::Append { size, .. }
+            | Self::Claim { size }
+            | Self::Rewrite { size, .. }
+            | Self::Label { size, .. }
+            | Self::Update { size, .. } => Some(size),
+            _ => None,
+        }
+    }
+}

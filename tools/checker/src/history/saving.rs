@@ -1,0 +1,65 @@
+//! Which changes a mount has promised to keep.
+//!
+//! A close or fsync answers for its own change, and for all that its mount did before. So does a
+//! clean unmount. With `--async-close` a close answers for nothing. With `--rejoin` a mount may
+//! have become another writer at any fault, which answers only for what came afterwards.
+
+use std::collections::HashMap;
+
+use super::{Action, Commit, FaultKind, History, Mode, Operation, SessionId, Time};
+
+impl History {
+    pub(crate) fn mode(&self, operation: &Operation) -> Mode {
+        self.sessions[&operation.id.session()].mode
+    }
+
+    /// Whether the operation's success would say that the store has the change.
+    pub(crate) fn waits_for_store(&self, operation: &Operation) -> bool {
+        operation.action.is_change()
+            && match operation.action.commit() {
+                Some(Commit::Close) => !self.mode(operation).async_close,
+                _ => operation.action.is_fsync(),
+            }
+    }
+
+    pub(super) fn note_what_was_saved(&mut self) {
+        let mut answers = HashMap::<SessionId, Vec<(Time, Time)>>::new();
+        for index in (0..self.operations.len()).rev() {
+            let operation = &self.operations[index];
+            if !operation.succeeded() {
+                continue;
+            }
+            // In falling order of their start.
+            let answers = answers.entry(operation.id.session()).or_default();
+            let later = answers[..answers.partition_point(|it| it.0 > operation.end)].last();
+            let covered = later.is_some_and(|(_, end)| !self.may_rejoin(operation, *end));
+            // Only the first fsync of a directory that lost a change fails, whoever makes it.
+            let confirmed = self.waits_for_store(operation)
+                && !(syncs_directory(&operation.action)
+                    && self.may_rejoin(operation, operation.end));
+            if confirmed || operation.action == Action::Unmount {
+                answers.push((operation.start, operation.end));
+            }
+            let operation = &mut self.operations[index];
+            (operation.confirmed, operation.saved) = (confirmed, confirmed || covered);
+        }
+    }
+
+    fn may_rejoin(&self, operation: &Operation, until: Time) -> bool {
+        self.mode(operation).rejoin
+            && self.faults.iter().any(|fault| {
+                fault.kind != FaultKind::Nuisance
+                    && fault.strikes(operation)
+                    && fault.touches(operation.start, until)
+            })
+    }
+}
+
+fn syncs_directory(action: &Action) -> bool {
+    use Action::{BuildNest, Create, Link, Move, Remove, Replace};
+    action.is_fsync()
+        && matches!(
+            action,
+            Replace { .. } | Create { .. } | Link { .. } | Remove { .. } | Move { .. } | BuildNest
+        )
+}

@@ -1,0 +1,89 @@
+//! The faults that a nemesis can inject.
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Target {
+    Any,
+    Steward,
+    All,
+}
+
+/// What a killed mount finds on its disk when it returns.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cache {
+    Kept,
+    Deleted,
+    /// As it was some seconds before the kill.
+    Old,
+    Corrupted,
+    Full,
+}
+
+/// Which of a node's processes are paused.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Scope {
+    Daemon,
+    Caller,
+    Everything,
+}
+
+/// What a node is cut off from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Remote {
+    Peers,
+    Steward,
+    /// Every peer but the steward.
+    OtherPeers,
+    Store,
+    Everyone,
+}
+
+/// Which packets a cut drops.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Direction {
+    Inbound,
+    Outbound,
+    Both,
+}
+
+/// Whom a fault strikes while the steward leaves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Party {
+    Leaver,
+    /// As soon as `tarn status` names it.
+    Successor,
+    Others,
+}
+
+/// What strikes them. A number is its length in seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Blow {
+    Kill,
+    Pause(u64),
+    Cut(Remote, u64),
+    Outage(u64),
+}
+
+/// One fault. A number is its length in seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Strike {
+    Kill(Target, Cache),
+    /// A clean unmount and a new mount.
+    Restart(Target),
+    /// SIGTERM, with the programs still at work.
+    Terminate(Target),
+    Handover(Party, Blow),
+    /// `tarn gc` runs meanwhile.
+    Pause(Target, Scope, u64),
+    Cut(Target, Remote, Direction, u64),
+    /// Turns on this setting of the store.
+    Outage(&'static str, u64),
+    /// Sets this rate in the store.
+    Flaky(&'static str, f64, u64),
+    Cleanup,
+    /// Kills `tarn gc` and the steward in the middle of a pass.
+    KillDuringCleanup,
+    /// The second strikes about this many milliseconds after the first began.
+    Chain(&'static Strike, u64, &'static Strike),
+    /// Nonsense on the steward's port.
+    Intrusion(u64),
+}

@@ -1,0 +1,109 @@
+//! Sets of faults. A scenario plays several side by side.
+
+use super::strike::Cache::{Corrupted, Deleted, Full, Kept, Old};
+use super::strike::Direction::{Both, Inbound, Outbound};
+use super::strike::Party::{Leaver, Others, Successor};
+use super::strike::Scope::{Caller, Daemon, Everything};
+use super::strike::Strike::{
+    self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Outage, Pause,
+    Restart, Terminate,
+};
+use super::strike::Target::{All, Any, Steward};
+use super::strike::{Blow, Remote};
+
+pub(super) const KILLS: &[Strike] = &[
+    Kill(Any, Deleted),
+    Kill(Any, Corrupted),
+    Kill(Steward, Full),
+    Kill(Steward, Kept),
+    Kill(All, Deleted),
+    KillDuringCleanup,
+    Restart(Steward),
+];
+pub(super) const SHORT_PAUSES: &[Strike] = &[
+    Pause(Any, Daemon, 1),
+    Pause(Steward, Everything, 1),
+    Pause(Any, Caller, 5),
+    Pause(Any, Everything, 5),
+    Pause(Steward, Daemon, 5),
+    Pause(All, Daemon, 5),
+];
+pub(super) const LONG_PAUSES: &[Strike] = &[
+    Pause(Any, Daemon, 40),
+    Pause(Any, Caller, 40),
+    Pause(Steward, Everything, 40),
+    Pause(All, Everything, 40),
+];
+pub(super) const SHORT_CUTS: &[Strike] = &[
+    Cut(Any, Remote::Peers, Inbound, 8),
+    Cut(Any, Remote::Store, Both, 8),
+    Cut(Steward, Remote::Peers, Outbound, 8),
+    Cut(Steward, Remote::Everyone, Both, 15),
+];
+pub(super) const LONG_CUTS: &[Strike] = &[
+    Cut(Any, Remote::Peers, Both, 40),
+    Cut(Any, Remote::Store, Inbound, 40),
+    Cut(Any, Remote::Everyone, Outbound, 40),
+    Cut(Steward, Remote::Peers, Both, 40),
+    Cut(Steward, Remote::Store, Both, 40),
+];
+pub(super) const FLAKY_STORE: &[Strike] = &[
+    Flaky("throttle_rate", 0.5, 8),
+    Flaky("lost_reply_rate", 0.2, 8),
+    Flaky("late_write_rate", 0.2, 8),
+    Flaky("error_rate", 0.2, 4),
+    Flaky("conflict_rate", 0.2, 4),
+    Flaky("tail_rate", 0.05, 4),
+];
+pub(super) const SHORT_OUTAGES: &[Strike] = &[Outage("down", 10), Outage("silent", 10)];
+/// One of each kind, for scenarios whose point is their load or their flags.
+pub(super) const ASSORTED: &[Strike] = &[
+    Kill(Any, Old),
+    Kill(Steward, Deleted),
+    Kill(All, Deleted),
+    Pause(Any, Daemon, 5),
+    Cut(Any, Remote::Everyone, Both, 8),
+    Terminate(Any),
+    Outage("silent", 5),
+    Cleanup,
+];
+pub(super) const SHORT_HANDOVERS: &[Strike] = &[
+    Restart(Steward),
+    Terminate(Steward),
+    Handover(Leaver, Blow::Kill),
+    Handover(Leaver, Blow::Pause(5)),
+    Handover(Leaver, Blow::Cut(Remote::Peers, 5)),
+    Handover(Successor, Blow::Kill),
+    Handover(Others, Blow::Kill),
+    Handover(Others, Blow::Pause(1)),
+];
+pub(super) const LONG_HANDOVERS: &[Strike] = &[
+    Handover(Leaver, Blow::Pause(1)),
+    Handover(Leaver, Blow::Pause(40)),
+    Handover(Leaver, Blow::Cut(Remote::Store, 8)),
+    Handover(Leaver, Blow::Outage(10)),
+    Handover(Successor, Blow::Pause(5)),
+    Handover(Successor, Blow::Cut(Remote::Everyone, 8)),
+    Handover(Others, Blow::Pause(5)),
+    Handover(Others, Blow::Cut(Remote::Store, 5)),
+    Chain(&Restart(Steward), 500, &Restart(Any)),
+    Restart(All),
+];
+/// A second fault while the steward is sealing, recovering or cleaning up.
+pub(super) const INTERRUPTIONS: &[Strike] = &[
+    Chain(&Kill(Any, Deleted), 600, &Kill(Steward, Deleted)),
+    Chain(&Pause(Any, Daemon, 5), 3_000, &Kill(Steward, Old)),
+    Chain(&Pause(Any, Daemon, 5), 3_000, &Pause(Steward, Daemon, 5)),
+    Chain(&Pause(Any, Daemon, 5), 3_000, &Restart(Steward)),
+    Chain(&Kill(Steward, Kept), 1_500, &Kill(Steward, Deleted)),
+    Chain(&Cleanup, 1_000, &Pause(Steward, Everything, 40)),
+    Chain(&Cleanup, 1_000, &Restart(Steward)),
+];
+/// Mounts that reach only some of their peers, and a stranger who reaches one.
+pub(super) const PARTIAL_CUTS: &[Strike] = &[
+    Cut(Any, Remote::Steward, Both, 8),
+    Cut(Any, Remote::Steward, Inbound, 8),
+    Cut(Any, Remote::OtherPeers, Both, 15),
+    Cut(Any, Remote::OtherPeers, Outbound, 8),
+    Intrusion(8),
+];
