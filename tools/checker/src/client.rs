@@ -12,13 +12,14 @@ mod walk;
 mod workload;
 
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::history::{Action, OperationId, Outcome, Recorder, SessionId};
 use calls::Caller;
@@ -73,6 +74,9 @@ impl Client {
         // SAFETY: ignoring a signal installs no handler.
         unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
         let recorder = self.recorder()?;
+        if !self.enter_mount()? {
+            return Ok(());
+        }
         let mut seeds = Rng::with_seed(seed ^ self.first_id().0);
         let running = AtomicBool::new(true);
         let is_writer = self.node < nodes;
@@ -80,7 +84,7 @@ impl Client {
         thread::scope(|scope| {
             for mut role in roles(load, is_writer) {
                 let mut workload = Workload::new(self.node, nodes, seeds.fork());
-                let (mut caller, running) = (Caller::new(&self.mount, &recorder), &running);
+                let (mut caller, running) = (Caller::new(Path::new("."), &recorder), &running);
                 scope.spawn(move || {
                     while running.load(Ordering::Relaxed) {
                         role(&mut workload, &mut caller);
@@ -101,8 +105,19 @@ impl Client {
         Ok(())
     }
 
+    /// Programs work from inside the mount, since SIGTERM detaches it, and its path then leads to
+    /// the local disk. Returns false if that has happened already.
+    fn enter_mount(&self) -> Result<bool> {
+        while std::env::set_current_dir(&self.mount).is_err() {
+            thread::sleep(PROBE_INTERVAL);
+        }
+        let here =
+            statx(CWD, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        Ok(here.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    }
+
     fn probe(&self, path: &str, recorder: &Recorder, running: &AtomicBool) {
-        let mut caller = Caller::new(&self.mount, recorder);
+        let mut caller = Caller::new(Path::new("."), recorder);
         let mut failing_since = None;
         while running.load(Ordering::Relaxed) {
             if caller.call(path, Action::Probe) == Outcome::Done {

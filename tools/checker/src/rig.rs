@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use crate::history::{Recorder, SURVEYOR};
 use crate::node::Node;
 use crate::scenario::{Finale, Scenario};
-use crate::session::Machine;
+use crate::session::{Machine, READING_KEY};
 use crate::survey::survey;
 use crate::volume::Volume;
 use nemesis::{Nemesis, Victim};
@@ -74,6 +74,9 @@ pub(crate) fn play(
     let mut nodes = Vec::new();
     for node in 0..count {
         let mut launcher = network::launcher(node);
+        if node >= count - scenario.visitors {
+            launcher.extend(["env".into(), READING_KEY.into()]);
+        }
         if container.is_some() {
             launcher.extend(container::LAUNCHER.map(String::from));
         }

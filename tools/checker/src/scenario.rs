@@ -35,6 +35,8 @@ pub(crate) struct Scenario {
     /// Flags of `tarn mount`. The nodes take turns at each list.
     pub writer_flags: &'static [&'static str],
     pub reader_flags: &'static [&'static str],
+    /// This many of the readers have keys that may only read.
+    pub visitors: u32,
     /// The programs are outside the daemons' process-id namespace.
     pub contained: bool,
     pub finale: Option<Finale>,
@@ -69,6 +71,7 @@ const USUAL: Scenario = Scenario {
     load: Load { varied: false, pace: 0 },
     writer_flags: &[""],
     reader_flags: &[""],
+    visitors: 0,
     contained: false,
     finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
@@ -167,7 +170,8 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
     Scenario { name: "variety", tracks: &[ASSORTED], calm_seconds: 8, ..VARIED },
     Scenario {
         name: "flags",
-        readers: 1,
+        readers: 2,
+        visitors: 1,
         writer_flags: MIXED_FLAGS,
         reader_flags: &["--read-only"],
         tracks: &[ASSORTED],
@@ -215,8 +219,19 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         mounts: 2,
         readers: 3,
         reader_flags: &["--read-only"],
+        visitors: 2,
         tracks: &[KILLS, SHORT_PAUSES, SHORT_CUTS, SHORT_HANDOVERS],
         calm_seconds: 20,
+        ..VARIED
+    },
+    Scenario {
+        name: "visitors",
+        mounts: 1,
+        readers: 3,
+        reader_flags: &["--read-only"],
+        visitors: 3,
+        tracks: &[VISITS],
+        rounds: 2,
         ..VARIED
     },
     Scenario {

@@ -23,6 +23,9 @@ const PANIC_EXIT_CODE: i32 = 101;
 /// Small enough for the workload to overflow it.
 const CACHE_BYTES: &str = "67108864";
 
+/// With this in its launcher, the local store lets a daemon only read.
+pub(crate) const READING_KEY: &str = "AWS_ACCESS_KEY_ID=reader";
+
 /// Where and how a node mounts the volume.
 #[derive(Clone)]
 pub(crate) struct Machine {
@@ -50,6 +53,7 @@ impl Machine {
             async_close: has("--async-close"),
             rejoin: has("--rejoin"),
             read_only: has("--read-only"),
+            visitor: self.launcher.iter().any(|word| word == READING_KEY),
         }
     }
 

@@ -39,6 +39,9 @@ fn visit(caller: &mut Caller, mount: &Path, path: &str) -> Vec<String> {
         caller.call(path, Action::Census);
     }
     match mount.join(path).symlink_metadata() {
+        Ok(_) if let Some((generation, _)) = path.split_once("/aliases/") => {
+            caller.call(&format!("{generation}/linked"), Action::Read(Manner::Alias(path.into())));
+        }
         Ok(found) if found.is_file() => caller.read_twice(path),
         Ok(found) if found.is_dir() => {
             if let Outcome::Names(names) = caller.call(path, Action::List) {

@@ -54,12 +54,14 @@ pub(crate) enum Manner {
     Label,
 }
 
-/// The flags of `tarn mount` that change what is promised.
+/// The ways to mount that change what is promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mode {
     pub async_close: bool,
     pub rejoin: bool,
     pub read_only: bool,
+    /// Its keys may only read, so it depends on other mounts to recover the volume.
+    pub visitor: bool,
 }
 
 /// How many directories of a nest are moved into one another.

@@ -1,5 +1,8 @@
 //! Hand-made histories. Most tests tell one story twice: with a right answer and with a wrong one.
 
+mod flags;
+mod variety;
+
 use super::Promise::{self, *};
 use crate::content::{Origin, Piece};
 use crate::history::{
@@ -22,10 +25,11 @@ struct Story {
 }
 
 impl Story {
-    fn new() -> Self {
+    /// Node 0 is mounted in this mode.
+    fn new(mode: Mode) -> Self {
         let mut story = Self::default();
         for node in [0, 1, 2, SURVEYOR] {
-            story.done(node, "", Action::Mount(Mode::default()));
+            story.done(node, "", Action::Mount(if node == 0 { mode } else { Mode::default() }));
         }
         story
     }
@@ -75,7 +79,8 @@ impl Story {
     fn broken(mut self, skew_seconds: i64) -> Vec<Promise> {
         self.seconds += 100;
         for node in [0, 1, 2, SURVEYOR] {
-            self.done(node, "", Action::Unmount);
+            // An unmount that succeeded would answer for everything.
+            self.add(node, "", Action::Unmount, Outcome::Unfinished);
         }
         super::judge(&History::from_events(self.events, skew_seconds * SECOND).unwrap()).broken()
     }
@@ -84,8 +89,17 @@ impl Story {
 /// Tells the story with `wrong` false, when it must pass, and true, when it must break `promises`.
 #[track_caller]
 fn assert_breaks(promises: &[Promise], tell: impl Fn(&mut Story, bool)) {
+    assert_breaks_in(|_| Mode::default(), promises, tell);
+}
+
+#[track_caller]
+fn assert_breaks_in(
+    mode: impl Fn(bool) -> Mode,
+    promises: &[Promise],
+    tell: impl Fn(&mut Story, bool),
+) {
     for (wrong, expected) in [(false, &[][..]), (true, promises)] {
-        let mut story = Story::new();
+        let mut story = Story::new(mode(wrong));
         tell(&mut story, wrong);
         assert_eq!(story.broken(0), expected, "wrong: {wrong}");
     }
@@ -136,7 +150,7 @@ fn only_a_concurrent_read_may_miss_a_write() {
 
 #[test]
 fn a_stale_read_within_the_clock_skew_is_not_provable() {
-    let mut story = Story::new();
+    let mut story = Story::new(Mode::default());
     let (old, _) = (story.done(0, "f", OVERWRITE), story.done(0, "f", OVERWRITE));
     story.read(1, "f", &[whole(old)]);
     assert_eq!(story.broken(2), []);

@@ -107,3 +107,14 @@ pub(super) const PARTIAL_CUTS: &[Strike] = &[
     Cut(Any, Remote::OtherPeers, Outbound, 8),
     Intrusion(8),
 ];
+/// The only writer comes and goes, so that visitors keep changing from a steward to none.
+pub(super) const VISITS: &[Strike] = &[
+    Restart(Steward),
+    Restart(Steward),
+    Chain(&Restart(Steward), 500, &Pause(Any, Daemon, 5)),
+    Chain(&Cut(Any, Remote::Peers, Both, 8), 1_000, &Restart(Steward)),
+    Handover(Others, Blow::Pause(5)),
+    Handover(Others, Blow::Cut(Remote::Store, 8)),
+    Handover(Leaver, Blow::Kill),
+    Kill(Steward, Deleted),
+];

@@ -1,0 +1,77 @@
+//! The rules for the rarer calls.
+
+use super::*;
+use crate::history::{Manner, Shrink};
+
+#[test]
+fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
+    type Flaw = fn(OperationId, OperationId) -> Vec<Piece>;
+    let flaws: [(&[Promise], Flaw); 3] = [
+        (&[Visible], |_, _| vec![]),
+        (&[Intact], |old, new| vec![part(new, 0, 32), part(old, 32, SIZE)]),
+        (&[Intact], |_, new| vec![whole(new)]),
+    ];
+    let rewrite = |size, hole| Action::Rewrite {
+        size,
+        hole,
+        shrink: Shrink::Truncate,
+        commit: Commit::Close,
+    };
+    for (promises, flaw) in flaws {
+        assert_breaks(promises, |story, wrong| {
+            let (old, new) =
+                (story.done(0, "f", rewrite(SIZE, 0)), story.done(1, "f", rewrite(32, 32)));
+            let right = vec![part(new, 0, 32), Piece { origin: Origin::Zeros, length: 32 }];
+            story.read(2, "f", &if wrong { flaw(old, new) } else { right });
+        });
+    }
+}
+
+#[test]
+fn an_extended_attribute_is_as_fresh_as_a_name() {
+    assert_breaks(&[Visible], |story, wrong| {
+        let label = Action::Label { size: SIZE, commit: Commit::Bare };
+        let (old, new) = (story.done(0, "f", label.clone()), story.done(1, "f", label));
+        story.read(2, "f", &[]);
+        let seen = Outcome::Contents(vec![whole(if wrong { old } else { new })]);
+        story.add(2, "f", Action::Read(Manner::Label), seen);
+    });
+}
+
+#[test]
+fn a_link_count_follows_links_and_unlinks() {
+    assert_breaks(&[Links], |story, wrong| {
+        story.done(0, "d/alias", Action::Link { from: "f".into(), commit: Commit::Bare });
+        if !wrong {
+            story.done(
+                1,
+                "d/alias",
+                Action::Remove { kind: EntryKind::File, commit: Commit::Bare },
+            );
+        }
+        story.stat(2, "f", 0, 0);
+    });
+}
+
+#[test]
+fn moves_lose_no_directory() {
+    assert_breaks(&[Visible, Moves], |story, wrong| {
+        story.done(0, "nest", Action::BuildNest);
+        story.done(1, "nest", Action::Nest { moved: 0, into: Some(1) });
+        story.rewind(if wrong { 0 } else { 2 });
+        story.add(2, "nest", Action::Census, Outcome::Names(vec!["2".into(), "3".into()]));
+    });
+    assert_breaks(&[Visible, Moves], |story, wrong| {
+        story.done(0, "nest", Action::BuildNest);
+        story.rewind(if wrong { 0 } else { 2 });
+        story.add(2, "nest/left/marker", Action::STAT, Outcome::Absent);
+    });
+}
+
+#[test]
+fn estale_is_excused_only_among_contested_names() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        let outcome = Outcome::Failed("stat: Stale file handle (os error 116)".into());
+        story.add(0, if wrong { "d/f" } else { "contested/f" }, Action::STAT, outcome);
+    });
+}
