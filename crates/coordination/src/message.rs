@@ -3,6 +3,9 @@
 //! Each mount has one ordered link to the steward, and a link belongs to one epoch. Much rests on
 //! that order: a grant comes after the batches that wrote its keys, and a release does too.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -102,6 +102,23 @@ async fn idle_strangers_are_pushed_out_by_a_peer() {
 }
 
 #[tokio::test]
+async fn nonsense_in_place_of_a_handshake_gets_nobody_in_and_keeps_nobody_out() {
+    tarn_nonsense::abort_on_panic();
+    let (ours, peer) = (endpoint(1).await, endpoint(1).await);
+    for body in tarn_nonsense::messages(1).take(1000) {
+        let length = body.len() as u16;
+        let hello = [&[1, 0][..], &(length + 2).to_be_bytes(), &[3, 3], &body].concat();
+        let record = [&[22, 3, 1][..], &(length + 6).to_be_bytes(), &hello].concat();
+        let mut stranger = TcpStream::connect(ours.address()).await.unwrap();
+        stranger.write_all(&record).await.unwrap();
+        let _ = stranger.shutdown().await;
+        let _ = stranger.read_to_end(&mut Vec::new()).await;
+    }
+    assert!(ours.accept(Channel::Control).now_or_never().is_none());
+    connect(&peer, &ours, Channel::Control).await;
+}
+
+#[tokio::test]
 async fn a_stranger_that_checks_nothing_is_still_turned_away() {
     let ours = endpoint(1).await;
     let its_own = rcgen::generate_simple_self_signed(["mount.tarn".to_owned()]).unwrap();

@@ -3,6 +3,7 @@
 mod checking;
 mod disk;
 mod fixture;
+mod fuzzing;
 mod hint;
 mod peers;
 mod read_ahead;

@@ -19,16 +19,16 @@ use crate::fixture::{Chunk, MEMORY, Mount, Volume, repack, scatter};
 
 /// A network with no delay, on which a writer's address is its id.
 #[derive(Clone, Default)]
-struct Switch(Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Link>>>>);
+pub(crate) struct Switch(Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Link>>>>);
 
-struct Port {
+pub(crate) struct Port {
     switch: Switch,
     address: String,
     dialled: tokio::sync::Mutex<mpsc::UnboundedReceiver<Link>>,
 }
 
 impl Switch {
-    fn port(&self, writer: u32) -> Arc<Port> {
+    pub(crate) fn port(&self, writer: u32) -> Arc<Port> {
         let (sender, dialled) = mpsc::unbounded_channel();
         self.0.lock().insert(writer.to_string(), sender);
         Arc::new(Port {
@@ -39,7 +39,7 @@ impl Switch {
     }
 
     /// Mount `me` of `count`.
-    fn mount(&self, volume: &Volume, me: u32, count: u32) -> Mount {
+    pub(crate) fn mount(&self, volume: &Volume, me: u32, count: u32) -> Mount {
         let mount = volume.mount_on(Some(self.port(me)), MEMORY);
         let peers = (1..=count).map(|n| Peer { writer: WriterId(n), address: n.to_string() });
         mount.reader.set_peers(WriterId(me), WriterId(1), peers.collect());
@@ -74,7 +74,7 @@ fn segment(slot: u64) -> ObjectId {
 }
 
 /// One chunk in each of ten segments of writer 2.
-fn fresh_chunks(volume: &Volume) -> Vec<Chunk> {
+pub(crate) fn fresh_chunks(volume: &Volume) -> Vec<Chunk> {
     (0..10).flat_map(|slot| volume.pack(segment(slot), slot..slot + 1, 1000)).collect()
 }
 
