@@ -39,8 +39,10 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub(crate) fn derive(secret: &Secret) -> Self {
-        Self::from_seed(&blake3::derive_key("tarn peer identity 1", secret))
+    /// A copy of a volume has the same secret, so the volume's URL is part of the key.
+    pub(crate) fn derive(secret: &Secret, volume: &str) -> Self {
+        let material = [secret, volume.as_bytes()].concat();
+        Self::from_seed(&blake3::derive_key("tarn peer identity 2", &material))
             .expect("any 32 bytes are an Ed25519 key")
     }
 

@@ -14,6 +14,7 @@ use crate::{address, framing, listener};
 
 /// A mount's endpoint: TCP, with TLS that only holders of the volume's secret can complete.
 pub struct TlsNetwork {
+    volume: String,
     address: String,
     identity: watch::Sender<Option<Identity>>,
     control: Mutex<UnboundedReceiver<Link>>,
@@ -22,11 +23,12 @@ pub struct TlsNetwork {
 }
 
 impl TlsNetwork {
-    /// Starts listening, by default on a free port of every interface.
+    /// Starts listening for the mounts of `volume`, by default on a free port of every interface.
     ///
     /// `advertise` is a host, with or without a port. By default it is the address listened on or,
     /// if that is every interface, the one that faces `store_endpoint`, a URL.
     pub async fn bind(
+        volume: String,
         listen: Option<SocketAddr>,
         advertise: Option<String>,
         store_endpoint: &str,
@@ -47,7 +49,7 @@ impl TlsNetwork {
             listener::listen(socket, acceptor, [to_control, to_bulk]).await;
         });
         let (control, bulk) = (Mutex::new(control), Mutex::new(bulk));
-        Ok(Self { address, identity, control, bulk, listening: listening.abort_handle() })
+        Ok(Self { volume, address, identity, control, bulk, listening: listening.abort_handle() })
     }
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
@@ -93,7 +95,7 @@ impl Network for TlsNetwork {
 
     fn trust(&self, secret: &Secret) {
         if self.identity.borrow().is_none() {
-            self.identity.send_replace(Some(Identity::derive(secret)));
+            self.identity.send_replace(Some(Identity::derive(secret, &self.volume)));
         }
     }
 

@@ -16,7 +16,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 async fn untrusting() -> TlsNetwork {
-    TlsNetwork::bind(None, None, "http://127.0.0.1:9000").await.unwrap()
+    TlsNetwork::bind("s3://bucket/volume".into(), None, None, "http://127.0.0.1:9000")
+        .await
+        .unwrap()
 }
 
 async fn endpoint(secret: u8) -> TlsNetwork {

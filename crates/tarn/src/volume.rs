@@ -46,6 +46,7 @@ fn parse_advertised(text: &str) -> Result<String, &'static str> {
 pub(crate) struct Volume {
     pub(crate) host: HostRef,
     pub(crate) store: Store,
+    url: String,
     endpoint: String,
 }
 
@@ -54,7 +55,8 @@ impl Volume {
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
         let backend = S3Backend::from_env(url)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
-        Ok(Self { store: Store::new(host.clone(), Arc::new(backend)), host, endpoint })
+        let store = Store::new(host.clone(), Arc::new(backend));
+        Ok(Self { host, store, url: url.to_string(), endpoint })
     }
 
     pub(crate) async fn setup(
@@ -63,7 +65,7 @@ impl Volume {
         kernel: Arc<dyn KernelCache>,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
-        let bound = TlsNetwork::bind(*listen, advertise.clone(), &self.endpoint).await;
+        let bound = TlsNetwork::bind(self.url, *listen, advertise.clone(), &self.endpoint).await;
         let network = bound.map_err(|error| {
             Failure::new(format!("there is no port for other mounts to connect to: {error}"))
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")

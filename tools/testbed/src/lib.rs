@@ -13,7 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{array, env, thread};
 
-pub use mount::Mount;
+pub use mount::{Mount, Placement};
 pub use rustix::process::Signal;
 pub use shell::{Job, fingerprint, run_script};
 pub use stored::Stored;
@@ -107,7 +107,12 @@ impl Testbed {
 
     /// Like [`Self::mount`], with flags or variables that `adjust` adds to `tarn mount`.
     pub fn mount_with(&self, adjust: impl FnOnce(&mut Command) -> &mut Command) -> Mount<'_> {
-        Mount::start(self, adjust)
+        Mount::start(self, Placement::default(), adjust)
+    }
+
+    /// Like [`Self::mount`], for another volume, address or cache.
+    pub fn mount_placed(&self, placement: Placement<'_>) -> Mount<'_> {
+        Mount::start(self, placement, |command| command)
     }
 }
 

@@ -21,17 +21,35 @@ pub struct Mount<'a> {
     daemon: OwnedFd,
 }
 
+/// What is mounted, and what the mount may have in common with another.
+#[derive(Clone, Copy)]
+pub struct Placement<'a> {
+    /// The volume.
+    pub url: &'a str,
+    /// Where it listens for other mounts.
+    pub listen: &'a str,
+    /// Its cache, relative to a directory of its own in the testbed's scratch directory.
+    pub cache: &'a str,
+}
+
+impl Default for Placement<'_> {
+    fn default() -> Self {
+        Self { url: VOLUME, listen: "127.0.0.1:0", cache: "cache" }
+    }
+}
+
 impl<'a> Mount<'a> {
     pub(crate) fn start(
         testbed: &'a Testbed,
+        Placement { url, listen, cache }: Placement<'_>,
         adjust: impl FnOnce(&mut Command) -> &mut Command,
     ) -> Self {
         let home = TempDir::with_prefix_in("mount-", testbed.scratch()).unwrap().keep();
         let path = home.join("tree");
         fs::create_dir(&path).unwrap();
         let mut command = testbed.tarn();
-        command.current_dir(&home).args(["mount", VOLUME, "tree", "--listen", "127.0.0.1:0"]);
-        command.args(["--cache-dir", "cache", "--log-file", "log", "--pid-file", "pid"]);
+        command.current_dir(&home).args(["mount", url, "tree", "--listen", listen]);
+        command.args(["--cache-dir", cache, "--log-file", "log", "--pid-file", "pid"]);
         succeed(adjust(&mut command));
         let pid = fs::read_to_string(home.join("pid")).unwrap().trim().parse().unwrap();
         let pid = Pid::from_raw(pid).unwrap();

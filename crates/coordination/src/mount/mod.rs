@@ -69,7 +69,7 @@ struct Shared {
     rearm: Notify,
     signals: mpsc::UnboundedSender<Signal>,
     in_use: in_use::Registry,
-    names_issued: AtomicU64,
+    next_name: AtomicU64,
 }
 
 impl Mount {
@@ -96,7 +96,8 @@ impl Mount {
             rearm: Notify::new(),
             signals,
             in_use: in_use::Registry::default(),
-            names_issued: AtomicU64::new(0),
+            // A copy of the volume has the same writers, and a cache may have served them.
+            next_name: AtomicU64::new(host.random() >> 32),
         });
         let tasks = [
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
@@ -171,7 +172,7 @@ impl Mount {
             self.shared.with_state(|state| state.writer_id().filter(|_| state.lapse.is_none()));
         Ok((
             writer.ok_or(Unavailable::Lapsed)?,
-            self.shared.names_issued.fetch_add(1, Ordering::Relaxed),
+            self.shared.next_name.fetch_add(1, Ordering::Relaxed),
         ))
     }
 

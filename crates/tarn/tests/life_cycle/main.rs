@@ -1,6 +1,7 @@
 //! The store holds what is live and little else, whatever the volume has been through.
 
 mod churn;
+mod copies;
 mod history;
 mod import;
 mod orphans;
