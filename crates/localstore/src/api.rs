@@ -1,7 +1,6 @@
 //! The S3 operations.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -161,14 +160,14 @@ impl S3 for Api {
         let CopySource::Bucket { bucket, key, .. } = input.copy_source else {
             return Err(s3_error!(NotImplemented));
         };
-        let read = move |disk: &Disk| {
-            let stored = open(disk, &format!("{bucket}/{key}"))?;
-            Ok((stored.read(0..stored.size)?, stored.header))
+        let stage = move |disk: &Disk| {
+            let name = format!("{}/{}", input.bucket, input.key);
+            let staged = disk.stage_copy(&format!("{bucket}/{key}"), &name)?;
+            Ok(staged.ok_or_else(|| s3_error!(NoSuchKey))?)
         };
-        let (bytes, header) = self.on_disk(read).await?;
-        let name = format!("{}/{}", input.bucket, input.key);
-        let e_tag = self.write(plan, name, header, vec![bytes], Conditions::default()).await?;
-        let last_modified = Some(SystemTime::now().into());
+        let (staged, Stored { header, modified, .. }) = self.on_disk(stage).await?;
+        self.commit(plan, staged, Conditions::default()).await?;
+        let (e_tag, last_modified) = (Some(ETag::Strong(header.e_tag)), Some(modified.into()));
         let result = CopyObjectResult { e_tag, last_modified, ..Default::default() };
         Ok(S3Response::new(CopyObjectOutput {
             copy_object_result: Some(result),

@@ -143,10 +143,7 @@ impl Disk {
         header: &Header,
         pieces: impl IntoIterator<Item = io::Result<Bytes>>,
     ) -> io::Result<Staged> {
-        let destination = self.path(name);
-        self.prepare(parent(&destination))?;
-        let temporary = format!("{}{:x}{STAGED_SUFFIX}", self.run, fastrand::u64(..));
-        let staged = Staged { temporary: destination.with_file_name(temporary), destination };
+        let staged = self.make_way(name)?;
         let header = serde_json::to_vec(header)?;
         let length = u16::try_from(header.len()).map_err(|_| ErrorKind::InvalidInput)?;
         let mut file = File::create_new(&staged.temporary)?;
@@ -158,6 +155,24 @@ impl Disk {
             file.sync_data()?;
         }
         Ok(staged)
+    }
+
+    /// Stages another link to the file of `source`, so that a copy takes no room.
+    pub(crate) fn stage_copy(
+        &self,
+        source: &str,
+        name: &str,
+    ) -> io::Result<Option<(Staged, Stored)>> {
+        let staged = self.make_way(name)?;
+        unless_missing(fs::hard_link(self.path(source), &staged.temporary))?;
+        Ok(Stored::open(&staged.temporary)?.map(|stored| (staged, stored)))
+    }
+
+    fn make_way(&self, name: &str) -> io::Result<Staged> {
+        let destination = self.path(name);
+        self.prepare(parent(&destination))?;
+        let temporary = format!("{}{:x}{STAGED_SUFFIX}", self.run, fastrand::u64(..));
+        Ok(Staged { temporary: destination.with_file_name(temporary), destination })
     }
 
     /// Makes a staged version the current one, if `check` accepts the header of what is there.
