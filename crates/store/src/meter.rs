@@ -23,6 +23,8 @@ const HEDGES_OWED_MAX: u32 = 32;
 pub struct Usage {
     /// Reads sent.
     pub gets: u64,
+    /// Of those, the ones that no program was waiting for: prefetch and upkeep.
+    pub background_gets: u64,
     /// Writes sent.
     pub puts: u64,
     /// Listings begun.

@@ -98,7 +98,12 @@ impl Store {
             None => self.meter.readings.lock().whole_reads.hedge_delay(size),
         };
         let operation = Operation { key, size, urgency, hedge_delay };
-        self.persist(operation, || self.meter.get(key, range.clone())).await
+        let send = || {
+            let is_background = urgency == Urgency::Background;
+            self.meter.readings.lock().usage.background_gets += u64::from(is_background);
+            self.meter.get(key, range.clone())
+        };
+        self.persist(operation, send).await
     }
 
     /// Creates an object unless it exists, resending the same bytes until the outcome is known.

@@ -111,7 +111,17 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         Failure::new(format!("{} is unmounted, but some changes could not be saved", args.url))
             .hint("Whatever close or fsync confirmed is safe. The mount's log has the reason.")
     });
-    tracing::info!(volume = %args.url, ?directory, saved = saved.is_ok(), "unmounted");
+    let usage = filesystem.vitals().store;
+    tracing::info!(
+        volume = %args.url,
+        ?directory,
+        saved = saved.is_ok(),
+        writes = usage.puts,
+        reads = usage.gets,
+        background_reads = usage.background_gets,
+        throttled = usage.throttled,
+        "unmounted"
+    );
     if let Some(path) = pid_file.filter(|path| fs::read(path).is_ok_and(|it| it == pid_line())) {
         let _ = fs::remove_file(path);
     }
