@@ -33,7 +33,7 @@ pub(crate) struct Options {
 /// This host's place among those that run the benchmark.
 pub(crate) struct Crew {
     pub(crate) hosts: usize,
-    host: usize,
+    pub(crate) host: usize,
     rendezvous: SocketAddr,
 }
 

@@ -37,7 +37,7 @@ enum Measurement {
     FirstByteAfterCrash,
     /// Mount, `git status`, and open a source file.
     EditorReady,
-    /// The requests, memory and processor time of five mounts that do nothing.
+    /// The requests, memory and processor time of 25 mounts that do nothing.
     Idle,
     /// A cold walk and stat of every file, with other mounts attached.
     Walk,

@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::leftovers::{self, Leftover};
@@ -67,15 +67,20 @@ impl Daemon {
     }
 
     pub(crate) fn resident_mb(&self) -> Result<f64> {
-        self.memory_mb("VmRSS:")
+        self.memory_mb("status", "VmRSS:")
+    }
+
+    /// Resident memory, with each page divided among the processes that share it.
+    pub(crate) fn proportional_mb(&self) -> Result<f64> {
+        self.memory_mb("smaps_rollup", "Pss:")
     }
 
     pub(crate) fn peak_resident_mb(&self) -> Result<f64> {
-        self.memory_mb("VmHWM:")
+        self.memory_mb("status", "VmHWM:")
     }
 
-    fn memory_mb(&self, field: &str) -> Result<f64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid.as_raw_nonzero()))?;
+    fn memory_mb(&self, file: &str, field: &str) -> Result<f64> {
+        let status = fs::read_to_string(format!("/proc/{}/{file}", self.pid.as_raw_nonzero()))?;
         let mut words = status.split_whitespace().skip_while(|&word| word != field);
         Ok(words.nth(1).context("the process has exited")?.parse::<f64>()? * 1024.0 / 1e6)
     }
@@ -98,6 +103,18 @@ pub(crate) fn cpu_seconds(pid: Pid) -> Result<f64> {
     let fields = status_fields(pid)?;
     let ticks = fields[11].parse::<f64>()? + fields[12].parse::<f64>()?;
     Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// The processor time that the whole machine has used.
+pub(crate) fn machine_cpu_seconds() -> Result<f64> {
+    let totals = fs::read_to_string("/proc/stat")?;
+    let ticks: Vec<f64> =
+        totals.split_whitespace().skip(1).map_while(|it| it.parse().ok()).collect();
+    let [user, nice, system, _idle, _waiting, interrupts, soft_interrupts, ..] = ticks[..] else {
+        bail!("unreadable processor times");
+    };
+    let busy = user + nice + system + interrupts + soft_interrupts;
+    Ok(busy / rustix::param::clock_ticks_per_second() as f64)
 }
 
 /// The fields of `/proc/PID/stat` that follow the program's name.

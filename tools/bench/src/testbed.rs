@@ -176,7 +176,7 @@ impl Testbed {
     }
 
     /// Where all of Tarn's mounts log.
-    fn tarn_log(&self) -> PathBuf {
+    pub(crate) fn tarn_log(&self) -> PathBuf {
         self.scratch.join("tarn.log")
     }
 

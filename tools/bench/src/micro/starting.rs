@@ -78,7 +78,7 @@ fn crash_under_load(trial: &Trial) -> Result<Vec<SmallFile>> {
 pub(super) fn idle(trial: &Trial) -> Result<()> {
     const SECONDS: f64 = 30.0;
     let (volume, file) = (trial.used()?, &trial.neighbours(1)[0]);
-    trial.with_mounts(volume, 5, |mounts| {
+    trial.with_mounts(volume, 25, |mounts| {
         parallel::all(mounts, |mount| file.verify(&mount.root))?;
         let daemons = || mounts.iter().filter_map(|mount| mount.daemon.as_ref());
         let cpu_seconds = || daemons().map(|daemon| daemon.cpu_seconds()).sum::<Result<f64>>();
@@ -87,11 +87,12 @@ pub(super) fn idle(trial: &Trial) -> Result<()> {
         let (traffic, cpu) = (trial.testbed.traffic(volume)?, cpu_seconds()?);
         sleep(Duration::from_secs_f64(SECONDS));
         if let Some(traffic) = trial.testbed.traffic_since(volume, traffic)? {
-            trial.column.add("requests of all five", "/s", traffic.requests() as f64 / SECONDS);
+            trial.column.add("requests of all 25", "/s", traffic.requests() as f64 / SECONDS);
         }
-        trial.column.add("processor of all five", "%", (cpu_seconds()? - cpu) / SECONDS * 100.0);
+        trial.column.add("processor of all 25", "%", (cpu_seconds()? - cpu) / SECONDS * 100.0);
         for daemon in daemons() {
             trial.column.add("memory of each", "MB", daemon.resident_mb()?);
+            trial.column.add("proportional share of each", "MB", daemon.proportional_mb()?);
         }
         parallel::all(mounts, |mount| file.verify(&mount.root)).map(drop)
     })

@@ -83,6 +83,11 @@ impl Mount {
         })
     }
 
+    /// Kills them all at once, so that none outlives another to take over from it.
+    pub(crate) fn crash_all(mut mounts: Vec<Self>) {
+        mounts.iter_mut().for_each(|mount| mount.daemon = None);
+    }
+
     /// Unmounts cleanly, and waits for the daemon to exit.
     pub(crate) fn unmount(mut self) -> Result<()> {
         let (Some(command), Some(daemon)) = (&mut self.unmount, &self.daemon) else {

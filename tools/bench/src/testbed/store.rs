@@ -6,10 +6,14 @@ use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use serde::Deserialize;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
 
 use crate::figures::Column;
+use crate::parallel;
 use crate::process::{Daemon, wait_until};
 
 /// S3 Standard in us-east-1. Deletes are free, and so is transfer within the region.
@@ -77,7 +81,21 @@ impl Store {
         for (name, value) in self.environment() {
             builder = builder.with_config(name.to_lowercase().parse()?, value);
         }
-        Ok(builder.build()?)
+        Ok(builder.with_retry(RetryConfig { max_retries: 30, ..Default::default() }).build()?)
+    }
+
+    /// Has the store copy every object under one prefix to each of the others.
+    pub(super) fn copy_prefix(&self, original: &str, copies: &[String]) -> Result<()> {
+        let (client, runtime) = (self.client()?, Runtime::new()?);
+        let objects: Vec<_> =
+            runtime.block_on(client.list(Some(&original.into())).try_collect())?;
+        let copy_to = |prefix: &String| {
+            objects.iter().try_for_each(|object| {
+                let key = object.location.as_ref().replacen(original, prefix, 1);
+                Ok(runtime.block_on(client.copy(&object.location, &key.into()))?)
+            })
+        };
+        parallel::map(copies, 32, copy_to).map(drop)
     }
 
     /// All traffic so far under one volume's prefix, if this store counts it.
@@ -114,7 +132,7 @@ fn serve(options: &Options, tarn: &Path, scratch: &Path) -> Result<(String, Opti
 }
 
 /// Requests and object bytes, as the store counted them.
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic {
     pub(crate) get: u64,
     head: u64,

@@ -39,6 +39,19 @@ impl Testbed {
         Ok(Volume { target, name, location })
     }
 
+    /// Makes `count` volumes that start out the same as `original`, which is paused.
+    pub(crate) fn copy_volume(&self, original: &Volume, count: usize) -> Result<Vec<Volume>> {
+        let target = original.target;
+        ensure!(matches!(target, Target::Tarn | Target::Baseline), "only Tarn's can be copied");
+        let names: Vec<_> = (0..count).map(|_| self.fresh_prefix(target.name())).collect();
+        self.store.copy_prefix(&original.name, &names)?;
+        let location = |name: &str| original.location.replace(&original.name, name);
+        Ok(names
+            .into_iter()
+            .map(|name| Volume { target, location: location(&name), name })
+            .collect())
+    }
+
     pub(crate) fn create_empty_volume(&self, target: Target) -> Result<Volume> {
         let nothing = self.fresh_path("empty");
         std::fs::create_dir(&nothing)?;
