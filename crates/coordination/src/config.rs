@@ -31,6 +31,11 @@ impl Setup {
     pub(crate) fn jittered(&self, duration: Duration) -> Duration {
         duration / 2 + duration * (self.host.random() % 512) as u32 / 1024
     }
+
+    /// A jittered pause of `usual`, or a longer one while the store is throttling.
+    pub(crate) fn backed_off(&self, usual: Duration) -> Duration {
+        self.jittered(usual.max(self.store.pushback()))
+    }
 }
 
 /// The protocol's durations. They are constants because every mount must use the same ones.

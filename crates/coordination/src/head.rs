@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tarn_format::Head;
-use tarn_host::{HostRef, Moment};
+use tarn_host::Moment;
 use tarn_store::{Condition, Object, RequestError, Store, Version};
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +18,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(350);
 const LOOK_AFTER: Duration = Duration::from_millis(150);
 const READ_DEADLINE: Duration = Duration::from_millis(1500);
 const SWAP_ATTEMPT_DEADLINE: Duration = Duration::from_secs(4);
+/// How many requests a throttled renewal keeps going at once.
+const HURRIED_ATTEMPTS_MAX: usize = 3;
+/// How long a command waits for a throttling store to serve its first request.
+const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A head, and the version that a swap must name to replace it.
 #[derive(Clone, Debug)]
@@ -39,20 +43,40 @@ pub(crate) enum Swap {
     Refused(String),
 }
 
+/// Where a swap stands when the store is throttling, and so can serve only some of those who ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Precedence {
+    /// A renewal, which every mount of the volume depends on. It asks again at once.
+    First,
+    /// Starting or ending a term, which can wait.
+    Last,
+}
+
 /// Reads the head and its age, or fails within a couple of seconds.
-pub(crate) async fn read(store: &Store) -> Result<(Versioned, Option<Duration>), MountError> {
-    // A failure here restarts the wait for a silent steward, so one stray error must not be one.
-    let get = async || match store.direct().get(Head::KEY, None).await {
-        Err(RequestError::Throttled | RequestError::Unknown(_)) => {
-            store.direct().get(Head::KEY, None).await
+pub(crate) async fn read(setup: &Setup) -> Result<(Versioned, Option<Duration>), MountError> {
+    let get = async || setup.store.direct().get(Head::KEY, None).await;
+    // A failure here restarts the wait for a silent steward, so stray errors must not be one.
+    let insist = async || loop {
+        match get().await {
+            Err(RequestError::Throttled) if setup.store.pushback() < RESEND_AFTER => {
+                sleep(setup.backed_off(Duration::ZERO)).await;
+            }
+            Err(RequestError::Unknown(_)) => return get().await,
+            answered => return answered,
         }
-        answered => answered,
+    };
+    let spare = async {
+        sleep(RESEND_AFTER).await;
+        if setup.store.is_throttling() {
+            sleep(RESEND_AFTER).await;
+        }
+        insist().await
     };
     let hedged = async {
         tokio::select! {
             biased;
-            first = get() => first,
-            second = async { sleep(RESEND_AFTER).await; get().await } => second,
+            first = insist() => first,
+            second = spare => second,
         }
     };
     match timeout(READ_DEADLINE, hedged).await {
@@ -64,19 +88,22 @@ pub(crate) async fn read(store: &Store) -> Result<(Versioned, Option<Duration>),
     }
 }
 
-/// The same for a command's first contact, which tries a silent store a few times.
+/// The same for a command's first contact, which tries a silent store a few times, and waits its
+/// turn at one that is throttling.
 pub(crate) async fn read_patiently(
     setup: &Setup,
 ) -> Result<(Versioned, Option<Duration>), MountError> {
     let began = setup.host.now();
     let mut pause = Duration::from_millis(50);
     loop {
-        match read(&setup.store).await {
-            Err(MountError::StoreUnreachable(_))
-                if setup.host.now() - began < Timing::FIRST_CONTACT => {}
+        let outcome = read(setup).await;
+        let patience =
+            if setup.store.is_throttling() { TURN_PATIENCE } else { Timing::FIRST_CONTACT };
+        match outcome {
+            Err(MountError::StoreUnreachable(_)) if setup.host.now() - began < patience => {}
             outcome => return outcome,
         }
-        sleep(setup.jittered(pause)).await;
+        sleep(setup.backed_off(pause)).await;
         pause = (pause * 2).min(RESEND_AFTER);
     }
 }
@@ -88,27 +115,49 @@ pub(crate) fn decode(
 }
 
 /// Replaces the head at `version` with `next`, resending the same bytes until the outcome is known.
-pub(crate) async fn swap(host: &HostRef, store: &Store, version: Version, mut next: Head) -> Swap {
+pub(crate) async fn swap(
+    setup: &Setup,
+    version: Version,
+    mut next: Head,
+    precedence: Precedence,
+) -> Swap {
+    let Setup { host, store, .. } = setup;
     next.revision += 1;
     next.nonce = host.random();
     let body = next.encode();
     // Any attempt may be the one that lands, so only the first one's time is safe to count from.
     let sent = host.now();
+    let (expected, body) = (&version, &body);
+    let after = |pause: Duration, step: Step| async move {
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+        let taken = async {
+            match step {
+                Step::Write => attempt(store, expected, body).await,
+                // A renewal has no rival to look for, and a throttling store has no reads to spare.
+                Step::Look if precedence == Precedence::First && store.is_throttling() => {
+                    Attempt::Unknown
+                }
+                Step::Look => observe(store, expected, body).await,
+            }
+        };
+        timeout(SWAP_ATTEMPT_DEADLINE, taken).await.unwrap_or(Attempt::Unknown)
+    };
     let mut attempts = FuturesUnordered::new();
     loop {
-        let look = async {
-            sleep(LOOK_AFTER).await;
-            observe(store, &version, &body).await
-        };
-        attempts
-            .push(timeout(SWAP_ATTEMPT_DEADLINE, attempt(store, &version, &body).left_future()));
-        attempts.push(timeout(SWAP_ATTEMPT_DEADLINE, look.right_future()));
+        attempts.extend([after(Duration::ZERO, Step::Write), after(LOOK_AFTER, Step::Look)]);
         let jitter = Duration::from_millis(host.random() % 100);
-        let mut resend = std::pin::pin!(sleep(RESEND_AFTER + jitter));
+        let mut resend = std::pin::pin!(async {
+            sleep(RESEND_AFTER + jitter).await;
+            if precedence == Precedence::Last && store.is_throttling() {
+                sleep(setup.backed_off(Duration::ZERO)).await;
+            }
+        });
         loop {
             let outcome = tokio::select! {
                 biased;
-                Some(outcome) = attempts.next() => outcome.unwrap_or(Attempt::Unknown),
+                Some(outcome) = attempts.next() => outcome,
                 () = &mut resend => break,
             };
             match outcome {
@@ -120,16 +169,28 @@ pub(crate) async fn swap(host: &HostRef, store: &Store, version: Version, mut ne
                 }
                 Attempt::Lost(found) => return Swap::Lost(found),
                 Attempt::Refused(why) => return Swap::Refused(why),
-                Attempt::Unknown => {}
+                Attempt::Throttled
+                    if precedence == Precedence::First && attempts.len() < HURRIED_ATTEMPTS_MAX =>
+                {
+                    // Slower as time passes, or a store that refuses everybody would be flooded.
+                    attempts.push(after(setup.jittered((host.now() - sent) / 16), Step::Write));
+                }
+                Attempt::Throttled | Attempt::Unknown => {}
             }
         }
     }
+}
+
+enum Step {
+    Write,
+    Look,
 }
 
 enum Attempt {
     Landed(Version),
     Lost(Option<Object>),
     Refused(String),
+    Throttled,
     Unknown,
 }
 
@@ -138,7 +199,7 @@ async fn attempt(store: &Store, version: &Version, body: &Bytes) -> Attempt {
     match store.direct().put(Head::KEY, body.clone(), condition).await {
         Ok(version) => return Attempt::Landed(version),
         Err(RequestError::Refused(why)) => return Attempt::Refused(why),
-        Err(RequestError::Throttled) => return Attempt::Unknown,
+        Err(RequestError::Throttled) => return Attempt::Throttled,
         // Even a failed condition may have failed against an earlier copy of this very write.
         Err(_) => {}
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RANGE};
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
@@ -74,6 +74,7 @@ impl Gate {
             return Ok(control::answer(&self, &parts.method, path, &body));
         }
         let summary = Summary::of(&parts, &body, self.prefix_depth);
+        tracing::debug!(method = %parts.method, uri = %parts.uri, range = ?parts.headers.get(RANGE));
         let request = Request::from_parts(parts, body);
         if summary.verb.is_write() {
             // A write that has arrived goes ahead even if its sender dies.

@@ -13,6 +13,8 @@ use crate::{Backend, Condition, Listed, Object, RequestError, Version};
 
 /// How long the store counts as throttling after it last said so.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
+const PUSHBACK_FIRST: Duration = Duration::from_millis(40);
+const PUSHBACK_MAX: Duration = Duration::from_secs(5);
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
 /// successful requests, and only a few may be owed.
 const SUCCESSES_PER_HEDGE: u32 = 8;
@@ -61,6 +63,8 @@ pub(crate) struct Readings {
     /// When the spare copies raced so far will have been earned.
     pub(crate) rations_repaid_at: Moment,
     throttling_until: Moment,
+    /// Doubled by each request that is throttled, and halved by each that is not.
+    pushback: Duration,
     successes_owed: u32,
 }
 
@@ -78,6 +82,10 @@ impl Meter {
 
     pub(crate) fn is_throttling(&self) -> bool {
         self.host.now() < self.readings.lock().throttling_until
+    }
+
+    pub(crate) fn pushback(&self) -> Duration {
+        if self.is_throttling() { self.readings.lock().pushback } else { Duration::ZERO }
     }
 
     /// Whether the store can spare a hedge now. If so, it is counted.
@@ -99,6 +107,7 @@ impl Meter {
     fn note_success(&self, sent_at: Moment) -> Duration {
         let mut readings = self.readings.lock();
         readings.successes_owed = readings.successes_owed.saturating_sub(1);
+        readings.pushback /= 2;
         self.host.now() - sent_at
     }
 
@@ -108,9 +117,10 @@ impl Meter {
             RequestError::Throttled => {
                 readings.usage.throttled += 1;
                 readings.throttling_until = self.host.now() + THROTTLE_MEMORY;
+                readings.pushback = (readings.pushback * 2).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
             }
             RequestError::Unknown(_) => readings.usage.failed += 1,
-            _ => {}
+            _ => readings.pushback /= 2,
         }
     }
 }

@@ -80,6 +80,12 @@ impl Store {
         self.meter.is_throttling()
     }
 
+    /// How long a request that can wait should, to leave a throttling store to those that cannot.
+    /// It stays short while most requests get through, and is zero if the store is not throttling.
+    pub fn pushback(&self) -> Duration {
+        self.meter.pushback()
+    }
+
     /// The requests made so far, through this handle and all its clones.
     pub fn usage(&self) -> Usage {
         self.meter.readings.lock().usage

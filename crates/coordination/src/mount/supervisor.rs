@@ -173,7 +173,7 @@ impl Supervisor {
             state.writer_id()
         });
         self.trouble();
-        let read = head::read(&self.shared.setup.store).await;
+        let read = head::read(&self.shared.setup).await;
         self.take_in(read, writer).await;
     }
 
@@ -185,7 +185,7 @@ impl Supervisor {
     ) {
         let now = self.now();
         self.looked_at = now;
-        self.look_at = now + self.shared.setup.jittered(LOOK_INTERVAL);
+        self.look_at = now + self.shared.setup.backed_off(LOOK_INTERVAL);
         match read {
             Ok((current, age)) if current.head.volume == self.shared.reader.volume() => {
                 self.consider(Sighting::new(current, age, now), writer).await;

@@ -10,7 +10,7 @@ use tarn_host::{Moment, Task};
 use super::peer::{Demand, Standing};
 use super::{End, Event, Steward, Succession};
 use crate::Timing;
-use crate::head::{self, Swap};
+use crate::head::{self, Precedence, Swap};
 use crate::message::ToMount;
 
 /// A mount that sits on a recall for this long gets no more validity until it answers.
@@ -132,10 +132,12 @@ impl Steward {
     }
 
     pub(super) fn swap(&mut self, next: Head) {
-        let (host, store) = (self.setup.host.clone(), self.setup.store.clone());
-        let version = self.committed.version.clone();
+        let (setup, version) = (self.setup.clone(), self.committed.version.clone());
+        let precedence = if next.steward.is_some() { Precedence::First } else { Precedence::Last };
         let job =
-            self.job(async move { Event::Swapped(head::swap(&host, &store, version, next).await) });
+            self.job(
+                async move { Event::Swapped(head::swap(&setup, version, next, precedence).await) },
+            );
         self.renewal.in_flight = Some(job);
         self.renewal.is_wanted = false;
         self.renewal.head_has_changed = false;

@@ -9,12 +9,12 @@ use tokio::time::timeout;
 
 use super::LOOK_INTERVAL;
 use super::{Signal, Supervisor};
-use crate::head::{self, Swap, Versioned};
+use crate::head::{self, Precedence, Swap, Versioned};
 use crate::message::{Greeting, Whereabouts, split};
 use crate::mount::Shared;
 use crate::mount::takeover::{self};
 use crate::steward::{Applicant, StewardHandle, Succession, Term};
-use crate::{MountError, Setup, Timing};
+use crate::{MountError, Timing};
 
 const DIAL_DEADLINE: Duration = Duration::from_secs(2);
 const WELCOME_DEADLINE: Duration = Duration::from_secs(15);
@@ -77,12 +77,12 @@ impl Supervisor {
         succession: Succession,
     ) {
         let shared = self.shared.clone();
-        let Setup { host, store, network, .. } = &shared.setup;
+        let network = &shared.setup.network;
         let writer = shared.with_state(|state| state.writer_id());
         let (next, host_writer) = takeover::claim(current.head, writer, network.address());
         let (current, sent) = match timeout(
             TAKEOVER_DEADLINE,
-            head::swap(host, store, current.version, next),
+            head::swap(&shared.setup, current.version, next, Precedence::Last),
         )
         .await
         {
