@@ -24,6 +24,8 @@ const BRIDGED_SPANS_MAX: u64 = 32;
 /// Background requests queue and are not hedged. A program waits for one this long, plus a second
 /// a megabyte, and then asks for itself.
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(150);
+/// More than this means that the store is turning away more than a stray request.
+const GUESSING_PUSHBACK_MAX: Duration = Duration::from_millis(50);
 
 type Outcome = Result<Bytes, ReadError>;
 
@@ -106,6 +108,9 @@ impl Fetcher {
             let has_room = state.flights.len() + advice.window.len() as usize <= self.flights_max;
             for part in state.plan(if has_room { advice.window } else { stretch }) {
                 let is_needed = part.start < stretch.end && stretch.start < part.end;
+                if !is_needed && !self.may_guess() {
+                    continue;
+                }
                 let urgency = if is_needed { urgency } else { Urgency::Background };
                 state.board(part, urgency);
                 launches.push((part, urgency));
@@ -154,13 +159,18 @@ impl Fetcher {
     /// Starts fetching `stretch` in the background, if there is room.
     pub(crate) fn prefetch(self: &Arc<Self>, stretch: Stretch) {
         let mut state = self.state.lock();
-        if state.flights.len() + stretch.len() as usize > self.flights_max {
+        if state.flights.len() + stretch.len() as usize > self.flights_max || !self.may_guess() {
             return;
         }
         let parts = state.plan(stretch);
         parts.iter().for_each(|part| state.board(*part, Urgency::Background));
         drop(state);
         parts.into_iter().for_each(|part| self.launch(part, Urgency::Background, Route::Shared));
+    }
+
+    /// Whether the store can spare a request that no program is waiting for.
+    fn may_guess(&self) -> bool {
+        self.sources.store.pushback() <= GUESSING_PUSHBACK_MAX
     }
 
     /// Says that `stretch` is unlikely to be read again.

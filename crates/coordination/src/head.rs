@@ -20,8 +20,6 @@ const READ_DEADLINE: Duration = Duration::from_millis(1500);
 const SWAP_ATTEMPT_DEADLINE: Duration = Duration::from_secs(4);
 /// How many requests a throttled renewal keeps going at once.
 const HURRIED_ATTEMPTS_MAX: usize = 3;
-/// How long a command waits for a throttling store to serve its first request.
-const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A head, and the version that a swap must name to replace it.
 #[derive(Clone, Debug)]
@@ -46,9 +44,9 @@ pub(crate) enum Swap {
 /// Where a swap stands when the store is throttling, and so can serve only some of those who ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Precedence {
-    /// A renewal, which every mount of the volume depends on. It asks again at once.
+    /// The steward's, which every mount of the volume depends on. It asks again at once.
     First,
-    /// Starting or ending a term, which can wait.
+    /// A claim to the office. New work waits, so that what has begun can finish.
     Last,
 }
 
@@ -98,7 +96,7 @@ pub(crate) async fn read_patiently(
     loop {
         let outcome = read(setup).await;
         let patience =
-            if setup.store.is_throttling() { TURN_PATIENCE } else { Timing::FIRST_CONTACT };
+            if setup.store.is_throttling() { Timing::TURN } else { Timing::FIRST_CONTACT };
         match outcome {
             Err(MountError::StoreUnreachable(_)) if setup.host.now() - began < patience => {}
             outcome => return outcome,

@@ -52,6 +52,13 @@ impl Usage {
     }
 }
 
+/// A store limits these apart.
+#[derive(Clone, Copy)]
+enum Limit {
+    Reads,
+    Writes,
+}
+
 /// What the requests so far say about the store.
 #[derive(Debug, Default)]
 pub(crate) struct Readings {
@@ -63,8 +70,8 @@ pub(crate) struct Readings {
     /// When the spare copies raced so far will have been earned.
     pub(crate) rations_repaid_at: Moment,
     throttling_until: Moment,
-    /// Doubled by each request that is throttled, and halved by each that is not.
-    pushback: Duration,
+    /// For each [`Limit`]: doubled by a request that is throttled, and halved by one that is not.
+    pushback: [Duration; 2],
     successes_owed: u32,
 }
 
@@ -85,7 +92,8 @@ impl Meter {
     }
 
     pub(crate) fn pushback(&self) -> Duration {
-        if self.is_throttling() { self.readings.lock().pushback } else { Duration::ZERO }
+        let [reads, writes] = self.readings.lock().pushback;
+        if self.is_throttling() { reads.max(writes) } else { Duration::ZERO }
     }
 
     /// Whether the store can spare a hedge now. If so, it is counted.
@@ -107,21 +115,22 @@ impl Meter {
     fn note_success(&self, sent_at: Moment) -> Duration {
         let mut readings = self.readings.lock();
         readings.successes_owed = readings.successes_owed.saturating_sub(1);
-        readings.pushback /= 2;
         self.host.now() - sent_at
     }
 
-    fn note_failure(&self, error: &RequestError) {
+    fn note<T>(&self, limit: Limit, outcome: Result<T, RequestError>) -> Result<T, RequestError> {
         let mut readings = self.readings.lock();
-        match error {
-            RequestError::Throttled => {
+        let pushback = &mut readings.pushback[limit as usize];
+        match outcome {
+            Err(RequestError::Throttled) => {
+                *pushback = (*pushback * 2).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
                 readings.usage.throttled += 1;
                 readings.throttling_until = self.host.now() + THROTTLE_MEMORY;
-                readings.pushback = (readings.pushback * 2).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
             }
-            RequestError::Unknown(_) => readings.usage.failed += 1,
-            _ => readings.pushback /= 2,
+            Err(RequestError::Unknown(_)) => readings.usage.failed += 1,
+            _ => *pushback /= 2,
         }
+        outcome
     }
 }
 
@@ -131,7 +140,7 @@ impl Backend for Meter {
         self.readings.lock().usage.gets += 1;
         let sent_at = self.host.now();
         let is_ranged = range.is_some();
-        let object = self.backend.get(key, range).await.inspect_err(|e| self.note_failure(e))?;
+        let object = self.note(Limit::Reads, self.backend.get(key, range).await)?;
         let (took, size) = (self.note_success(sent_at), object.bytes.len() as u64);
         let mut readings = self.readings.lock();
         readings.usage.bytes_read += size;
@@ -155,8 +164,7 @@ impl Backend for Meter {
             usage.bytes_written += size;
         }
         let sent_at = self.host.now();
-        let version =
-            self.backend.put(key, body, condition).await.inspect_err(|e| self.note_failure(e))?;
+        let version = self.note(Limit::Writes, self.backend.put(key, body, condition).await)?;
         let took = self.note_success(sent_at);
         self.readings.lock().writes.record(took, size);
         Ok(version)
@@ -164,11 +172,11 @@ impl Backend for Meter {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
         self.readings.lock().usage.lists += 1;
-        self.backend.list(prefix, after).await.inspect_err(|e| self.note_failure(e))
+        self.note(Limit::Reads, self.backend.list(prefix, after).await)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         self.readings.lock().usage.deletes += 1;
-        self.backend.delete(keys).await.inspect_err(|e| self.note_failure(e))
+        self.note(Limit::Writes, self.backend.delete(keys).await)
     }
 }

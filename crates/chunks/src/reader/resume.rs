@@ -31,12 +31,13 @@ impl Reader {
     }
 
     /// On the steward: stores the hint for the next resume as `object`, unless `previous` is
-    /// about as good or the store fails.
+    /// about as good or the store is failing or throttling.
     pub async fn save_hint(&self, object: ObjectId, previous: Option<Place>) -> Option<Place> {
         if let Some(own) = self.take_reads() {
             self.note_reads(own);
         }
-        if !self.shared.collector.lock().has_heard_enough() {
+        let store = &self.shared.fetcher.sources.store;
+        if !self.shared.collector.lock().has_heard_enough() || store.is_throttling() {
             return None;
         }
         let previous = match previous {
@@ -46,7 +47,6 @@ impl Reader {
         let next = self.shared.collector.lock().next_hint(&previous)?;
         let chunks = self.gather_for_hint(next).await?;
         let (body, table) = hint::encode(self.shared.volume, object, &chunks);
-        let store = &self.shared.fetcher.sources.store;
         let created = store.create(&object.to_string(), body, Urgency::Foreground).await;
         matches!(created, Ok(Created::Won)).then_some(table)
     }

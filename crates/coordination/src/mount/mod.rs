@@ -32,8 +32,9 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
+use tarn_store::RequestError;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub use self::feed::Feed;
 pub use self::in_use::{InUse, Stake};
@@ -109,9 +110,11 @@ impl Mount {
             Some(error) => Some(Err(error.clone())),
             None => state.lease_until.map(|_| Ok(())),
         });
-        let stuck =
-            || MountError::Stuck("the volume's earlier mounts could not be recovered".into());
-        timeout(MOUNT_DEADLINE, joined).await.map_err(|_| stuck())??;
+        tokio::select! {
+            biased;
+            joined = joined => joined?,
+            error = give_up_mounting(&mount.shared.setup) => return Err(error),
+        }
         Ok(mount)
     }
 
@@ -184,6 +187,19 @@ impl Mount {
     /// What the volume held at its last fold.
     pub fn totals(&self) -> Totals {
         self.shared.with_state(|state| state.view.totals)
+    }
+}
+
+/// Waits for as long as a mount may take, which is longer if the store has been throttling it.
+async fn give_up_mounting(setup: &Setup) -> MountError {
+    sleep(MOUNT_DEADLINE).await;
+    let throttled = setup.store.usage().throttled;
+    if throttled > 0 {
+        sleep(Timing::TURN - MOUNT_DEADLINE).await;
+    }
+    match setup.store.usage().throttled > throttled {
+        true => MountError::StoreUnreachable(RequestError::Throttled.to_string()),
+        false => MountError::Stuck("the volume's earlier mounts could not be recovered".into()),
     }
 }
 

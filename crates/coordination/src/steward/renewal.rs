@@ -133,11 +133,9 @@ impl Steward {
 
     pub(super) fn swap(&mut self, next: Head) {
         let (setup, version) = (self.setup.clone(), self.committed.version.clone());
-        let precedence = if next.steward.is_some() { Precedence::First } else { Precedence::Last };
-        let job =
-            self.job(
-                async move { Event::Swapped(head::swap(&setup, version, next, precedence).await) },
-            );
+        let job = self.job(async move {
+            Event::Swapped(head::swap(&setup, version, next, Precedence::First).await)
+        });
         self.renewal.in_flight = Some(job);
         self.renewal.is_wanted = false;
         self.renewal.head_has_changed = false;
