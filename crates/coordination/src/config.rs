@@ -67,7 +67,7 @@ impl Timing {
     /// How long `mount` keeps trying a store, or a live steward, that does not answer.
     pub(crate) const FIRST_CONTACT: Duration = Duration::from_secs(4);
     /// How long it waits for its turn at a store that is throttling.
-    pub(crate) const TURN: Duration = Duration::from_secs(60);
+    pub(crate) const TURN: Duration = Duration::from_secs(120);
     /// How long changes that nobody has synced stay in memory alone.
     pub(crate) const FLUSH: Duration = Duration::from_secs(1);
 }

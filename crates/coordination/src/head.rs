@@ -37,6 +37,7 @@ pub(crate) enum Swap {
         sent: Moment,
     },
     /// Somebody else has swapped it, before us or since, and this is what was found instead.
+    /// A claim that the store throttles is lost too, with nothing found.
     Lost(Option<Object>),
     Refused(String),
 }
@@ -46,7 +47,7 @@ pub(crate) enum Swap {
 pub(crate) enum Precedence {
     /// The steward's, which every mount of the volume depends on. It asks again at once.
     First,
-    /// A claim to the office. New work waits, so that what has begun can finish.
+    /// A claim to the office. It gives up, so that work which has begun can finish.
     Last,
 }
 
@@ -146,12 +147,7 @@ pub(crate) async fn swap(
     loop {
         attempts.extend([after(Duration::ZERO, Step::Write), after(LOOK_AFTER, Step::Look)]);
         let jitter = Duration::from_millis(host.random() % 100);
-        let mut resend = std::pin::pin!(async {
-            sleep(RESEND_AFTER + jitter).await;
-            if precedence == Precedence::Last && store.is_throttling() {
-                sleep(setup.backed_off(Duration::ZERO)).await;
-            }
-        });
+        let mut resend = std::pin::pin!(sleep(RESEND_AFTER + jitter));
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -172,6 +168,12 @@ pub(crate) async fn swap(
                 {
                     // Slower as time passes, or a store that refuses everybody would be flooded.
                     attempts.push(after(setup.jittered((host.now() - sent) / 16), Step::Write));
+                }
+                // Only while no earlier attempt can have landed.
+                Attempt::Throttled
+                    if precedence == Precedence::Last && host.now() - sent < RESEND_AFTER =>
+                {
+                    return Swap::Lost(None);
                 }
                 Attempt::Throttled | Attempt::Unknown => {}
             }

@@ -14,7 +14,7 @@ use crate::{Backend, Condition, Listed, Object, RequestError, Version};
 /// How long the store counts as throttling after it last said so.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 const PUSHBACK_FIRST: Duration = Duration::from_millis(40);
-const PUSHBACK_MAX: Duration = Duration::from_secs(5);
+const PUSHBACK_MAX: Duration = Duration::from_secs(12);
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
 /// successful requests, and only a few may be owed.
 const SUCCESSES_PER_HEDGE: u32 = 8;

@@ -185,7 +185,7 @@ impl Supervisor {
     ) {
         let now = self.now();
         self.looked_at = now;
-        self.look_at = now + self.shared.setup.backed_off(LOOK_INTERVAL);
+        self.look_after(LOOK_INTERVAL);
         match read {
             Ok((current, age)) if current.head.volume == self.shared.reader.volume() => {
                 self.consider(Sighting::new(current, age, now), writer).await;
@@ -244,6 +244,13 @@ impl Supervisor {
         self.look_at = self.now() + Timing::RENEWAL;
         self.shared.with_state(|state| state.mount_failure = Some(error));
         self.shared.progress.notify_waiters();
+    }
+
+    /// A throttling store puts the look off, but not for long if there is a lease to keep.
+    fn look_after(&mut self, usual: Duration) {
+        let pause = self.shared.setup.backed_off(usual);
+        let limit = if self.is_mounting() { pause } else { Timing::RENEWAL };
+        self.look_at = self.now() + pause.min(limit);
     }
 
     fn is_mounting(&self) -> bool {

@@ -92,7 +92,7 @@ impl Supervisor {
             Ok(Swap::Lost(Some(found))) => {
                 return Box::pin(self.take_in(head::decode(found), writer)).await;
             }
-            Ok(Swap::Lost(None)) | Err(_) => return self.look_at = self.now(),
+            Ok(Swap::Lost(None)) | Err(_) => return self.look_after(Duration::ZERO),
         };
         let epoch = current.head.epoch;
         // The swap succeeded, so no renewal followed the one that we saw.
