@@ -18,6 +18,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(350);
 const LOOK_AFTER: Duration = Duration::from_millis(150);
 const READ_DEADLINE: Duration = Duration::from_millis(1500);
 const SWAP_ATTEMPT_DEADLINE: Duration = Duration::from_secs(4);
+const HURRIED_READ_PAUSE: Duration = Duration::from_millis(60);
 /// How many requests a throttled renewal keeps going at once.
 const HURRIED_ATTEMPTS_MAX: usize = 3;
 
@@ -37,26 +38,32 @@ pub(crate) enum Swap {
         sent: Moment,
     },
     /// Somebody else has swapped it, before us or since, and this is what was found instead.
-    /// A claim that the store throttles is lost too, with nothing found.
+    /// A newcomer's swap that the store throttles is lost too, with nothing found.
     Lost(Option<Object>),
     Refused(String),
 }
 
-/// Where a swap stands when the store is throttling, and so can serve only some of those who ask.
+/// Where a request stands when the store is throttling, and so can serve only some of those who ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Precedence {
-    /// The steward's, which every mount of the volume depends on. It asks again at once.
+    /// A lease depends on it, so it is sent again at once.
     First,
-    /// A claim to the office. It gives up, so that work which has begun can finish.
+    /// A newcomer's. It backs off, so that work which has begun can finish.
     Last,
 }
 
 /// Reads the head and its age, or fails within a couple of seconds.
-pub(crate) async fn read(setup: &Setup) -> Result<(Versioned, Option<Duration>), MountError> {
+pub(crate) async fn read(
+    setup: &Setup,
+    precedence: Precedence,
+) -> Result<(Versioned, Option<Duration>), MountError> {
     let get = async || setup.store.direct().get(Head::KEY, None).await;
     // A failure here restarts the wait for a silent steward, so stray errors must not be one.
     let insist = async || loop {
         match get().await {
+            Err(RequestError::Throttled) if precedence == Precedence::First => {
+                sleep(setup.jittered(HURRIED_READ_PAUSE)).await;
+            }
             Err(RequestError::Throttled) if setup.store.pushback() < RESEND_AFTER => {
                 sleep(setup.backed_off(Duration::ZERO)).await;
             }
@@ -95,7 +102,7 @@ pub(crate) async fn read_patiently(
     let began = setup.host.now();
     let mut pause = Duration::from_millis(50);
     loop {
-        let outcome = read(setup).await;
+        let outcome = read(setup, Precedence::Last).await;
         let patience =
             if setup.store.is_throttling() { Timing::TURN } else { Timing::FIRST_CONTACT };
         match outcome {
@@ -134,7 +141,7 @@ pub(crate) async fn swap(
         let taken = async {
             match step {
                 Step::Write => attempt(store, expected, body).await,
-                // A renewal has no rival to look for, and a throttling store has no reads to spare.
+                // Its next write will show a rival, and a throttling store has no reads to spare.
                 Step::Look if precedence == Precedence::First && store.is_throttling() => {
                     Attempt::Unknown
                 }

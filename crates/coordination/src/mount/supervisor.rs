@@ -17,7 +17,7 @@ use self::linking::Attempt;
 use super::Shared;
 use super::takeover::{self, Sighting, Trouble};
 use super::vigil::Vigil;
-use crate::head::{self, Versioned};
+use crate::head::{self, Precedence, Versioned};
 use crate::message::{Sender, Whereabouts};
 use crate::steward::{Applicant, StewardHandle, Succession};
 use crate::{MountError, Setup, Timing};
@@ -173,7 +173,7 @@ impl Supervisor {
             state.writer_id()
         });
         self.trouble();
-        let read = head::read(&self.shared.setup).await;
+        let read = head::read(&self.shared.setup, self.precedence()).await;
         self.take_in(read, writer).await;
     }
 
@@ -246,11 +246,16 @@ impl Supervisor {
         self.shared.progress.notify_waiters();
     }
 
-    /// A throttling store puts the look off, but not for long if there is a lease to keep.
     fn look_after(&mut self, usual: Duration) {
-        let pause = self.shared.setup.backed_off(usual);
-        let limit = if self.is_mounting() { pause } else { Timing::RENEWAL };
-        self.look_at = self.now() + pause.min(limit);
+        let pause = match self.precedence() {
+            Precedence::First => self.shared.setup.jittered(usual),
+            Precedence::Last => self.shared.setup.backed_off(usual),
+        };
+        self.look_at = self.now() + pause;
+    }
+
+    fn precedence(&self) -> Precedence {
+        if self.is_mounting() { Precedence::Last } else { Precedence::First }
     }
 
     fn is_mounting(&self) -> bool {

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::LOOK_INTERVAL;
 use super::{Signal, Supervisor};
-use crate::head::{self, Precedence, Swap, Versioned};
+use crate::head::{self, Swap, Versioned};
 use crate::message::{Greeting, Whereabouts, split};
 use crate::mount::Shared;
 use crate::mount::takeover::{self};
@@ -82,7 +82,7 @@ impl Supervisor {
         let (next, host_writer) = takeover::claim(current.head, writer, network.address());
         let (current, sent) = match timeout(
             TAKEOVER_DEADLINE,
-            head::swap(&shared.setup, current.version, next, Precedence::Last),
+            head::swap(&shared.setup, current.version, next, self.precedence()),
         )
         .await
         {
