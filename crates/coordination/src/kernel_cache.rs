@@ -16,7 +16,8 @@ pub trait KernelCache: Send + Sync + 'static {
     /// as is cheap to forget. Returns that range, and a future that ends once it is done.
     ///
     /// An answer that was computed before this call, but not yet given, must not be cached.
-    /// The future must end within a second or so, whatever the mount's programs are waiting for.
+    /// The future must end within a second or so, whatever the mount's programs are waiting for,
+    /// unless that is a processor.
     fn forget(&self, needed: &KeyRange, wanted: KeyRange) -> (KeyRange, BoxFuture<'static, ()>);
 
     /// Forgets all that is cheap to forget. Returns the keys that it may still serve, whose leases

@@ -11,11 +11,14 @@ use crate::{Errno, Filesystem, RenameMode, Result, inode};
 impl Filesystem {
     /// Renames, having first committed the staged writes of what moves: a program that writes a
     /// new file and renames it over the old one must never publish it empty.
+    ///
+    /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
     pub async fn rename(
         &self,
         from: (Ino, &[u8]),
         to: (Ino, &[u8]),
         mode: RenameMode,
+        is_between_writes: impl Fn(Ino) -> bool,
     ) -> Result<()> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let mut committed = Vec::new();
@@ -34,6 +37,7 @@ impl Filesystem {
                 }
             });
             let Some(ino) = needs_commit.await? else { return Ok(()) };
+            require(is_between_writes(ino), libc::ESTALE)?;
             self.commit_inode(ino).await?;
             committed.push(ino);
         }

@@ -4,6 +4,7 @@ mod files;
 mod listing;
 mod locks;
 mod names;
+mod pages;
 mod xattrs;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::task::{Context, Waker};
 
 use futures::FutureExt;
-use futures::future::AbortHandle;
+use futures::future::{AbortHandle, join};
 use parking_lot::Mutex;
 use tarn_fs::{Filesystem, Handle};
 
@@ -27,16 +28,18 @@ use crate::meter::{Meter, Operation};
 use crate::moves::Moves;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
+use crate::own_calls::OwnCalls;
 
 pub(crate) struct Adapter {
     pub(crate) filesystem: Filesystem,
     pub(crate) cache: Cache,
     pub(crate) meter: Meter,
+    pub(crate) own_calls: OwnCalls,
     notifier: Arc<Notifier>,
     runtime: tokio::runtime::Handle,
     nodes: Arc<Nodes>,
     moves: Moves,
-    sightings: Sightings,
+    pub(crate) sightings: Sightings,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// Requests that are waiting for a lock, which a signal may interrupt.
@@ -46,22 +49,33 @@ pub(crate) struct Adapter {
 }
 
 impl Adapter {
-    pub(crate) fn new(filesystem: Filesystem, notifier: Arc<Notifier>, cache: Cache) -> Self {
+    pub(crate) fn new(
+        filesystem: Filesystem,
+        notifier: Arc<Notifier>,
+        cache: Cache,
+        own_calls: OwnCalls,
+    ) -> Self {
         Self {
             filesystem,
             nodes: cache.nodes.clone(),
-            cache,
             meter: Meter::default(),
+            own_calls,
             moves: Moves::new(notifier.clone()),
+            sightings: Sightings::new(notifier.clone(), cache.clone()),
+            cache,
             notifier,
             runtime: tokio::runtime::Handle::current(),
-            sightings: Sightings::default(),
             files: Mutex::default(),
             listings: Mutex::default(),
             lock_owners: LockOwners::default(),
             lock_waits: Mutex::default(),
             stopping: AtomicBool::new(false),
         }
+    }
+
+    /// Does what no request asks for. It never returns.
+    pub(crate) async fn keep_watch(&'static self) {
+        join(self.cache.follow_receipts(), self.sightings.sweep()).await;
     }
 
     /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.

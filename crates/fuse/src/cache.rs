@@ -6,10 +6,12 @@
 
 mod contended;
 mod deadline;
+mod receipts;
 mod settling;
 mod twin;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,22 +23,26 @@ use rustix::time::{ClockId, clock_getres};
 use tarn_format::{Ino, Key, KeyRange, Kind, Part};
 use tarn_fs::{KernelCache, Stat};
 use tarn_host::Moment;
+use tokio::sync::Notify;
 
 use self::contended::Contended;
 use self::deadline::{Deadline, now};
+use self::receipts::{Look, Receipts};
 pub(crate) use self::settling::Settling;
 use crate::convert::file_attr;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
+use crate::threads::Thread;
 
 /// How long the kernel keeps a name, from when the calling thread gets to process the reply.
-pub(crate) const NAME_LIFE: Duration = Duration::from_millis(300);
+const NAME_LIFE: Duration = Duration::from_millis(300);
 /// The same for attributes. It is short because some withdrawals wait it out.
 const ATTRIBUTES_LIFE: Duration = Duration::from_millis(4);
-/// How long that thread may have to wait for a processor.
+/// How long that thread may wait for a processor before its answer needs watching.
 const MARGIN: Duration = Duration::from_millis(700);
-/// How long after it was sent an answer has surely expired.
+/// How long after it was sent an answer has expired, if it was taken in time.
 const LIFE_MAX: Duration = NAME_LIFE.saturating_add(MARGIN);
+const RECEIPTS_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
@@ -44,6 +50,7 @@ pub(crate) struct Cache {
     registry: Arc<Mutex<Registry>>,
     pub(crate) nodes: Arc<Nodes>,
     notifier: Arc<Notifier>,
+    has_answered: Arc<Notify>,
     is_enabled: bool,
 }
 
@@ -58,7 +65,7 @@ pub(crate) struct Ticket {
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
     pub(crate) request: u64,
-    pub(crate) thread: u32,
+    pub(crate) thread: Thread,
 }
 
 /// Keeps the two names of a rename from being cached meanwhile.
@@ -74,11 +81,12 @@ struct Registry {
     attributes: BTreeMap<Key, Given>,
     names: BTreeMap<Key, Given>,
     moving: Vec<Key>,
+    receipts: Receipts,
     contended: Contended,
     next_purge: Moment,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Given {
     expires: Moment,
     /// Tells an answer from one that was given again after a withdrawal began.
@@ -87,11 +95,12 @@ struct Given {
 
 impl Cache {
     pub(crate) fn new(nodes: Arc<Nodes>, notifier: Arc<Notifier>, is_enabled: bool) -> Self {
-        Self { registry: Arc::default(), nodes, notifier, is_enabled }
+        Self { registry: Arc::default(), nodes, notifier, has_answered: Arc::default(), is_enabled }
     }
 
-    pub(crate) fn ticket(&self) -> Option<Ticket> {
-        let registry = self.is_enabled.then(|| self.registry.lock())?;
+    /// There is none for a thread that cannot be seen to have taken its answer.
+    pub(crate) fn ticket(&self, thread: Thread) -> Option<Ticket> {
+        let registry = (self.is_enabled && thread.is_visible()).then(|| self.registry.lock())?;
         Some(Ticket { withdrawals: registry.withdrawals, validity: registry.validity })
     }
 
@@ -103,12 +112,13 @@ impl Cache {
     ) {
         let attr = file_attr(stat);
         let ticket = ticket.filter(|_| !self.is_contended(stat, None));
-        let Some(deadline) = self.register(ticket, stat.ino, None) else {
+        let Some(deadline) = self.register(caller, ticket, stat.ino, None) else {
             return reply.attr(&Duration::ZERO, &attr);
         };
         let life = self.attributes_life(caller, stat);
         let twin = twin::attributes(caller.request, stat);
         deadline.send(self.notifier.device(), &twin, || reply.attr(&life, &attr));
+        self.registry.lock().receipts.note_sent(caller);
     }
 
     pub(crate) fn give_entry(
@@ -117,19 +127,55 @@ impl Cache {
         (parent, name): (Ino, &[u8]),
         stat: &Stat,
         ticket: Option<Ticket>,
+        if_name_is_cached: impl FnOnce(),
     ) {
         let attr = file_attr(stat);
         let is_directory = stat.attributes.kind == Kind::Directory;
         let name = Key::new(parent, Part::Entry(name));
         let ticket = ticket.filter(|_| !self.is_contended(stat, Some(&name)));
-        let Some(deadline) = self.register(ticket, stat.ino, is_directory.then_some(name)) else {
+        let Some(deadline) = self.register(caller, ticket, stat.ino, is_directory.then_some(name))
+        else {
             return reply.entry(&Duration::ZERO, &attr, Generation(0));
         };
         let attributes_life = self.attributes_life(caller, stat);
+        is_directory.then(if_name_is_cached);
         let name_life = if is_directory { NAME_LIFE } else { Duration::ZERO };
         deadline.send(self.notifier.device(), &twin::entry(caller.request, stat), || {
             reply.entry_with_ttls(&attributes_life, &name_life, &attr, Generation(0));
         });
+        self.registry.lock().receipts.note_sent(caller);
+    }
+
+    /// Whether the kernel may use a name without asking.
+    pub(crate) fn may_have(&self, parent: Ino, name: &[u8]) -> bool {
+        let (key, now) = (Key::new(parent, Part::Entry(name)), now());
+        let registry = self.registry.lock();
+        registry.names.get(&key).is_some_and(|given| now < registry.expiry(&key, *given, now))
+    }
+
+    /// Looks at the callers whose answers are still awaited, for ever.
+    pub(crate) async fn follow_receipts(&self) {
+        loop {
+            if self.registry.lock().receipts.is_empty() {
+                self.has_answered.notified().await;
+            }
+            tokio::time::sleep(RECEIPTS_INTERVAL).await;
+            let callers = self.registry.lock().receipts.callers();
+            let look = || callers.into_iter().map(Look::at).collect::<Vec<_>>();
+            let looks = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+            let (now, mut registry) = (now(), self.registry.lock());
+            looks.into_iter().for_each(|look| registry.receipts.note(look, now));
+            if registry.validity < now + NAME_LIFE {
+                // Nobody will ask for these to be withdrawn, and they would outlive the validity.
+                let overdue = |answers: &BTreeMap<Key, Given>| {
+                    let keys = registry.receipts.overdue(now).map(|(key, _)| key);
+                    keys.filter_map(|key| Some((key.clone(), *answers.get(key)?))).collect()
+                };
+                let (attributes, names) = (overdue(&registry.attributes), overdue(&registry.names));
+                registry.withdrawals += 1;
+                tokio::spawn(self.clone().withdraw(attributes, names));
+            }
+        }
     }
 
     /// Withdraws the attributes of an inode in use, which changed in a way the kernel does not expect.
@@ -156,17 +202,25 @@ impl Cache {
         let keys = [from, to].map(|(parent, name)| Key::new(parent, Part::Entry(name)));
         let mut registry = self.registry.lock();
         registry.withdrawals += 1;
+        registry.prolong_overdue(now());
         let expires = keys.iter().filter_map(|key| Some(registry.names.get(key)?.expires)).max();
         if let Some(expires) = expires {
             let given = Given { expires, withdrawals: registry.withdrawals };
             registry.names.extend(keys.clone().map(|key| (key, given)));
         }
+        registry.receipts.share(&keys);
         registry.moving.extend(keys.clone());
         Moving(self, keys)
     }
 
     /// Registers an answer if it may be cached, and says by when it must be sent.
-    fn register(&self, ticket: Option<Ticket>, ino: Ino, name: Option<Key>) -> Option<Deadline> {
+    fn register(
+        &self,
+        caller: Caller,
+        ticket: Option<Ticket>,
+        ino: Ino,
+        name: Option<Key>,
+    ) -> Option<Deadline> {
         let ticket = ticket?;
         let now = now();
         let last_chance = Moment(ticket.validity.0.checked_sub(LIFE_MAX)?);
@@ -179,10 +233,16 @@ impl Cache {
         registry.purge_if_due(now);
         let expires = deadline.moment() + LIFE_MAX;
         let given = Given { expires, withdrawals: ticket.withdrawals };
-        note(&mut registry.attributes, Key::new(ino, Part::Attributes), given);
+        let mut keys = vec![Key::new(ino, Part::Attributes)];
+        note(&mut registry.attributes, keys[0].clone(), given);
         if let Some(name) = name {
-            note(&mut registry.names, name, given);
+            note(&mut registry.names, name.clone(), given);
+            keys.push(name);
         }
+        if registry.receipts.is_empty() {
+            self.has_answered.notify_one();
+        }
+        registry.receipts.expect(caller, keys, now);
         Some(deadline)
     }
 
@@ -208,7 +268,7 @@ impl Cache {
             // The reply that introduces the inode may still be on its way.
             while self.is_live(key)
                 && self.notifier.drop_attributes(key.ino()).is_err()
-                && now() < given.expires
+                && self.time_left(key, *given).is_some()
             {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
@@ -231,11 +291,11 @@ impl Cache {
 
     async fn withdraw_names(&self, names: Vec<(Key, Given)>) {
         for (key, given) in names {
-            if let Some(Part::Entry(name)) = key.part()
-                && now() < given.expires
-            {
-                let dropped = self.notifier.drop_name(key.ino(), name);
-                let _ = tokio::time::timeout(given.expires - now(), dropped).await;
+            if let Some(Part::Entry(name)) = key.part() {
+                let mut dropped = pin!(self.notifier.drop_name(key.ino(), name));
+                while let Some(left) = self.time_left(&key, given)
+                    && tokio::time::timeout(left, &mut dropped).await.is_err()
+                {}
             }
             let mut registry = self.registry.lock();
             // A rename that is still waiting may yet bring a cached name here.
@@ -243,6 +303,13 @@ impl Cache {
                 remove_if_unchanged(&mut registry.names, &key, given);
             }
         }
+    }
+
+    /// How much longer an answer may last, at least.
+    fn time_left(&self, key: &Key, given: Given) -> Option<Duration> {
+        let now = now();
+        let expiry = self.registry.lock().expiry(key, given, now);
+        (now < expiry).then(|| expiry - now)
     }
 
     fn is_live(&self, attributes: &Key) -> bool {
@@ -259,6 +326,7 @@ impl KernelCache for Cache {
         let now = now();
         let mut registry = self.registry.lock();
         registry.withdrawals += 1;
+        registry.prolong_overdue(now);
         registry.purge_if_due(now);
         if !needed.is_empty() {
             registry.contended.note(needed.start.clone(), now);
@@ -277,6 +345,7 @@ impl KernelCache for Cache {
         let now = now();
         let mut registry = self.registry.lock();
         registry.withdrawals += 1;
+        registry.prolong_overdue(now);
         let kept = live(&registry.names, Key::everything(), now).map(|(key, _)| key).collect();
         let attributes = live(&registry.attributes, Key::everything(), now).collect();
         (kept, self.clone().withdraw(attributes, Vec::new()).boxed())
@@ -284,9 +353,23 @@ impl KernelCache for Cache {
 }
 
 impl Registry {
+    fn expiry(&self, key: &Key, given: Given, now: Moment) -> Moment {
+        let overdue = self.receipts.overdue(now).filter(|(overdue, _)| *overdue == key);
+        overdue.fold(given.expires, |latest, (_, until)| latest.max(until))
+    }
+
+    fn prolong_overdue(&mut self, now: Moment) {
+        for (key, until) in self.receipts.overdue(now) {
+            if let Some(given) = self.attributes.get_mut(key).or(self.names.get_mut(key)) {
+                given.expires = given.expires.max(until);
+            }
+        }
+    }
+
     fn purge_if_due(&mut self, now: Moment) {
         if self.next_purge <= now {
             self.next_purge = now + LIFE_MAX;
+            self.prolong_overdue(now);
             self.attributes.retain(|_, given| now < given.expires);
             self.names.retain(|_, given| now < given.expires);
             self.contended.purge(now);
@@ -320,7 +403,7 @@ fn live(
 }
 
 fn remove_if_unchanged(answers: &mut BTreeMap<Key, Given>, key: &Key, given: Given) {
-    if answers.get(key) == Some(&given) {
+    if answers.get(key).is_some_and(|latest| latest.withdrawals == given.withdrawals) {
         answers.remove(key);
     }
 }

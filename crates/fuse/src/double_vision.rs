@@ -2,30 +2,41 @@
 //!
 //! It looks up the source and then the target. If another mount renames the file in between, it
 //! finds the same inode twice, takes the names for hard links and reports success without telling
-//! us. Two mounts would both win one rename. So when a thread finds an inode under two names in a
-//! row, and they are not hard links, the second lookup fails with ESTALE and its call starts again.
+//! us. Two mounts would both win one rename. So a lookup fails with ESTALE, and its call starts
+//! again, if the caller may be holding that inode under another name which is not a hard link.
+//!
+//! `trails` has what each thread has just found, and `common` what any thread might have.
 
-use std::collections::HashMap;
-use std::fs;
-use std::time::{Duration, Instant};
+mod common;
+mod trails;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_format::Ino;
-use tarn_fs::Timing;
+use tarn_format::{Ino, Kind};
+use tarn_fs::{RenameMode, Stat};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::common::Common;
+use self::trails::Trails;
+use crate::cache::Cache;
 use crate::moves::Place;
+use crate::notifier::Notifier;
+use crate::threads::Thread;
 
-/// No lookup waits longer than this.
-const MEMORY: Duration = Timing::LEASE;
-/// Reading `/proc` blocks while the process is in `exec`, which may be waiting for us.
+/// The look blocks while the caller's process is in `exec`, which may be waiting for us.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
-const MAKING_CALLS: &[libc::c_long] = &[
+/// The calls that make a name, which do not start again after ESTALE, and the commonest others.
+const HARMLESS_CALLS: &[libc::c_long] = &[
     libc::SYS_bind,
     libc::SYS_linkat,
     libc::SYS_mkdirat,
     libc::SYS_mknodat,
+    libc::SYS_newfstatat,
+    libc::SYS_openat,
+    libc::SYS_statx,
     libc::SYS_symlinkat,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_link,
@@ -37,83 +48,125 @@ const MAKING_CALLS: &[libc::c_long] = &[
     libc::SYS_symlink,
 ];
 
-#[derive(Default)]
-pub(crate) struct Sightings(Mutex<Threads>);
-
-#[derive(Default)]
-struct Threads {
-    trails: HashMap<u32, Trail>,
-    /// The directory in which each is being refused. If the kernel was checking an old name, it
-    /// hides the error and asks again. Only another kind of request shows a call starting again.
-    refused: HashMap<u32, Ino>,
-    purged_at: Option<Instant>,
-}
-
-/// What a thread found under its last two names. Each name may be looked up twice.
-struct Trail {
-    last: (Place, Ino),
-    previous: Option<(Place, Ino)>,
-    at: Instant,
+pub(crate) struct Sightings {
+    trails: Mutex<Trails>,
+    common: Common,
+    cache: Cache,
 }
 
 impl Sightings {
-    /// The name that the thread looked up before this one, if it found `ino` there too.
-    pub(crate) fn other_name(&self, thread: u32, place: &Place, ino: Ino) -> Option<Place> {
-        let threads = self.0.lock();
-        let Trail { last, previous, .. } = threads.trails.get(&thread)?;
-        let (other, found) = if last.0 == *place { previous.as_ref()? } else { last };
-        (*found == ino).then(|| other.clone())
+    pub(crate) fn new(notifier: Arc<Notifier>, cache: Cache) -> Self {
+        Self { trails: Mutex::default(), common: Common::new(notifier, cache.clone()), cache }
     }
 
-    /// Notes what the thread has found.
-    pub(crate) fn note(&self, thread: u32, place: Place, ino: Ino) {
-        let (mut threads, now) = (self.0.lock(), Instant::now());
-        let previous = threads.trails.remove(&thread).and_then(|trail| {
-            if trail.last.0 == place { trail.previous } else { Some(trail.last) }
+    /// The other names under which `thread` may be holding what it has just found at `place`.
+    pub(crate) fn other_names(&self, thread: Thread, place: &Place, found: &Stat) -> Vec<Place> {
+        let is_directory = found.attributes.kind == Kind::Directory;
+        let mut common = match thread.is_anonymous() || is_directory {
+            true => self.common.places_of(found.ino),
+            false => Vec::new(),
+        };
+        let trails = self.trails.lock();
+        // The kernel itself refuses to find a directory under another parent during a rename.
+        common.retain(|(other, number)| {
+            other != place
+                && (other.0 == place.0 || !is_directory)
+                && !trails.has_restarted_since(thread, *number)
         });
-        threads.trails.insert(thread, Trail { last: (place, ino), previous, at: now });
-        threads.refused.remove(&thread);
-        threads.purge_if_due(now);
+        let common = common.into_iter().map(|(other, _)| other);
+        common.chain(trails.other_name(thread, place, found.ino)).collect()
     }
 
-    pub(crate) fn note_refusal(&self, thread: u32, directory: Ino) {
-        self.0.lock().refused.insert(thread, directory);
+    /// Whether to refuse a lookup that found `ino` in `directory`, and no longer at `stale`.
+    pub(crate) async fn refuses(
+        &'static self,
+        thread: Thread,
+        (directory, ino): (Ino, Ino),
+        stale: &[Place],
+    ) -> bool {
+        let numbers = stale.iter().filter_map(|place| self.common.number_of(place, ino)).collect();
+        if !thread.is_anonymous() {
+            let is_refused = !is_in_harmless_call(thread).await;
+            if is_refused {
+                self.trails.lock().note_refusal(thread, directory, numbers);
+                self.cache.changed_here(directory);
+            }
+            return is_refused;
+        }
+        stale.iter().for_each(|place| self.common.retire(place, ino));
+        // In the same directory, this very caller holds the lock that retiring waits for.
+        for (other, _) in stale.iter().filter(|(other, _)| *other != directory) {
+            self.common.give_way_in(*other).await;
+        }
+        stale.iter().any(|place| self.common.number_of(place, ino).is_some())
     }
 
-    /// Notes a request that cannot fall between the two lookups of a rename.
-    pub(crate) fn interrupt(&self, thread: u32) {
-        let mut threads = self.0.lock();
-        threads.trails.remove(&thread);
-        threads.refused.remove(&thread);
+    /// Notes the answer to a lookup, which may be that there is no such name.
+    pub(crate) fn note(&self, thread: Thread, place: Place, found: Option<Ino>) {
+        match found {
+            _ if !thread.is_anonymous() => self.trails.lock().note(thread, place, found),
+            Some(ino) => self.common.note(place, ino),
+            None => {}
+        }
+    }
+
+    /// Notes a name that has been registered with the cache, and is about to be sent.
+    pub(crate) fn note_cached(&self, place: Place, ino: Ino) {
+        self.common.note(place, ino);
+    }
+
+    /// Notes a request for attributes, which cannot fall between the two lookups of a rename. It is
+    /// also how a refused call starts again, so it waits until that would no longer be refused.
+    pub(crate) async fn note_stat(&self, thread: Thread, ino: Ino) {
+        self.trails.lock().interrupt(thread);
+        self.common.give_way_in(ino).await;
+    }
+
+    /// Notes a request that has `directory` to itself, so that no rename there is between lookups.
+    pub(crate) fn note_change_in(&self, directory: Ino) {
+        self.common.note_lock_taken(directory);
+    }
+
+    /// Notes a RENAME. Returns the inodes that the kernel surely found under its names, and locked.
+    pub(crate) fn note_rename(&self, thread: Thread, places: [&Place; 2]) -> [Option<Ino>; 2] {
+        self.trails.lock().interrupt(thread);
+        places.map(|place| match thread.is_anonymous() {
+            true => self.common.take_only_one_at(place),
+            false => self.trails.lock().found_at(thread, place),
+        })
+    }
+
+    /// Notes that the kernel will drop a name, which a call on this mount has removed.
+    pub(crate) fn note_removed(&self, place: &Place) {
+        self.common.vacate(place);
+    }
+
+    /// Follows a rename on this mount, which the kernel applies to the names that it has cached.
+    pub(crate) fn note_renamed(&self, from: &Place, to: &Place, mode: RenameMode) {
+        let [sources, targets] = [from, to].map(|place| self.common.vacate(place));
+        let exchanged = (mode == RenameMode::Exchange).then_some((from, targets));
+        for (place, found) in [(to, sources)].into_iter().chain(exchanged) {
+            if !found.is_empty() && self.cache.may_have(place.0, &place.1) {
+                found.into_iter().for_each(|ino| self.common.note(place.clone(), ino));
+            }
+        }
     }
 
     /// If so, its attributes must not be cached: asking for them is how a call shows its new start.
     pub(crate) fn is_refusing_in(&self, directory: Ino) -> bool {
-        self.0.lock().refused.values().any(|parent| *parent == directory)
+        self.trails.lock().is_refusing_in(directory) || self.common.is_retiring_in(directory)
+    }
+
+    /// Forgets what no rename can be holding any more, for ever.
+    pub(crate) async fn sweep(&'static self) {
+        self.common.sweep().await;
     }
 }
 
-impl Threads {
-    fn purge_if_due(&mut self, now: Instant) {
-        if now - *self.purged_at.get_or_insert(now) >= MEMORY {
-            self.purged_at = Some(now);
-            self.trails.retain(|_, trail| now - trail.at < MEMORY);
-            self.refused.retain(|thread, _| self.trails.contains_key(thread));
-        }
+async fn is_in_harmless_call(thread: Thread) -> bool {
+    if !thread.is_visible() {
+        return false;
     }
-}
-
-/// Whether `thread` is known to be making a name. Those calls do not start again after ESTALE.
-pub(crate) async fn is_making_a_name(thread: u32) -> bool {
-    let path = format!("/proc/{thread}/task/{thread}/syscall");
-    let deadline = Instant::now() + LOOK_PATIENCE;
-    let look = move || loop {
-        match fs::read_to_string(&path).ok()?.split_whitespace().next()? {
-            // It has sent its request, and not yet gone to sleep.
-            "running" if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(1)),
-            number => return number.parse().ok(),
-        }
-    };
-    let call = timeout(LOOK_PATIENCE, spawn_blocking(look)).await;
-    matches!(call, Ok(Ok(Some(call))) if MAKING_CALLS.contains(&call))
+    let call = timeout(LOOK_PATIENCE, spawn_blocking(move || thread.system_call())).await;
+    matches!(call, Ok(Ok(Some(call))) if HARMLESS_CALLS.contains(&call))
 }

@@ -15,8 +15,10 @@ mod mount_table;
 mod moves;
 mod nodes;
 mod notifier;
+mod own_calls;
 mod requests;
 mod sentinel;
+mod threads;
 mod write_calls;
 
 pub use meter::Timings;

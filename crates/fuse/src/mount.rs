@@ -15,6 +15,7 @@ use crate::meter::Timings;
 use crate::mount_table::{MountEntry, SUBTYPE, Unmount};
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
+use crate::own_calls::OwnCalls;
 use crate::requests::Requests;
 use crate::sentinel;
 
@@ -96,9 +97,10 @@ impl Mount {
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Filesystem) -> io::Result<Serving> {
         // A process serves one mount until it exits, so requests may borrow the adapter for good.
-        let adapter = *self.adapter.get_or_init(|| {
-            Box::leak(Box::new(Adapter::new(filesystem, self.notifier.clone(), self.cache)))
-        });
+        let own_calls = OwnCalls::new(self.entry.clone());
+        let adapter = Adapter::new(filesystem, self.notifier.clone(), self.cache, own_calls);
+        let adapter = *self.adapter.get_or_init(|| Box::leak(Box::new(adapter)));
+        tokio::spawn(adapter.keep_watch());
         let (end, ended) = oneshot::channel();
         thread::Builder::new().name("fuse".into()).spawn(|| end.send(self.session.run()))?;
         Ok(Serving { entry: self.entry, adapter, notifier: self.notifier, ended })
@@ -120,9 +122,12 @@ impl Serving {
             outcome = self.ended => if let Ok(Err(error)) = outcome {
                 tracing::error!(%error, "the connection to the kernel failed");
             },
-            () = stop => if let Err(error) = detach(&self.entry, &self.notifier) {
-                tracing::error!(%error, "cannot unmount");
-            },
+            () = stop => {
+                self.adapter.own_calls.hold_on();
+                if let Err(error) = detach(&self.entry, &self.notifier) {
+                    tracing::error!(%error, "cannot unmount");
+                }
+            }
         }
         self.adapter.stop_writes().await;
     }

@@ -66,11 +66,6 @@ impl Moves {
         self.wait_for(|dropping| dropping.directory == stat.ino).await;
     }
 
-    /// Where the kernel has a directory.
-    pub(crate) fn place_of(&self, directory: Ino) -> Option<Place> {
-        self.known.lock().places.get(&directory).cloned()
-    }
-
     /// Holds a call back while a name is being dropped from `directory`, whose lock it might take.
     pub(crate) async fn give_way_in(&self, directory: Ino) {
         self.wait_for(|dropping| dropping.old_parent == directory).await;

@@ -8,6 +8,8 @@
 //! - If it changes under a descriptor that does use the cache, we drop the pages and raise the
 //!   size ourselves, before telling the kernel of the change or granting a lock.
 
+mod sizes;
+
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -19,7 +21,9 @@ use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::Stat;
 use tarn_host::Moment;
 
+use self::sizes::Sizes;
 use crate::cache::Settling;
+use crate::threads::Thread;
 use crate::write_calls::WriteCalls;
 
 const SET_ID_BITS: u16 = 0o6000;
@@ -37,6 +41,7 @@ struct Node {
     lookups: u64,
     told: Told,
     settling: Settling,
+    sizes: Sizes,
     /// No cached page is older than this version.
     pages_version: Option<u64>,
     /// When the kernel was last told of a new version.
@@ -99,6 +104,11 @@ impl Nodes {
         pages
     }
 
+    /// Notes a reply that names an inode, and whose attributes the kernel will discard.
+    pub(crate) fn mention(&self, ino: Ino) {
+        self.table.lock().entry(ino).or_default().lookups += 1;
+    }
+
     /// Notes a reply that only carries attributes.
     pub(crate) fn tell(&self, stat: &Stat) -> Pages {
         self.with(stat.ino, |node| node.tell(&stat.attributes)).unwrap_or(Pages::Fine)
@@ -158,9 +168,14 @@ impl Nodes {
     }
 
     /// Whether attributes that were just noted, and that `thread` is sure to get, may be cached.
-    pub(crate) fn are_settled(&self, stat: &Stat, thread: u32, now: Moment) -> bool {
+    pub(crate) fn are_settled(&self, stat: &Stat, thread: Thread, now: Moment) -> bool {
         let digest = digest(&stat.attributes);
         self.is(stat.ino, |node| node.told.digest == digest && node.settling.repeat(thread, now))
+    }
+
+    /// Acts on what is known of a file's size.
+    pub(crate) fn sizes<T: Default>(&self, ino: Ino, action: impl FnOnce(&mut Sizes) -> T) -> T {
+        self.with(ino, |node| action(&mut node.sizes)).unwrap_or_default()
     }
 
     pub(crate) fn unsettle(&self, ino: Ino) {
@@ -200,6 +215,7 @@ impl Node {
             (self.changed_at, self.is_behind) = (Some(Instant::now()), true);
         }
         self.told = told;
+        self.sizes.note(attributes.size);
         let is_read_from_cache = self.has_handle(|handle| handle.reads && !handle.is_direct);
         if self.is_behind && is_read_from_cache { Pages::Behind } else { Pages::Fine }
     }

@@ -58,12 +58,16 @@ impl Notifier {
         self.invalidate_inode(ino, -1)
     }
 
-    /// Drops a file's pages, and then makes the kernel's size at least `size`.
-    pub(crate) async fn renew_contents(self: &Arc<Self>, ino: Ino, size: u64) {
+    pub(crate) async fn drop_pages(self: &Arc<Self>, ino: Ino) {
         let _ = tokio::time::timeout(PAGES_PATIENCE, self.quiet(ino)).await;
         let this = self.clone();
-        let renew = move || this.invalidate_inode(ino, 0).map(|()| this.raise_size(ino, size));
-        let _ = tokio::task::spawn_blocking(renew).await;
+        let _ = tokio::task::spawn_blocking(move || this.invalidate_inode(ino, 0)).await;
+    }
+
+    /// Returns once whoever held `directory`'s lock has let go of it.
+    pub(crate) async fn outlast_holders(self: &Arc<Self>, directory: Ino) {
+        // No name is this long, but the kernel takes the lock before it looks.
+        self.drop_name(directory, &[b'x'; 256]).await;
     }
 
     /// May wait for as long as the directory's callers do, so it needs a deadline.
@@ -86,9 +90,11 @@ impl Notifier {
         self.send(INVALIDATE_INODE, body.as_flattened())
     }
 
+    /// Makes the kernel's size at least `size`, and then blocks while the last page is locked.
+    ///
     /// Only storing a byte sets the size unconditionally. The kernel does that before it copies the
     /// byte, so one that cannot be read sets the size, fails with EFAULT and leaves the page alone.
-    fn raise_size(&self, ino: Ino, size: u64) {
+    pub(crate) fn raise_size(&self, ino: Ino, size: u64) {
         let Some(last) = size.checked_sub(1) else { return };
         let (length, padding) = (1_u32.to_ne_bytes(), [0; 4]);
         let body = [&ino.0.to_ne_bytes()[..], &last.to_ne_bytes(), &length, &padding, &[0]];

@@ -19,7 +19,7 @@ use crate::cache::Caller;
 use crate::convert;
 use crate::meter::Operation;
 use crate::nodes::Nodes;
-use crate::write_calls::PIECE_BYTES_MAX;
+use crate::threads::Thread;
 
 /// Without these the kernel would keep locks to itself, or stale pages, or publish a truncation.
 const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
@@ -30,6 +30,8 @@ const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+/// The most that the kernel puts in one WRITE.
+const PIECE_BYTES_MAX: u32 = 1 << 20;
 /// Read-ahead and releases share this allowance, and a cold read holds its place for a whole GET.
 const BACKGROUND_REQUESTS_MAX: u16 = 256;
 
@@ -78,7 +80,7 @@ impl Requests {
             _ => Locking::Try,
         };
         self.answer(Operation::Lock, reply, |adapter| {
-            adapter.set_lock(Handle(handle.0), request.pid(), lock, locking)
+            adapter.set_lock(Handle(handle.0), Thread(request.pid()), lock, locking)
         });
     }
 }
@@ -109,7 +111,8 @@ impl Filesystem for Requests {
         adapter.run(Operation::Lookup, async move {
             match adapter.lookup(caller.thread, parent, &name).await {
                 Ok((stat, ticket)) => {
-                    adapter.cache.give_entry((caller, reply), (parent, &name), &stat, ticket)
+                    let note = || adapter.sightings.note_cached((parent, name.clone()), stat.ino);
+                    adapter.cache.give_entry((caller, reply), (parent, &name), &stat, ticket, note)
                 }
                 Err(error) => reply.send(Err(error)),
             }
@@ -132,13 +135,20 @@ impl Filesystem for Requests {
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         drop_privileges: bool,
         reply: ReplyAttr,
     ) {
+        let (adapter, thread) = (self.adapter(), Thread(request.pid()));
+        if adapter.own_calls.file_of(thread).is_some() {
+            return adapter.run(Operation::SetAttr, async move {
+                adapter.own_calls.lend_lock(thread).await;
+                reply.error(Errno::ECANCELED);
+            });
+        }
         let handle = handle.map(|handle| Handle(handle.0));
         let changes = convert::attribute_changes(changes, drop_privileges);
         self.answer(Operation::SetAttr, reply, |adapter| {
@@ -233,7 +243,7 @@ impl Filesystem for Requests {
             libc::RENAME_EXCHANGE => RenameMode::Exchange,
             _ => return reply.error(Errno::EINVAL),
         };
-        let (thread, name, new_name) = (request.pid(), owned(name), owned(new_name));
+        let (thread, name, new_name) = (Thread(request.pid()), owned(name), owned(new_name));
         self.answer(Operation::Rename, reply, |adapter| async move {
             adapter
                 .rename(thread, (Ino(parent.0), &name), (Ino(new_parent.0), &new_name), mode)
@@ -281,11 +291,15 @@ impl Filesystem for Requests {
         offset: u64,
         length: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.answer(Operation::Read, reply, |adapter| {
-            adapter.read(Handle(handle.0), offset, length)
+        // Only a read that goes straight to its caller says who that is.
+        self.answer(Operation::Read, reply, |adapter| async move {
+            match owner {
+                Some(_) => adapter.read(Handle(handle.0), offset, length).await,
+                None => adapter.read_pages(Handle(handle.0), offset, length).await,
+            }
         });
     }
 
@@ -302,7 +316,7 @@ impl Filesystem for Requests {
         reply: ReplyWrite,
     ) {
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        let write = Write { thread: request.pid(), offset, data, flags, open_flags };
+        let write = Write { thread: Thread(request.pid()), offset, data, flags, open_flags };
         self.answer(Operation::Write, reply, |adapter| async move {
             adapter.write(Handle(handle.0), write).await.map(|()| length)
         });
@@ -347,7 +361,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         self.answer(Operation::Close, reply, |adapter| {
-            adapter.flush(Handle(handle.0), request.pid(), owner.0)
+            adapter.flush(Handle(handle.0), Thread(request.pid()), owner.0)
         });
     }
 
@@ -510,7 +524,7 @@ impl Filesystem for Requests {
 }
 
 fn caller(request: &Request) -> Caller {
-    Caller { request: request.request_id().0, thread: request.pid() }
+    Caller { request: request.request_id().0, thread: Thread(request.pid()) }
 }
 
 fn owned(name: &OsStr) -> Vec<u8> {

@@ -4,10 +4,12 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
+use std::time::Duration;
 use std::{io, ptr, slice, thread};
 
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
-use tarn_testbed::{Signal, Testbed};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
+use rustix::mount::{UnmountFlags, unmount};
+use tarn_testbed::{Mount, Signal, Testbed, in_container, wait_until};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -37,8 +39,14 @@ fn calls_from_untouched_memory() {
 
 /// Writes `bytes` `repeats` times over, in `calls` calls each time.
 fn race_closes_against(bytes: &[u8], repeats: usize, calls: usize) {
-    let testbed = Testbed::with_volume(TARN);
-    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    for is_in_container in [false, true] {
+        let testbed = Testbed::with_volume(TARN);
+        let here = if is_in_container { testbed.mount_with(in_container) } else { testbed.mount() };
+        race_closes([here, testbed.mount()], bytes, repeats, calls);
+    }
+}
+
+fn race_closes([here, elsewhere]: [Mount; 2], bytes: &[u8], repeats: usize, calls: usize) {
     let file = File::create(here.join("file")).unwrap();
     let call_bytes = bytes.len() / calls;
     let returned = AtomicU64::new(0);
@@ -57,6 +65,39 @@ fn race_closes_against(bytes: &[u8], repeats: usize, calls: usize) {
             assert!(committed >= owed, "{committed} bytes were committed, of {owed} written");
         }
     });
+}
+
+/// The call's buffer is a mapping of a file on a paused mount, and only its first page is there.
+#[test]
+fn a_call_that_stalls_half_way() {
+    const BYTES: usize = 20_000;
+    let testbed = Testbed::with_volume(TARN);
+    let [elsewhere, slow, plain] = testbed.mounts();
+    for (name, here) in [("plain", plain), ("contained", testbed.mount_with(in_container))] {
+        let source = format!("{name}-source");
+        fs::write(elsewhere.join(&source), [7; BYTES]).unwrap();
+        let source = File::open(slow.join(source)).unwrap();
+        // SAFETY: the source is never changed, nor the mapping unmapped.
+        let buffer = unsafe {
+            let start = mmap(ptr::null_mut(), BYTES, ProtFlags::READ, MapFlags::PRIVATE, source, 0);
+            madvise(start.unwrap(), BYTES, Advice::Random).unwrap();
+            &slice::from_raw_parts(start.unwrap().cast::<u8>(), BYTES)[100..]
+        };
+        assert_eq!(buffer[0], 7);
+        let file = File::create(here.join(name)).unwrap();
+        slow.signal(Signal::STOP);
+        let committed_meanwhile = thread::scope(|scope| {
+            scope.spawn(|| assert_eq!((&file).write(buffer).unwrap(), buffer.len()));
+            wait_until("the call has begun", || file.metadata().unwrap().len() > 0);
+            scope.spawn(|| drop(file.try_clone().unwrap()));
+            thread::sleep(Duration::from_millis(300));
+            let committed = fs::metadata(elsewhere.join(name)).map(|metadata| metadata.len());
+            slow.signal(Signal::CONT);
+            committed
+        });
+        assert_eq!(committed_meanwhile.unwrap(), 0, "{name}");
+        assert_eq!(fs::read(elsewhere.join(name)).unwrap(), buffer);
+    }
 }
 
 /// However the writer then spends its time, the close ends and includes what it wrote.
@@ -91,6 +132,32 @@ fn a_writer_that_has_moved_on() {
         });
         assert_eq!(size.unwrap(), 1 << 20, "{pastime}");
     }
+}
+
+/// The daemon cannot make calls on a mount that is out of the tree, so it ends the writer's call
+/// where the commit cut it.
+#[test]
+fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let file = File::create(here.join("file")).unwrap();
+    unmount(here.path(), UnmountFlags::DETACH).unwrap();
+    let (mut ends, mut committed) = (vec![0], Vec::new());
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            while ends.len() < 2_000 {
+                match (&file).write(&[7; 10_007]) {
+                    Ok(length) => ends.push(ends[ends.len() - 1] + length as u64),
+                    Err(error) => assert_eq!(error.kind(), io::ErrorKind::Interrupted),
+                }
+            }
+        });
+        while !writer.is_finished() {
+            drop(file.try_clone().unwrap());
+            committed.push(fs::metadata(elsewhere.join("file")).unwrap().len());
+        }
+    });
+    assert!(committed.iter().all(|size| ends.contains(size)), "a call was split");
 }
 
 #[test]

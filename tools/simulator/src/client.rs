@@ -237,7 +237,7 @@ impl Client {
                 filesystem.remove_directory(*parent, name.as_bytes()).await.map(done)
             }
             Call::Rename(from, to, mode) => {
-                filesystem.rename(borrow(from), borrow(to), *mode).await.map(done)
+                filesystem.rename(borrow(from), borrow(to), *mode, |_| true).await.map(done)
             }
             Call::SetMode(ino, mode) => {
                 let changes = AttributeChanges { mode: Some(*mode), ..Default::default() };

@@ -13,7 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{array, env, thread};
 
-pub use mount::{Mount, Placement};
+pub use mount::{Mount, Placement, in_container};
 pub use rustix::process::Signal;
 pub use shell::{Job, fingerprint, run_script};
 pub use stored::Stored;
@@ -82,6 +82,11 @@ impl Testbed {
     /// Several mounts. On a volume that had none, the first is the steward.
     pub fn mounts<const N: usize>(&self) -> [Mount<'_>; N] {
         array::from_fn(|_| self.mount())
+    }
+
+    /// Several mounts, each of which cannot see its callers. See [`in_container`].
+    pub fn mounts_in_containers<const N: usize>(&self) -> [Mount<'_>; N] {
+        array::from_fn(|_| self.mount_with(in_container))
     }
 
     /// Unmounts `mounts`, checks the store with `tarn fsck --data`, and mounts afresh, so that

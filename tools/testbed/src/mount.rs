@@ -1,12 +1,14 @@
 //! One mount, and its daemon.
 
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 
 use crate::{Job, Testbed, VOLUME, run_script, succeed};
@@ -51,7 +53,10 @@ impl<'a> Mount<'a> {
         command.current_dir(&home).args(["mount", url, "tree", "--listen", listen]);
         command.args(["--cache-dir", cache, "--log-file", "log", "--pid-file", "pid"]);
         succeed(adjust(&mut command));
-        let pid = fs::read_to_string(home.join("pid")).unwrap().trim().parse().unwrap();
+        let pid = match fs::read_to_string(home.join("pid")).unwrap().trim().parse().unwrap() {
+            1 => first_process_logging_to(&home.join("log")),
+            pid => pid,
+        };
         let pid = Pid::from_raw(pid).unwrap();
         Self { testbed, home, path, pid, daemon: pidfd_open(pid, PidfdFlags::empty()).unwrap() }
     }
@@ -118,4 +123,18 @@ impl Drop for Mount<'_> {
             eprintln!("The log of {}:\n{}", self.path.display(), self.log());
         }
     }
+}
+
+/// Has `tarn mount` start its daemon in a pid namespace of its own, as a container would. The
+/// kernel then gives it 0 as the id of every caller.
+pub fn in_container(mount: &mut Command) -> &mut Command {
+    // SAFETY: it makes one system call, which leaves the file table alone.
+    unsafe { mount.pre_exec(|| Ok(unshare_unsafe(UnshareFlags::NEWPID)?)) }
+}
+
+/// Our id for a daemon that knows itself as process 1.
+fn first_process_logging_to(log: &Path) -> i32 {
+    let names = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
+    let mut pids = names.filter_map(|name| name.to_str()?.parse().ok());
+    pids.find(|pid| fs::read_link(format!("/proc/{pid}/fd/2")).is_ok_and(|it| it == log)).unwrap()
 }

@@ -1,6 +1,7 @@
 //! Open files, from open to release.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -14,7 +15,9 @@ use tarn_fs::{AttributeChanges, Errno, Handle, NewNode, OpenMode, Position, Resu
 use super::Adapter;
 use crate::lock_owners::LastLocker;
 use crate::nodes::Access;
-use crate::write_calls::{Piece, Proof, WriteCalls};
+use crate::own_calls::FileLock;
+use crate::threads::Thread;
+use crate::write_calls::{Piece, Progress, Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
@@ -35,7 +38,7 @@ pub(crate) struct Opened {
 
 /// A WRITE request.
 pub(crate) struct Write {
-    pub(crate) thread: u32,
+    pub(crate) thread: Thread,
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) flags: WriteFlags,
@@ -44,8 +47,14 @@ pub(crate) struct Write {
 }
 
 impl Adapter {
-    pub(crate) async fn open(&self, ino: Ino, flags: i32, drop_privileges: bool) -> Result<Opened> {
-        let (handle, stat) = self.open_handle(ino, flags, drop_privileges).await?;
+    pub(crate) async fn open(
+        &'static self,
+        ino: Ino,
+        flags: i32,
+        drop_privileges: bool,
+    ) -> Result<Opened> {
+        let (handle, stat) =
+            self.open_handle(ino, flags, drop_privileges, self.own_calls.lock(ino)).await?;
         self.register(handle, stat, flags)
     }
 
@@ -57,11 +66,13 @@ impl Adapter {
         flags: i32,
         drop_privileges: bool,
     ) -> Result<Opened> {
-        let _holding = self.notifier.holding(parent);
+        let _holding = self.changing(parent);
         let (handle, stat) = loop {
             match self.filesystem.make(parent, name, node).await {
                 Ok(made) => {
-                    break self.open_handle(made.ino, flags & !libc::O_TRUNC, false).await?;
+                    break self
+                        .open_handle(made.ino, flags & !libc::O_TRUNC, false, ready(None))
+                        .await?;
                 }
                 Err(Errno(libc::EEXIST)) if flags & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -70,7 +81,8 @@ impl Adapter {
             // on what it thinks it created, so in doubt ESTALE makes it start again.
             match self.filesystem.lookup(parent, name).await {
                 Ok(found) if surely_may_open(&found.attributes, node.uid, flags) => {
-                    break self.open_handle(found.ino, flags, drop_privileges).await?;
+                    // A call of our own could need the lock on `parent` that this caller holds.
+                    break self.open_handle(found.ino, flags, drop_privileges, ready(None)).await?;
                 }
                 Ok(_) => return Err(Errno(libc::ESTALE)),
                 Err(Errno(libc::ENOENT)) => {}
@@ -81,11 +93,6 @@ impl Adapter {
         self.register(handle, stat, flags)
     }
 
-    pub(crate) async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Bytes> {
-        let _holding = self.notifier.holding(self.file(handle)?.ino);
-        self.filesystem.read(handle, offset, length).await
-    }
-
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<()> {
         let Write { thread, offset, data, flags, open_flags } = write;
         let file = self.file(handle)?;
@@ -94,7 +101,8 @@ impl Adapter {
             // Pages of a shared mapping, which belong to no call.
             return self.filesystem.write(handle, Position::At(offset), data).await;
         }
-        let turn = file.write_calls.admit(Piece::new(thread, handle, offset, data.len())).await?;
+        let end = offset + data.len() as u64;
+        let turn = file.write_calls.admit(Piece { thread, handle, start: offset, end }).await?;
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && self.nodes.is_set_id(file.ino) {
             self.drop_privileges(file.ino).await?;
         }
@@ -102,6 +110,7 @@ impl Adapter {
         let appends = open_flags & libc::O_APPEND != 0;
         let position = if appends { Position::End } else { Position::At(offset) };
         self.filesystem.write(handle, position, data).await?;
+        self.nodes.sizes(file.ino, |sizes| sizes.note_written_to(end));
         drop(turn);
         // `RWF_DSYNC`, which the kernel honours only for writes through its cache.
         if file.access.is_direct && open_flags & libc::O_DSYNC != 0 {
@@ -123,18 +132,24 @@ impl Adapter {
         }
         // The turn keeps a commit from falling between the two halves.
         let file = self.file(handle)?;
-        let _turn = file.write_calls.between_calls(Proof::Locked).await;
+        let _turn = file.write_calls.between_calls(Proof::Locked, ready(None)).await;
         if mode.intersects(zeroing) {
             self.filesystem.punch_hole(handle, offset, length).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.filesystem.grow(handle, offset + length).await?;
+            self.nodes.sizes(file.ino, |sizes| sizes.note_written_to(offset + length));
         }
         Ok(())
     }
 
     /// `close()`, of one of the handle's descriptors.
-    pub(crate) async fn flush(&self, handle: Handle, thread: u32, lock_owner: u64) -> Result<()> {
+    pub(crate) async fn flush(
+        &'static self,
+        handle: Handle,
+        thread: Thread,
+        lock_owner: u64,
+    ) -> Result<()> {
         let file = self.file(handle)?;
         self.note_pages_dropped(&file);
         let proof = Proof::Thread(thread);
@@ -149,14 +164,14 @@ impl Adapter {
 
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.file(handle)?;
-        drop(file.write_calls.between_calls(Proof::Locked).await);
+        drop(file.write_calls.between_calls(Proof::Locked, ready(None)).await);
         let outcome = self.filesystem.sync(handle).await;
         self.cache.changed_here(file.ino);
         outcome
     }
 
     /// Stores through a mapping arrive after the last close, so this commits too.
-    pub(crate) async fn release(&self, handle: Handle) {
+    pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.lock().remove(&handle) else { return };
         let proof = Proof::Released(handle);
         self.unlock_at_release(&file, handle).await;
@@ -168,13 +183,17 @@ impl Adapter {
     }
 
     /// Lets the calls that are under way finish, and fails all later ones.
-    pub(crate) async fn stop_writes(&self) {
+    pub(crate) async fn stop_writes(&'static self) {
         let files: Vec<_> = {
             let files = self.files.lock();
             self.stopping.store(true, Ordering::Relaxed);
             files.values().cloned().collect()
         };
-        join_all(files.iter().map(|file| file.write_calls.stop())).await;
+        let stop = async |file: &Arc<OpenFile>| {
+            let lock = self.own_calls.lock(file.ino);
+            *file.write_calls.between_calls(Proof::Nothing, lock).await = Progress::Stopped;
+        };
+        join_all(files.iter().map(stop)).await;
     }
 
     pub(super) fn file(&self, handle: Handle) -> Result<Arc<OpenFile>> {
@@ -183,20 +202,15 @@ impl Adapter {
 
     /// Runs something that may commit the file's staged writes.
     pub(super) async fn committing<T>(
-        &self,
+        &'static self,
         file: &OpenFile,
         proof: Proof,
         commit: impl Future<Output = T>,
     ) -> T {
-        let _turn = file.write_calls.between_calls(proof).await;
+        let _turn = file.write_calls.between_calls(proof, self.own_calls.lock(file.ino)).await;
         let outcome = commit.await;
         self.cache.changed_here(file.ino);
         outcome
-    }
-
-    pub(super) async fn catch_up(&self, stat: &Stat) {
-        self.notifier.renew_contents(stat.ino, stat.attributes.size).await;
-        self.nodes.caught_up(stat.ino, stat.attributes.version);
     }
 
     /// The caller drops the pages some time after our reply to its open. Only a later request
@@ -212,6 +226,7 @@ impl Adapter {
         ino: Ino,
         flags: i32,
         drop_privileges: bool,
+        lock: impl Future<Output = Option<FileLock>>,
     ) -> Result<(Handle, Stat)> {
         let truncate = flags & libc::O_TRUNC != 0;
         let mode = OpenMode { write: is_writable(flags), truncate };
@@ -222,7 +237,7 @@ impl Adapter {
             self.drop_privileges(ino).await?;
         }
         let write_calls = self.nodes.write_calls(ino);
-        let _turn = write_calls.between_calls(Proof::Nothing).await;
+        let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
         self.filesystem.open(ino, mode).await
     }
 

@@ -6,6 +6,7 @@ use tarn_fs::{Errno, Handle, LockRequest, Result};
 
 use super::Adapter;
 use super::files::OpenFile;
+use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 /// What a lock request wants done.
@@ -19,9 +20,9 @@ pub(crate) enum Locking {
 
 impl Adapter {
     pub(crate) async fn set_lock(
-        &self,
+        &'static self,
         handle: Handle,
-        thread: u32,
+        thread: Thread,
         request: LockRequest,
         locking: Locking,
     ) -> Result<()> {
@@ -60,7 +61,7 @@ impl Adapter {
 
     /// Closing any descriptor of a file ends its process's `fcntl` locks on that file.
     pub(super) async fn unlock_at_close(
-        &self,
+        &'static self,
         file: &OpenFile,
         owner: u64,
         proof: Proof,
@@ -70,7 +71,7 @@ impl Adapter {
     }
 
     /// The locks that no close has ended belong to the open file itself: `flock` and `F_OFD_SETLK`.
-    pub(super) async fn unlock_at_release(&self, file: &OpenFile, handle: Handle) {
+    pub(super) async fn unlock_at_release(&'static self, file: &OpenFile, handle: Handle) {
         let owners = std::mem::take(&mut *file.lock_owners.lock());
         for ((owner, is_whole), locker) in owners {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
@@ -82,7 +83,12 @@ impl Adapter {
         }
     }
 
-    async fn try_lock(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> Result<()> {
+    async fn try_lock(
+        &'static self,
+        file: &OpenFile,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
         let attempt = self.filesystem.try_lock(file.ino, request);
         let may_downgrade =
             !request.exclusive && self.filesystem.holds_lock(file.ino, request.owner);
@@ -90,7 +96,7 @@ impl Adapter {
     }
 
     async fn wait_for_lock(
-        &self,
+        &'static self,
         id: u64,
         file: &OpenFile,
         request: LockRequest,
@@ -109,7 +115,7 @@ impl Adapter {
     }
 
     async fn unlock_all(
-        &self,
+        &'static self,
         file: &OpenFile,
         owner: u64,
         family: LockFamily,
@@ -123,7 +129,12 @@ impl Adapter {
         self.unlock(file, request, proof).await
     }
 
-    async fn unlock(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> Result<()> {
+    async fn unlock(
+        &'static self,
+        file: &OpenFile,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
         self.committing(file, proof, self.filesystem.unlock(file.ino, request)).await
     }
 }

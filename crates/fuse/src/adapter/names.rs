@@ -1,47 +1,46 @@
 //! Names and attributes.
 
-use std::time::Instant;
-
 use tarn_format::{Ino, Kind};
 use tarn_fs::{AttributeChanges, Errno, Handle, NewNode, RenameMode, Result, Stat};
 
 use super::Adapter;
-use crate::cache::{NAME_LIFE, Ticket};
-use crate::double_vision::is_making_a_name;
+use crate::cache::Ticket;
 use crate::moves::Place;
 use crate::nodes::Pages;
+use crate::notifier::Holding;
+use crate::threads::Thread;
 
 impl Adapter {
     /// With a ticket if the answer may be cached.
     pub(crate) async fn lookup(
-        &self,
-        thread: u32,
+        &'static self,
+        thread: Thread,
         parent: Ino,
         name: &[u8],
     ) -> Result<(Stat, Option<Ticket>)> {
         let _holding = self.notifier.holding(parent);
-        let ticket = self.cache.ticket();
-        let started = Instant::now();
-        let found = self.filesystem.lookup(parent, name).await;
-        let stat = found.inspect_err(|_| self.sightings.interrupt(thread))?;
-        // A cached name that a rename is using cannot be withdrawn, so it moves only after a wait.
-        if started.elapsed() > NAME_LIFE
-            && let Some(cached) = self.moves.place_of(stat.ino)
-        {
-            self.sightings.note(thread, cached, stat.ino);
+        if let Some(ino) = self.own_calls.file_of(thread) {
+            let stat = self.filesystem.stat(ino).await?;
+            // Taking new attributes could make our thread wait for the file's pages.
+            let _ = self.notifier.drop_attributes(ino);
+            self.nodes.mention(ino);
+            return Ok((stat, None));
         }
-        let place = (parent, name.to_vec());
-        if let Some(other) = self.sightings.other_name(thread, &place, stat.ino)
-            && !self.is_hard_link(&other, &stat).await
-            && !is_making_a_name(thread).await
-        {
-            self.sightings.note_refusal(thread, parent);
-            self.cache.changed_here(parent);
+        let (ticket, place) = (self.cache.ticket(thread), (parent, name.to_vec()));
+        let found = self.filesystem.lookup(parent, name).await;
+        let stat = found.inspect_err(|_| self.sightings.note(thread, place.clone(), None))?;
+        let mut stale = Vec::new();
+        for other in self.sightings.other_names(thread, &place, &stat) {
+            if !self.is_hard_link(&other, &stat).await {
+                stale.push(other);
+            }
+        }
+        if !stale.is_empty() && self.sightings.refuses(thread, (parent, stat.ino), &stale).await {
             // The call starts again only once, so this must not wait for that second attempt.
             self.moves.name(parent, name, &stat).await;
             return Err(Errno(libc::ESTALE));
         }
-        self.sightings.note(thread, place, stat.ino);
+        self.sightings.note(thread, place, Some(stat.ino));
         let pages = self.nodes.introduce(&stat);
         self.moves.name(parent, name, &stat).await;
         Ok(self.prepare_answer(stat, pages, ticket).await)
@@ -57,11 +56,17 @@ impl Adapter {
         self.cache.evict(ino, lookups, || self.moves.forget(ino));
     }
 
-    pub(crate) async fn stat(&self, thread: u32, ino: Ino) -> Result<(Stat, Option<Ticket>)> {
-        self.sightings.interrupt(thread);
+    pub(crate) async fn stat(&self, thread: Thread, ino: Ino) -> Result<(Stat, Option<Ticket>)> {
+        if self.own_calls.file_of(thread) == Some(ino) {
+            // It is lowering the kernel's size for a READ, which catching up would wait for.
+            let stat = self.filesystem.stat(ino).await?;
+            self.nodes.tell(&stat);
+            return Ok((stat, None));
+        }
+        self.sightings.note_stat(thread, ino).await;
         self.moves.give_way_in(ino).await;
         let holding = self.notifier.holding(ino);
-        let ticket = self.cache.ticket();
+        let ticket = self.cache.ticket(thread);
         let stat = self.filesystem.stat(ino).await?;
         drop(holding);
         let pages = self.nodes.tell(&stat);
@@ -96,7 +101,7 @@ impl Adapter {
     }
 
     pub(crate) async fn make(&self, parent: Ino, name: &[u8], node: &NewNode) -> Result<Stat> {
-        let _holding = self.notifier.holding(parent);
+        let _holding = self.changing(parent);
         let stat = self.filesystem.make(parent, name, node).await?;
         self.nodes.introduce(&stat);
         self.moves.name(parent, name, &stat).await;
@@ -104,34 +109,45 @@ impl Adapter {
     }
 
     pub(crate) async fn link(&self, ino: Ino, parent: Ino, name: &[u8]) -> Result<Stat> {
-        let _holding = self.notifier.holding(parent);
+        let _holding = self.changing(parent);
         let stat = self.filesystem.link(ino, parent, name).await?;
         self.nodes.introduce(&stat);
         Ok(stat)
     }
 
     pub(crate) async fn unlink(&self, parent: Ino, name: &[u8]) -> Result<()> {
-        let _holding = self.notifier.holding(parent);
-        self.filesystem.unlink(parent, name).await
+        let _holding = self.changing(parent);
+        self.filesystem.unlink(parent, name).await?;
+        self.sightings.note_removed(&(parent, name.to_vec()));
+        Ok(())
     }
 
     pub(crate) async fn remove_directory(&self, parent: Ino, name: &[u8]) -> Result<()> {
-        let _holding = self.notifier.holding(parent);
+        let _holding = self.changing(parent);
         self.filesystem.remove_directory(parent, name).await
     }
 
     pub(crate) async fn rename(
         &self,
-        thread: u32,
+        thread: Thread,
         from: (Ino, &[u8]),
         to: (Ino, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
-        self.sightings.interrupt(thread);
-        let _holding = [from.0, to.0].map(|parent| self.notifier.holding(parent));
+        let [source, target] = [from, to].map(|(parent, name)| (parent, name.to_vec()));
+        let locked = self.sightings.note_rename(thread, [&source, &target]);
+        let _holding = [from.0, to.0].map(|parent| self.changing(parent));
         let _moving = self.cache.moving(from, to);
-        self.filesystem.rename(from, to, mode).await?;
+        // A file that has taken the name since the kernel looked may be in the middle of a write.
+        self.filesystem.rename(from, to, mode, |ino| locked.contains(&Some(ino))).await?;
+        self.sightings.note_renamed(&source, &target, mode);
         self.moves.renamed(from, to, mode);
         Ok(())
+    }
+
+    /// Notes a request whose caller has `directory`'s lock to itself.
+    pub(super) fn changing(&self, directory: Ino) -> Holding<'_> {
+        self.sightings.note_change_in(directory);
+        self.notifier.holding(directory)
     }
 }

@@ -4,9 +4,14 @@
 //! no lock, so for an instant another thread can read the old ones as valid. So a change always
 //! arrives uncacheable, and only a repetition of it may be cached.
 
+use std::time::Duration;
+
 use tarn_host::Moment;
 
-use super::MARGIN;
+use crate::threads::Thread;
+
+/// How long to wait for one thread to ask again, before trying with another.
+const PATIENCE: Duration = Duration::from_millis(1);
 
 /// How far the kernel has got with the attributes that it was last told.
 #[derive(Clone, Copy, Default)]
@@ -16,22 +21,19 @@ pub(crate) enum Settling {
     Settled,
     /// It may have older ones, and a withdrawal may have voided the replies that differed.
     Unsent,
-    /// They were first sent `at`, and last to `thread`.
-    Sent { at: Moment, thread: u32 },
+    /// They were sent to `thread` `at` that moment.
+    Sent { at: Moment, thread: Thread },
 }
 
 impl Settling {
     /// Notes that the same attributes are being sent to `thread`. Returns whether they may be cached.
-    pub(crate) fn repeat(&mut self, thread: u32, now: Moment) -> bool {
+    pub(crate) fn repeat(&mut self, thread: Thread, now: Moment) -> bool {
         *self = match *self {
-            Self::Unsent => Self::Sent { at: now, thread },
-            // A thread that asks again has dealt with its last answer. Thread 0 could be anybody.
-            Self::Sent { at, thread: last }
-                if (thread != last || thread == 0) && now < at + MARGIN =>
-            {
-                Self::Sent { at, thread }
-            }
-            _ => Self::Settled,
+            Self::Settled => Self::Settled,
+            // A thread that asks again has dealt with its last answer.
+            Self::Sent { thread: last, .. } if last == thread => Self::Settled,
+            Self::Sent { at, .. } if now < at + PATIENCE => *self,
+            _ => Self::Sent { at: now, thread },
         };
         matches!(self, Self::Settled)
     }

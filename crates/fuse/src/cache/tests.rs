@@ -15,23 +15,27 @@ fn name(name: &str) -> Key {
     Key::new(Ino::ROOT, Part::Entry(name.as_bytes()))
 }
 
+fn caller() -> Caller {
+    Caller { request: 1, thread: Thread::current() }
+}
+
 const AGES: Duration = Duration::from_secs(3600);
 
 #[test]
 fn an_answer_that_a_withdrawal_overtook_is_not_cached() {
     let cache = cache_valid_for(AGES);
-    let overtaken = cache.ticket();
+    let overtaken = cache.ticket(caller().thread);
     drop(cache.forget(&Key::all_of(Ino(2)), Key::all_of(Ino(2))));
-    assert!(cache.register(overtaken, Ino(2), None).is_none());
-    assert!(cache.register(cache.ticket(), Ino(2), None).is_some());
+    assert!(cache.register(caller(), overtaken, Ino(2), None).is_none());
+    assert!(cache.register(caller(), cache.ticket(caller().thread), Ino(2), None).is_some());
 }
 
 #[test]
 fn nor_is_one_that_could_outlive_the_validity_it_was_computed_under() {
     let cache = cache_valid_for(LIFE_MAX);
-    let ticket = cache.ticket();
+    let ticket = cache.ticket(caller().thread);
     cache.set_validity(now() + AGES);
-    assert!(cache.register(ticket, Ino(2), None).is_none());
+    assert!(cache.register(caller(), ticket, Ino(2), None).is_none());
 }
 
 #[test]

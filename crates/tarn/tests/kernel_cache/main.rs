@@ -2,6 +2,7 @@
 
 mod pages;
 mod pauses;
+mod starvation;
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;

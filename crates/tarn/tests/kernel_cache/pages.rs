@@ -101,3 +101,28 @@ fn so_is_one_that_grows_under_an_open_descriptor() {
     let check = || assert_reads_all_that_stat_shows(&file);
     amid(check, || amid(check, || (0..300).for_each(|_| append(&elsewhere.join("file")))));
 }
+
+/// The kernel fills a page that comes back short with zeros, and may still have the old size.
+#[test]
+fn a_file_that_shrinks_under_an_open_descriptor_never_reads_as_zeros() {
+    const BYTES: usize = 20_000;
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let written = File::create(elsewhere.join("file")).unwrap();
+    let file = File::open(here.join("file")).unwrap();
+    let check = || {
+        let mut bytes = [0; BYTES];
+        let length = file.read_at(&mut bytes, 0).unwrap();
+        assert!(!bytes[..length].contains(&0), "zeros among {length} bytes");
+    };
+    amid(check, || {
+        amid(check, || {
+            for round in 0..500 {
+                written.write_all_at(&[7; BYTES], 0).and_then(|()| written.sync_all()).unwrap();
+                check();
+                written.set_len(round * 17).and_then(|()| written.sync_all()).unwrap();
+                check();
+            }
+        });
+    });
+}

@@ -1,6 +1,8 @@
 // Preloaded into a daemon: stops it at the worst instant, once it has decided that the kernel may
 // cache a reply and has only the write left to do. It acts on the first such reply after the file
 // $PAUSE_TRIGGER appears. With $PAUSE_DEAFEN the thread hears no signal, its timer's included.
+// The symbolic link $PAUSE_OUTCOME then says what the kernel did with the late reply.
+#include <errno.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -24,6 +26,11 @@ ssize_t writev(int descriptor, const struct iovec *parts, int count) {
         sigfillset(&all);
         if (getenv("PAUSE_DEAFEN")) pthread_sigmask(SIG_BLOCK, &all, NULL);
         raise(SIGSTOP);
+        ssize_t written = syscall(SYS_writev, descriptor, parts, count);
+        int error = errno;
+        symlink(written < 0 ? "refused" : "taken", getenv("PAUSE_OUTCOME"));
+        errno = error;
+        return written;
     }
     return syscall(SYS_writev, descriptor, parts, count);
 }

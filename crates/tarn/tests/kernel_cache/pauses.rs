@@ -2,11 +2,12 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use tarn_testbed::{Mount, Signal, Testbed, succeed};
+use tarn_testbed::{Mount, Signal, Testbed, succeed, wait_until};
 
 use crate::{TARN, amid};
 
@@ -18,21 +19,30 @@ enum Answer {
     Name,
 }
 
+struct Outcome {
+    is_late_reply_taken: bool,
+    is_stale: bool,
+}
+
 #[test]
 fn paused_just_before_replying() {
-    assert!(!is_stale_after_a_pause(Answer::Attributes, &[]));
-    assert!(!is_stale_after_a_pause(Answer::Name, &[]));
+    for answer in [Answer::Attributes, Answer::Name] {
+        let outcome = pause_before(answer, &[]);
+        assert!(!outcome.is_late_reply_taken && !outcome.is_stale);
+    }
 }
 
-/// Shows that the test above does reach the hole that the timer closes.
+/// Shows that the test above does reach the hole that the timer closes. Whether a program then sees
+/// the stale name is a race with the daemon, which withdraws it on waking.
 #[test]
 fn without_the_timer_that_pause_is_harmful() {
-    assert!(is_stale_after_a_pause(Answer::Name, &[("PAUSE_DEAFEN", "1")]));
+    assert!(pause_before(Answer::Name, &[("PAUSE_DEAFEN", "1")]).is_late_reply_taken);
 }
 
-fn is_stale_after_a_pause(answer: Answer, variables: &[(&str, &str)]) -> bool {
+fn pause_before(answer: Answer, variables: &[(&str, &str)]) -> Outcome {
     let testbed = Testbed::with_volume(TARN);
-    let [shim, trigger] = ["shim.so", "trigger"].map(|name| testbed.scratch().join(name));
+    let [shim, trigger, outcome] =
+        ["shim.so", "trigger", "outcome"].map(|name| testbed.scratch().join(name));
     succeed(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&shim));
     let elsewhere = testbed.mount();
     let here = testbed.mount_with(|mount| {
@@ -40,6 +50,7 @@ fn is_stale_after_a_pause(answer: Answer, variables: &[(&str, &str)]) -> bool {
         mount
             .env("LD_PRELOAD", &shim)
             .env("PAUSE_TRIGGER", &trigger)
+            .env("PAUSE_OUTCOME", &outcome)
             .envs(variables.iter().copied())
     });
     fs::create_dir_all(elsewhere.join("old")).unwrap();
@@ -50,7 +61,7 @@ fn is_stale_after_a_pause(answer: Answer, variables: &[(&str, &str)]) -> bool {
         Answer::Name => here.join("old").exists(),
     };
     fs::write(&trigger, "").unwrap();
-    thread::scope(|scope| {
+    let is_stale = thread::scope(|scope| {
         let caller = scope.spawn(|| {
             while trigger.exists() {
                 sees_original();
@@ -65,7 +76,9 @@ fn is_stale_after_a_pause(answer: Answer, variables: &[(&str, &str)]) -> bool {
         }
         here.signal(Signal::CONT);
         caller.join().unwrap()
-    })
+    });
+    wait_until("the late reply is written", || outcome.is_symlink());
+    Outcome { is_late_reply_taken: fs::read_link(outcome).unwrap() == Path::new("taken"), is_stale }
 }
 
 /// Whichever of the two is the steward, and whether the pause outlasts its validity or not.

@@ -1,0 +1,192 @@
+//! The sightings that any rename may be holding: those of anonymous threads, and cached names.
+//!
+//! A rename holds its directories' locks from before its first lookup until it ends. So a sighting
+//! can be forgotten once it is out of the kernel's cache, and the lock has changed hands since.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::Ino;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::cache::Cache;
+use crate::moves::Place;
+use crate::notifier::Notifier;
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const SWEEP_PATIENCE: Duration = Duration::from_millis(1);
+/// The caller that is held back may itself have the lock that is awaited.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+pub(super) struct Common {
+    table: Mutex<Table>,
+    notifier: Arc<Notifier>,
+    cache: Cache,
+    has_sightings: Notify,
+    has_forgotten: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    /// Each with a number, which tells it from a repetition.
+    by_place: BTreeMap<Sighting, u64>,
+    by_inode: BTreeSet<(Ino, Place)>,
+    noted: u64,
+    /// The directories whose lock a sweep is waiting for.
+    sweeping: HashSet<Ino>,
+    /// Those that a refused call is waiting to be rid of.
+    retiring: HashSet<Sighting>,
+}
+
+type Sighting = (Place, Ino);
+
+impl Common {
+    pub(super) fn new(notifier: Arc<Notifier>, cache: Cache) -> Self {
+        let (has_sightings, has_forgotten) = Default::default();
+        Self { table: Mutex::default(), notifier, cache, has_sightings, has_forgotten }
+    }
+
+    pub(super) fn note(&self, place: Place, ino: Ino) {
+        let mut table = self.table.lock();
+        if table.by_place.is_empty() {
+            self.has_sightings.notify_one();
+        }
+        table.insert((place, ino));
+    }
+
+    /// With the number of each sighting.
+    pub(super) fn places_of(&self, ino: Ino) -> Vec<(Place, u64)> {
+        let table = self.table.lock();
+        let from = table.by_inode.range((ino, (Ino(0), Vec::new()))..);
+        let places = from.take_while(|(found, _)| *found == ino).map(|(_, place)| place);
+        places.map(|place| (place.clone(), table.by_place[&(place.clone(), ino)])).collect()
+    }
+
+    pub(super) fn number_of(&self, place: &Place, ino: Ino) -> Option<u64> {
+        self.table.lock().by_place.get(&(place.clone(), ino)).copied()
+    }
+
+    /// What was found at `place`, if that was always the same, for the rename that has its lock.
+    /// Otherwise its next attempt starts with a clean slate.
+    pub(super) fn take_only_one_at(&self, place: &Place) -> Option<Ino> {
+        let found = self.table.lock().found_at(place);
+        if found.len() > 1 && !self.cache.may_have(place.0, &place.1) {
+            self.vacate(place);
+        }
+        found.first().copied().filter(|_| found.len() == 1)
+    }
+
+    /// Notes that a request which has `place`'s directory to itself has changed what is there.
+    pub(super) fn vacate(&self, place: &Place) -> Vec<Ino> {
+        let mut table = self.table.lock();
+        let found = table.found_at(place);
+        found.iter().for_each(|ino| table.remove(&(place.clone(), *ino)));
+        found
+    }
+
+    /// Notes a request whose caller has `directory`'s lock to itself.
+    pub(super) fn note_lock_taken(&self, directory: Ino) {
+        if self.is_retiring_in(directory) {
+            let table = self.table.lock();
+            let retiring = table.retiring.iter().filter(|((parent, _), _)| *parent == directory);
+            let sightings = retiring.map(|it| (it.clone(), table.by_place[it])).collect();
+            drop(table);
+            self.forget(sightings);
+        }
+    }
+
+    /// Starts getting rid of a sighting that is out of date.
+    pub(super) fn retire(&'static self, place: &Place, ino: Ino) {
+        let (sighting, mut table) = ((place.clone(), ino), self.table.lock());
+        if let Some(&number) = table.by_place.get(&sighting)
+            && table.retiring.insert(sighting.clone())
+        {
+            drop(table);
+            self.cache.changed_here(place.0);
+            tokio::spawn(async move {
+                self.notifier.outlast_holders(sighting.0.0).await;
+                self.table.lock().retiring.remove(&sighting);
+                self.forget(vec![(sighting, number)]);
+            });
+        }
+    }
+
+    pub(super) fn is_retiring_in(&self, directory: Ino) -> bool {
+        self.table.lock().retiring.iter().any(|((parent, _), _)| *parent == directory)
+    }
+
+    /// Holds a call back while a sighting in `directory`, whose lock it might take, is being retired.
+    pub(super) async fn give_way_in(&self, directory: Ino) {
+        if self.is_retiring_in(directory) {
+            let deadline = Instant::now() + PATIENCE;
+            while let forgotten = self.has_forgotten.notified()
+                && self.is_retiring_in(directory)
+                && timeout_at(deadline, forgotten).await.is_ok()
+            {}
+        }
+    }
+
+    pub(super) async fn sweep(&'static self) {
+        loop {
+            if self.table.lock().by_place.is_empty() {
+                self.has_sightings.notified().await;
+            }
+            sleep(SWEEP_INTERVAL).await;
+            let directories: BTreeSet<_> =
+                self.table.lock().by_place.keys().map(|((directory, _), _)| *directory).collect();
+            for directory in directories {
+                let sightings = self.uncached_in(directory);
+                if !sightings.is_empty() && self.table.lock().sweeping.insert(directory) {
+                    tokio::spawn(async move {
+                        self.notifier.outlast_holders(directory).await;
+                        self.table.lock().sweeping.remove(&directory);
+                        self.forget(sightings);
+                    });
+                    // One at a time is quick enough, and needs no more threads.
+                    let _ = timeout(SWEEP_PATIENCE, self.has_forgotten.notified()).await;
+                }
+            }
+        }
+    }
+
+    fn uncached_in(&self, directory: Ino) -> Vec<(Sighting, u64)> {
+        let table = self.table.lock();
+        let from = table.by_place.range(((directory, Vec::new()), Ino(0))..);
+        from.take_while(|(((parent, _), _), _)| *parent == directory)
+            .filter(|(((_, name), _), _)| !self.cache.may_have(directory, name))
+            .map(|(sighting, number)| (sighting.clone(), *number))
+            .collect()
+    }
+
+    fn forget(&self, sightings: Vec<(Sighting, u64)>) {
+        let mut table = self.table.lock();
+        for (sighting, number) in sightings {
+            if table.by_place.get(&sighting) == Some(&number) {
+                table.remove(&sighting);
+            }
+        }
+        self.has_forgotten.notify_waiters();
+    }
+}
+
+impl Table {
+    fn insert(&mut self, (place, ino): Sighting) {
+        self.noted += 1;
+        self.by_inode.insert((ino, place.clone()));
+        self.by_place.insert((place, ino), self.noted);
+    }
+
+    fn remove(&mut self, sighting: &Sighting) {
+        self.by_place.remove(sighting);
+        self.by_inode.remove(&(sighting.1, sighting.0.clone()));
+        self.retiring.remove(sighting);
+    }
+
+    fn found_at(&self, place: &Place) -> Vec<Ino> {
+        let from = self.by_place.range((place.clone(), Ino(0))..).map(|(sighting, _)| sighting);
+        from.take_while(|(at, _)| at == place).map(|(_, ino)| *ino).collect()
+    }
+}
