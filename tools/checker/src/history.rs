@@ -8,6 +8,7 @@ mod recorder;
 mod saving;
 
 use std::fmt;
+use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -24,9 +25,15 @@ pub(crate) const SECOND: Time = 1_000_000;
 /// The node that reads the whole volume from a cold mount after the others have gone.
 pub(crate) const SURVEYOR: u32 = 999;
 
+/// For a machine whose wall clock was set wrong on purpose, by a known number of seconds.
+static CLOCK_AHEAD: LazyLock<Time> = LazyLock::new(|| {
+    let seconds = std::env::var("TARN_CHECKER_CLOCK_AHEAD").unwrap_or("0".into());
+    seconds.parse::<Time>().expect("TARN_CHECKER_CLOCK_AHEAD is a number of seconds") * SECOND
+});
+
 pub(crate) fn now() -> Time {
-    SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is past 1970").as_micros()
-        as Time
+    let wall = SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is past 1970");
+    wall.as_micros() as Time - *CLOCK_AHEAD
 }
 
 /// One mount of one node, from `tarn mount` until its daemon ends.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 
 use super::mapping::Mapping;
-use super::steps::{During, unless_absent};
+use super::steps::{During, close, unless_absent};
 use crate::content::describe;
 use crate::history::{Manner, Outcome};
 
@@ -42,17 +42,20 @@ impl Reader {
             },
             _ => File::open(path),
         };
-        unless_absent(opened.during("open"), |file| match manner {
-            Manner::Shrinking => read_at_least(&file, 0),
-            Manner::Mapped => match file.metadata().during("fstat")?.len() {
-                0 => Ok(Outcome::Contents(Vec::new())),
-                size => Mapping::new(&file, size as usize, false)?.load(),
-            },
-            Manner::Lingering => {
-                thread::sleep(LINGERING);
-                read(&file)
-            }
-            _ => read(&file),
+        unless_absent(opened.during("open"), |file| {
+            let contents = match manner {
+                Manner::Shrinking => read_at_least(&file, 0),
+                Manner::Mapped => match file.metadata().during("fstat")?.len() {
+                    0 => Ok(Outcome::Contents(Vec::new())),
+                    size => Mapping::new(&file, size as usize, false)?.load(),
+                },
+                Manner::Lingering => {
+                    thread::sleep(LINGERING);
+                    read(&file)
+                }
+                _ => read(&file),
+            };
+            contents.and_then(|contents| close(file).map(|()| contents))
         })
     }
 
