@@ -11,6 +11,7 @@ mod liveness;
 mod names;
 mod nests;
 mod register;
+mod rewrites;
 #[cfg(test)]
 mod tests;
 mod timeline;

@@ -167,7 +167,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         skewed_clocks: true,
         ..USUAL
     },
-    Scenario { name: "variety", tracks: &[ASSORTED], calm_seconds: 8, ..VARIED },
+    Scenario { name: "variety", readers: 1, tracks: &[ASSORTED], calm_seconds: 8, ..VARIED },
     Scenario {
         name: "flags",
         readers: 2,
@@ -188,6 +188,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "containers",
+        readers: 1,
         contained: true,
         tracks: &[ASSORTED, KILLS],
         calm_seconds: 12,

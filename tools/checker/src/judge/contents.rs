@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::register::Register;
-use super::{Case, Promise, Verdict};
+use super::{Case, Promise, Verdict, rewrites};
 use crate::content::{Origin, Piece};
 use crate::history::{Action, Operation, OperationId, Outcome, SURVEYOR, Time, split};
 
@@ -27,7 +27,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
                     &operations.iter().copied().filter(of_label).collect::<Vec<_>>(),
                 );
             }
-            Some(Action::Rewrite { .. }) => check_rewrites(case, verdict, operations),
+            Some(Action::Rewrite { .. }) => rewrites::check(case, verdict, operations),
             Some(Action::Stamp { .. }) => check_stamps(case, verdict, operations),
             _ => {}
         }
@@ -127,36 +127,11 @@ fn check_whole_files(case: &Case, verdict: &mut Verdict, operations: &[&Operatio
     check_freshness(case, verdict, &writes, &reads);
 }
 
-/// Files that are truncated and written in one commit, by one thread of each mount. A read that
-/// overlaps a rewrite may mix two versions, but never finds the file empty.
-fn check_rewrites(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
-    let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
-    let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
-    for reader in operations {
-        let Some(pieces) = pieces_read(reader) else { continue };
-        reads.push((*reader, excerpt(pieces, 0, 1)));
-        let Some(write) = pieces.first().and_then(|piece| writer(case, piece)) else { continue };
-        let Action::Rewrite { size, hole, .. } = write.action else { continue };
-        if !writes.iter().any(|write| write.overlaps(reader)) {
-            let expected = [(Origin::Write(write.id, 0), size), (Origin::Zeros, hole)];
-            let expected = expected.into_iter().filter(|(_, length)| *length > 0);
-            let whole = expected.eq(pieces.iter().map(|piece| (piece.origin, piece.length)));
-            // A rewrite may land late, or be lost, during one read but not during two.
-            let disturbed = case.timeline.is_disturbed(reader.start, reader.end);
-            let kept = whole || disturbed && mixtures_seen.insert(pieces);
-            verdict.check(&[Promise::Intact], kept, || {
-                format!("a file that is not as its last rewrite left it\n{reader}\n{write}")
-            });
-        }
-    }
-    check_freshness(case, verdict, &writes, &reads);
-}
-
 fn is_claim(write: &Operation) -> bool {
     matches!(write.action, Action::Claim { .. })
 }
 
-fn check_freshness(
+pub(super) fn check_freshness(
     case: &Case,
     verdict: &mut Verdict,
     writes: &[&Operation],

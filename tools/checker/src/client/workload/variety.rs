@@ -176,6 +176,13 @@ impl Workload {
                 format!("area{}/generation{}/planted", self.skewed(self.nodes), now() / GENERATION),
                 Action::STAT,
             ),
+            // On a mount that never rewrites it, all threads may race to read a file that shrinks.
+            5 if self.node >= self.nodes => {
+                (format!("{area}/rewritten"), Action::Read(Manner::Held))
+            }
+            6 if self.node >= self.nodes => {
+                (format!("{area}/rewritten"), Action::Read(Manner::Shrinking))
+            }
             _ => (format!("{area}/{}", self.pick(&OVERWRITTEN).0), read),
         };
         caller.call(&path, action.clone());

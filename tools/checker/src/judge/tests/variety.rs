@@ -3,6 +3,10 @@
 use super::*;
 use crate::history::{Manner, Shrink};
 
+fn rewrite(size: u64, hole: u64) -> Action {
+    Action::Rewrite { size, hole, shrink: Shrink::Truncate, commit: Commit::Close }
+}
+
 #[test]
 fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
     type Flaw = fn(OperationId, OperationId) -> Vec<Piece>;
@@ -11,12 +15,6 @@ fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
         (&[Intact], |old, new| vec![part(new, 0, 32), part(old, 32, SIZE)]),
         (&[Intact], |_, new| vec![whole(new)]),
     ];
-    let rewrite = |size, hole| Action::Rewrite {
-        size,
-        hole,
-        shrink: Shrink::Truncate,
-        commit: Commit::Close,
-    };
     for (promises, flaw) in flaws {
         assert_breaks(promises, |story, wrong| {
             let (old, new) =
@@ -25,6 +23,18 @@ fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
             story.read(2, "f", &if wrong { flaw(old, new) } else { right });
         });
     }
+}
+
+#[test]
+fn a_read_that_races_a_shortening_finds_no_zeros() {
+    assert_breaks(&[Intact], |story, wrong| {
+        let old = story.done(0, "f", rewrite(SIZE, 0));
+        let new = story.done(1, "f", rewrite(32, 0));
+        story.rewind(2);
+        let tail =
+            if wrong { Piece { origin: Origin::Zeros, length: 32 } } else { part(old, 32, SIZE) };
+        story.read(2, "f", &[part(new, 0, 32), tail]);
+    });
 }
 
 #[test]

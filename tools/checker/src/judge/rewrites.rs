@@ -1,0 +1,54 @@
+//! Rules for files that are truncated and written in one commit, by one thread of each mount.
+//!
+//! A read that overlaps a rewrite may mix two versions, but never finds the file empty.
+
+use std::collections::HashSet;
+
+use super::contents::{check_freshness, excerpt, pieces_read, writer};
+use super::{Case, Promise, Verdict};
+use crate::content::{Origin, Piece};
+use crate::history::{Action, Operation, Time};
+
+pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
+    let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
+    let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
+    for reader in operations {
+        let Some(pieces) = pieces_read(reader) else { continue };
+        reads.push((*reader, excerpt(pieces, 0, 1)));
+        check_zeros(verdict, reader, pieces, &writes);
+        let Some(write) = pieces.first().and_then(|piece| writer(case, piece)) else { continue };
+        let Action::Rewrite { size, hole, .. } = write.action else { continue };
+        if !writes.iter().any(|write| write.overlaps(reader)) {
+            let expected = [(Origin::Write(write.id, 0), size), (Origin::Zeros, hole)];
+            let expected = expected.into_iter().filter(|(_, length)| *length > 0);
+            let whole = expected.eq(pieces.iter().map(|piece| (piece.origin, piece.length)));
+            // A rewrite may land late, or be lost, during one read but not during two.
+            let disturbed = case.timeline.is_disturbed(reader.start, reader.end);
+            let kept = whole || disturbed && mixtures_seen.insert(pieces);
+            verdict.check(&[Promise::Intact], kept, || {
+                format!("a file that is not as its last rewrite left it\n{reader}\n{write}")
+            });
+        }
+    }
+    check_freshness(case, verdict, &writes, &reads);
+}
+
+/// Zeros come from the hole of a version that the reader could have met, not from past its end.
+fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writes: &[&Operation]) {
+    let owed = writes.iter().rfind(|write| write.saved && write.end < reader.start);
+    let since = owed.map_or(Time::MIN, |write| write.start);
+    let is_in_hole = |position| {
+        writes.iter().any(|write| {
+            let Action::Rewrite { size, hole, .. } = write.action else { return false };
+            write.start <= reader.end
+                && write.settled() >= since
+                && (size..size + hole).contains(&position)
+        })
+    };
+    let mut end = 0;
+    let explained = pieces.iter().all(|piece| {
+        end += piece.length;
+        piece.origin != Origin::Zeros || is_in_hole(end - piece.length) && is_in_hole(end - 1)
+    });
+    verdict.check(&[Promise::Intact], explained, || format!("zeros where no hole was\n{reader}"));
+}
