@@ -3,22 +3,20 @@
 use std::{env, fmt, io, process};
 
 use tracing::Level;
-use tracing_log::LogTracer;
-use tracing_log::log::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 use tracing_subscriber::prelude::*;
 
-/// When one source of keys fails, this library tries the next, and says why only in its log.
-const CREDENTIAL_SOURCES: &str = "reqsign";
+/// The target of [`KeySources`], which even a quiet command shows.
+const KEYS: &str = "keys";
 
 /// Logs at `level` and above, unless `RUST_LOG` says otherwise, as in `info,tarn_fs=debug`.
 pub(crate) fn start(level: Level) {
     let chosen = env::var("RUST_LOG").ok().filter(|filter| !filter.is_empty());
     let filter = chosen.and_then(|filter| filter.parse().ok()).unwrap_or_else(|| {
         let others = Targets::new().with_default(level.min(Level::WARN));
-        others.with_target("tarn", level).with_target(CREDENTIAL_SOURCES, Level::WARN)
+        others.with_target("tarn", level).with_target(KEYS, Level::WARN)
     });
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(io::stderr)
@@ -27,8 +25,27 @@ pub(crate) fn start(level: Level) {
         // Complaining that the log cannot be written would panic, and a full disk must not.
         .log_internal_errors(false);
     tracing_subscriber::registry().with(lines).with(filter).init();
-    // What libraries say below this level may include keys.
-    let _ = LogTracer::init_with_filter(LevelFilter::Warn);
+    log::set_logger(&KeySources).expect("logging starts once");
+    log::set_max_level(log::LevelFilter::Warn);
+}
+
+/// When one source of keys fails, their library tries the next, and says why only through `log`.
+/// Nothing else is taken from there: it may hold secrets, or be provoked by a stranger.
+struct KeySources;
+
+impl log::Log for KeySources {
+    fn enabled(&self, metadata: &log::Metadata<'_>) -> bool {
+        metadata.target().starts_with("reqsign")
+    }
+
+    fn log(&self, record: &log::Record<'_>) {
+        if self.enabled(record.metadata()) {
+            let message = record.args().to_string();
+            tracing::warn!(target: KEYS, "{}", message.lines().next().unwrap_or_default());
+        }
+    }
+
+    fn flush(&self) {}
 }
 
 struct TimeAndProcess;

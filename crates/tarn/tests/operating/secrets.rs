@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use tarn_testbed::Testbed;
+use tarn_testbed::{Testbed, VOLUME};
 
 use crate::TARN;
 
@@ -61,4 +61,19 @@ s.send(b'\"Watch\"\\n'); print(s.recv(99).decode(), end='')";
     let heard = [0, NOBODY].map(heard_by);
     fs::remove_file(&reachable).unwrap();
     assert_eq!(heard, ["connected\n{\"event\":\"ready\"}\n", "connected\n"]);
+}
+
+#[test]
+fn a_source_of_keys_that_fails_is_named_and_its_token_is_not() {
+    let testbed = Testbed::with_volume(TARN);
+    let mut command = testbed.tarn();
+    command.args(["status", VOLUME]).env_remove("AWS_ACCESS_KEY_ID").envs([
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "http://127.0.0.1:1/role"),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN", "hunter2"),
+        ("AWS_EC2_METADATA_DISABLED", "true"),
+        ("HOME", "/nowhere"),
+        ("RUST_LOG", "trace"),
+    ]);
+    let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(said.contains("127.0.0.1:1/role") && !said.contains("hunter2"), "{said}");
 }
