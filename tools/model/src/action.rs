@@ -19,12 +19,14 @@ pub(crate) enum Action {
     Join { mount: MountId, steward: MountId },
     AbandonJoin { mount: MountId, steward: MountId },
     Leave { mount: MountId },
+    KeepVigil { mount: MountId },
     TakeOver { mount: MountId },
     TakeOverUnawares { mount: MountId },
 
     Grant { steward: MountId, to: MountId, key: Key, mode: Mode },
     Seal { steward: MountId, lane: MountId },
     ReadLane { steward: MountId, lane: MountId },
+    SeeOut { steward: MountId, visitor: MountId },
     Fold { steward: MountId },
     Swap { steward: MountId },
     LearnOfSwap { steward: MountId },
@@ -117,7 +119,10 @@ impl World {
                 None => allow(true, Action::Leave { mount }),
             }
         }
-        if left.takeovers > 0 {
+        if state.is_visitor {
+            let is_closed = env.store.head.is_closed() || !env.obeys(Rule::KeepVigilOnlyIfClosed);
+            allow(is_closed && state.session.is_none(), Action::KeepVigil { mount });
+        } else if left.takeovers > 0 {
             let is_listed = state.stage != Stage::Registering && env.store.head.is_live(mount);
             allow(is_listed || state.stage == Stage::New, Action::TakeOver { mount });
             allow(is_listed && left.unaware_takeovers, Action::TakeOverUnawares { mount });
@@ -131,12 +136,16 @@ impl World {
                 for &mode in &[Mode::Exclusive, Mode::Shared][..1 + usize::from(left.shared_leases)]
                 {
                     let grant = Action::Grant { steward, to: writer, key, mode };
-                    allow(state.can_grant(env, writer, key, mode), grant);
+                    let may_ask = mode == Mode::Shared || !self.mounts[writer].is_visitor;
+                    allow(may_ask && state.can_grant(env, writer, key, mode), grant);
                 }
             }
             let may_seal = left.seals > 0 && writer != steward && state.is_live(writer);
             allow(may_seal, Action::Seal { steward, lane: writer });
             allow(state.wants_to_read(writer), Action::ReadLane { steward, lane: writer });
+        }
+        if let Some(visitor) = left.visitor.filter(|_| left.leaves > 0) {
+            allow(state.can_see_out(env, visitor), Action::SeeOut { steward, visitor });
         }
         allow(left.folds > 0 && state.can_fold(), Action::Fold { steward });
         allow(state.can_swap(env), Action::Swap { steward });

@@ -37,8 +37,8 @@ struct Protocol {
     reached: Vec<AtomicBool>,
 }
 
-const PROMISES: [Promise; 4] =
-    [Promise::Durable, Promise::Fresh, Promise::Ordered, Promise::Fenced];
+const PROMISES: [Promise; 5] =
+    [Promise::Durable, Promise::Fresh, Promise::Ordered, Promise::Fenced, Promise::Exclusive];
 const SAFE: &str = "every promise holds";
 const THOROUGH: &str = "every milestone has been reached";
 

@@ -13,6 +13,8 @@ use crate::{MOUNTS_MAX, MountId};
 pub enum Milestone {
     /// A mount has written over another's batch before that was durable.
     BuiltOnCarriedBatch,
+    /// A mount has stored another's offer without an earlier one, which no lane holds.
+    EarlierOfferLeftBehind,
     /// Two lanes hold the same batch.
     BatchInTwoLanes,
     /// A batch is acknowledged, though only somebody else's lane holds it.
@@ -43,6 +45,12 @@ pub enum Milestone {
     VolumeReopened,
     /// A mount is using a lease while an earlier join of its is still on its way.
     AbandonedJoinLurks,
+    /// A mount is writing under a lease from an earlier epoch, while new ones must wait for strays.
+    LeaseOutlivesSteward,
+    /// A visitor is showing a batch that is not yet durable.
+    VisitorCarries,
+    /// A visitor is showing an acknowledged batch with no steward.
+    VigilOverWrites,
 }
 
 impl Milestone {
@@ -66,6 +74,12 @@ impl Milestone {
         let end = head.members[id].and_then(|member| member.end);
         match self {
             Self::BuiltOnCarriedBatch => others_read().overlaps(mount.outbox),
+            Self::EarlierOfferLeftBehind => world.stewards.iter().flatten().any(|steward| {
+                let (carried, stored) = (lane.batches() - own(), lane.batches() | elsewhere());
+                let mut offers = steward.offers.iter().map(|offer| offer.batch);
+                offers.any(|batch| !stored.contains(batch))
+                    && offers.any(|batch| carried.contains(batch))
+            }),
             Self::BatchInTwoLanes => lane.batches().overlaps(elsewhere()),
             Self::SavedByAnotherLane => {
                 let saved = (own() & history.acknowledged) - head.index.batches;
@@ -86,7 +100,7 @@ impl Milestone {
                 (0..head.garbage[id].below).any(|slot| lane.get(slot) == Object::Seal)
             }
             Self::OfferOutlivesWriter => steward.is_some_and(|steward| {
-                let mut writers = steward.offers.iter().map(|batch| history.batch(*batch).writer);
+                let mut writers = steward.offered().iter().map(|batch| history.batch(batch).writer);
                 writers.any(|writer| steward.is(writer, Standing::Ended))
             }),
             Self::ZombieStillServing => is_writing && end.is_some_and(|end| end.is_sealed),
@@ -114,6 +128,17 @@ impl Milestone {
                 let is_alone = head.members.iter().flatten().count() == 1;
                 let has_closed = world.mounts[0].stage == Stage::Leaving;
                 is_writing && is_alone && has_closed && !(head.index.batches - own()).is_empty()
+            }
+            Self::LeaseOutlivesSteward => {
+                let host =
+                    env.links[id].as_ref().and_then(|link| world.stewards[link.host].as_ref());
+                is_writing && host.is_some_and(|steward| steward.has_strays)
+            }
+            Self::VisitorCarries => {
+                mount.is_visitor && mount.serving().is_some() && !mount.outbox.is_empty()
+            }
+            Self::VigilOverWrites => {
+                mount.vigil.is_some_and(|index| index.batches.overlaps(history.acknowledged))
             }
             Self::AbandonedJoinLurks => {
                 is_writing && world.abandoned_join.as_ref().is_some_and(|it| it.join.writer == id)

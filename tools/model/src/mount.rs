@@ -11,10 +11,16 @@ use crate::{KEYS_MAX, Key, MountId, Rule};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Mount {
     pub(crate) id: MountId,
+    /// Whether the store refuses its writes, so that it has no lane and never takes over.
+    pub(crate) is_visitor: bool,
     pub(crate) stage: Stage,
     /// The highest that it has heard of.
     pub(crate) epoch: u8,
     pub(crate) session: Option<Session>,
+    /// What it held when its last link ended.
+    pub(crate) retained: Retained,
+    /// The index from which a visitor answers while it has no steward.
+    pub(crate) vigil: Option<Image>,
     stamp: u8,
     /// What it has made or carries, and does not know to be durable.
     pub(crate) outbox: Batches,
@@ -41,12 +47,20 @@ pub(crate) enum Stage {
 /// All that is lost with the link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Session {
+    epoch: u8,
     pub(crate) view: Image,
     pub(crate) is_valid: bool,
     pub(crate) leases: [Mode; KEYS_MAX],
     grants_seen: u8,
     /// The part of the outbox that the steward does not have.
     pub(crate) secrets: Batches,
+}
+
+/// Leases that a mount will declare when it joins, and the epoch whose steward last knew of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Retained {
+    pub(crate) leases: [Mode; KEYS_MAX],
+    epoch: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,8 +70,8 @@ pub(crate) struct Flight {
 }
 
 impl Mount {
-    pub(crate) fn new(id: MountId) -> Self {
-        Self { id, ..Self::default() }
+    pub(crate) fn new(id: MountId, is_visitor: bool) -> Self {
+        Self { id, is_visitor, ..Self::default() }
     }
 
     /// Its session, if it may run operations.
@@ -93,7 +107,7 @@ impl Mount {
     }
 
     pub(crate) fn unsent(&self) -> Batches {
-        self.outbox - self.in_lane
+        if self.is_visitor { Batches::default() } else { self.outbox - self.in_lane }
     }
 
     pub(crate) fn send_segment(&mut self, env: &Environment) {
@@ -128,19 +142,35 @@ impl Mount {
         env.tell_steward(self.id, ToSteward::Stored { slot, batches });
     }
 
+    pub(crate) fn end_session(&mut self, env: &Environment) {
+        let Some(Session { leases, epoch, .. }) = self.session.take() else { return };
+        let has_left = self.stage == Stage::Leaving && env.obeys(Rule::DeclareNothingAfterLeaving);
+        let only_visits = self.is_visitor && env.obeys(Rule::VisitorsDeclareNothing);
+        if self.is_visitor {
+            (self.outbox, self.carried_after_leaving) = Default::default();
+        }
+        if !has_left && !only_visits && leases != [Mode::None; KEYS_MAX] {
+            self.retained = Retained { leases, epoch };
+        }
+    }
+
     pub(crate) fn may_join(&self, env: &Environment, epoch: u8) -> bool {
         self.stage != Stage::Registering
             && (epoch >= self.epoch || !env.obeys(Rule::ShunOlderEpochs))
             && (self.outbox.is_empty() || !env.obeys(Rule::FlushBeforeJoining))
     }
 
-    pub(crate) fn join(&mut self, epoch: u8) -> Join {
+    pub(crate) fn join(&mut self, env: &Environment, epoch: u8) -> Join {
         let is_newcomer = self.stage == Stage::New;
         if is_newcomer {
             self.stage = Stage::Registering;
         }
         self.epoch = epoch;
-        Join { writer: self.id, is_newcomer, epoch, segments: self.settled.clone() }
+        if self.retained.epoch + 1 < epoch && env.obeys(Rule::DeclareOnlyRecentLeases) {
+            self.retained = Retained::default();
+        }
+        let (segments, leases) = (self.settled.clone(), self.retained.leases);
+        Join { writer: self.id, is_newcomer, epoch, segments, leases }
     }
 
     pub(crate) fn may_leave(&self, env: &Environment) -> bool {
@@ -157,7 +187,8 @@ impl Mount {
                 if self.stage == Stage::Registering {
                     self.stage = Stage::Working;
                 }
-                self.session = Some(Session { view, ..Session::default() });
+                let (epoch, leases) = (self.epoch, std::mem::take(&mut self.retained).leases);
+                self.session = Some(Session { epoch, view, leases, ..Session::default() });
                 self.see(env, tail);
             }
             ToMount::Renewed => self.session().is_valid = true,

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::history::{BatchId, Batches, Image};
 use crate::store::{Segments, Slot};
-use crate::{Key, MountId};
+use crate::{KEYS_MAX, Key, MountId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Link {
@@ -30,6 +30,7 @@ pub(crate) struct Join {
     pub(crate) is_newcomer: bool,
     pub(crate) epoch: u8,
     pub(crate) segments: Segments,
+    pub(crate) leases: [Mode; KEYS_MAX],
 }
 
 /// A join on a link that its mount has given up. It may still arrive.

@@ -17,24 +17,34 @@ pub enum Promise {
     Ordered,
     /// A mount whose locks have been given away never works again under the same id.
     Fenced,
+    /// The steward never has one mount down as writing a key that another holds.
+    Exclusive,
 }
 
 impl Promise {
     pub(crate) fn holds_in(self, world: &World) -> bool {
         let (env, history) = (&world.env, &world.env.history);
         let mut serving = world.mounts.iter().filter_map(|mount| mount.serving());
+        let mut vigils = world.mounts.iter().filter_map(|mount| mount.vigil);
         match self {
             Self::Durable => recovered(world).batches.includes(history.acknowledged),
-            Self::Fresh => serving.all(|session| {
-                let unseen = history.acknowledged - session.view.batches;
-                let mut leased = (0..KEYS_MAX).filter(|key| session.leases[*key] != Mode::None);
-                leased.all(|key| !unseen.overlaps(history.writes_to(key)))
-            }),
+            Self::Fresh => {
+                vigils.all(|index| index.batches.includes(history.acknowledged))
+                    && serving.all(|session| {
+                        let unseen = history.acknowledged - session.view.batches;
+                        let mut leased =
+                            (0..KEYS_MAX).filter(|key| session.leases[*key] != Mode::None);
+                        leased.all(|key| !unseen.overlaps(history.writes_to(key)))
+                    })
+            }
             Self::Ordered => {
                 let mut stewards = world.stewards.iter().flatten();
                 !recovered(world).is_garbled
                     && serving.all(|session| !session.view.is_garbled)
                     && stewards.all(|it| it.is_deposed(env) || !it.published.is_garbled)
+            }
+            Self::Exclusive => {
+                world.stewards.iter().flatten().all(|it| it.is_deposed(env) || !it.has_conflict())
             }
             Self::Fenced => world.mounts.iter().all(|mount| {
                 let host = env.links[mount.id].as_ref().filter(|link| link.is_attended);

@@ -25,8 +25,10 @@ pub enum Rule {
     OfferBeforeRelease,
     /// A grant follows the offers that wrote its key.
     CarryBeforeGrant,
-    /// It also follows every earlier offer, on which those may have been built.
-    CarryEarlierOffersToo,
+    /// An offer depends on its writer's earlier offers, and a grant brings those too.
+    DependOnEarlierOffers,
+    /// It also depends on the offers that came with its writer's grants.
+    DependOnGrantedOffers,
     /// A mount stores what it carries, ahead of its own batches.
     StoreWhatIsCarried,
     /// A batch that is in several lanes is applied once.
@@ -48,6 +50,19 @@ pub enum Rule {
     RefuseJoinsOfOtherEpochs,
     /// A steward ignores a join that a later one from the same mount has overtaken.
     RefuseOvertakenJoins,
+    /// A join declares leases only if they are of its epoch or the one before.
+    DeclareOnlyRecentLeases,
+    /// It declares none once its mount has asked to leave.
+    DeclareNothingAfterLeaving,
+
+    /// A visitor declares none at all: it drops what it carries, and may be ended unawares.
+    VisitorsDeclareNothing,
+    /// A steward that is leaving ends a visitor only once its validity has run out.
+    WaitOutVisitors,
+    /// A visitor answers from the index alone only if the head says that the volume is closed.
+    KeepVigilOnlyIfClosed,
+    /// It then reads the head again for every call.
+    LookAtHeadForEveryCall,
 
     /// A steward gives no validity beyond its own authority.
     GiveValidityWithinAuthority,

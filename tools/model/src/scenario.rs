@@ -11,6 +11,8 @@ pub struct Bounds {
     pub mounts: u8,
     /// How many of the mounts have yet to register.
     pub newcomers: u8,
+    /// The mount that may not write to the store.
+    pub visitor: Option<usize>,
     /// Keys.
     pub keys: u8,
     /// Batches, by all mounts together.
@@ -25,7 +27,7 @@ pub struct Bounds {
     pub terms: u8,
     /// Folds.
     pub folds: u8,
-    /// Clean leaves, and closings of the volume.
+    /// Clean leaves, visitors seen out, and closings of the volume.
     pub leaves: u8,
     /// Links that break though their steward has not been replaced.
     pub breaks: u8,
@@ -73,7 +75,9 @@ impl Bounds {
             Action::TakeOver { .. } | Action::TakeOverUnawares { .. } => &mut self.takeovers,
             Action::EndTerm => &mut self.terms,
             Action::Fold { .. } => &mut self.folds,
-            Action::Leave { .. } | Action::CloseVolume { .. } => &mut self.leaves,
+            Action::Leave { .. } | Action::SeeOut { .. } | Action::CloseVolume { .. } => {
+                &mut self.leaves
+            }
             Action::Disconnect { .. } => &mut self.breaks,
             Action::AbandonJoin { .. } => &mut self.abandoned_joins,
             _ => return,
@@ -85,6 +89,7 @@ impl Bounds {
 const CALM: Bounds = Bounds {
     mounts: 2,
     newcomers: 0,
+    visitor: None,
     keys: 1,
     writes: 2,
     grants: 2,
@@ -120,6 +125,13 @@ pub static SCENARIOS: &[Scenario] = &[
         is_large: false,
         bounds: Bounds { mounts: 3, keys: 2, writes: 3, grants: 3, ..CALM },
         milestones: &[BuiltOnCarriedBatch, BatchInTwoLanes, SavedByAnotherLane],
+    },
+    // An offer depends on one that wrote another key, or has nothing to do with it.
+    Scenario {
+        name: "chains",
+        is_large: false,
+        bounds: Bounds { mounts: 3, keys: 2, grants: 4, ..CALM },
+        milestones: &[BuiltOnCarriedBatch, EarlierOfferLeftBehind],
     },
     // A mount is sealed with PUTs and offers under way, and is then cleaned up after.
     Scenario {
@@ -198,6 +210,71 @@ pub static SCENARIOS: &[Scenario] = &[
         bounds: Bounds { writes: 1, takeovers: 2, breaks: 1, abandoned_joins: 1, ..CALM },
         milestones: &[AbandonedJoinLurks],
     },
+    // Mounts bring their leases to a new steward, while one leaves and messages are under way.
+    Scenario {
+        name: "handover",
+        is_large: false,
+        bounds: Bounds {
+            writes: 1,
+            grants: 3,
+            takeovers: 1,
+            leaves: 1,
+            slow_links: ALL,
+            shared_leases: true,
+            ..CALM
+        },
+        milestones: &[GrantCrossesRelease],
+    },
+    // A mount misses a whole epoch, whose steward seals it but never gets to record that.
+    Scenario {
+        name: "old-leases",
+        is_large: false,
+        bounds: Bounds {
+            writes: 1,
+            seals: 1,
+            takeovers: 2,
+            shared_leases: true,
+            shared_lane: true,
+            ..CALM
+        },
+        milestones: &[LeaseOutlivesSteward],
+    },
+    // A mount that may not write to the store reads what is on offer, and loses its link.
+    Scenario {
+        name: "visit",
+        is_large: false,
+        bounds: Bounds {
+            visitor: Some(1),
+            writes: 1,
+            leaves: 1,
+            grants: 3,
+            seals: 1,
+            takeovers: 1,
+            breaks: 1,
+            terms: 1,
+            slow_links: SECOND,
+            shared_leases: true,
+            ..CALM
+        },
+        milestones: &[VisitorCarries],
+    },
+    // It reads a volume that is closed, opened and written.
+    Scenario {
+        name: "vigil",
+        is_large: false,
+        bounds: Bounds {
+            mounts: 3,
+            newcomers: 2,
+            visitor: Some(2),
+            writes: 1,
+            takeovers: 1,
+            folds: 1,
+            leaves: 2,
+            shared_leases: true,
+            ..CALM
+        },
+        milestones: &[VigilOverWrites, VolumeReopened],
+    },
     // One of each kind of fault, between two mounts.
     Scenario {
         name: "every-fault",
@@ -248,12 +325,42 @@ pub static SCENARIOS: &[Scenario] = &[
             WriterForgotten,
         ],
     },
+    // Three mounts bring their leases through two changes of steward, with a seal and a leave.
+    Scenario {
+        name: "long-handover",
+        is_large: true,
+        bounds: Bounds {
+            mounts: 3,
+            writes: 1,
+            seals: 1,
+            takeovers: 2,
+            leaves: 1,
+            shared_leases: true,
+            shared_lane: true,
+            ..CALM
+        },
+        milestones: &[LeaseOutlivesSteward, TwoEpochsServing],
+    },
     // Up to three stewards at once.
     Scenario {
         name: "three-epochs",
         is_large: true,
         bounds: Bounds { mounts: 3, writes: 1, seals: 2, takeovers: 2, terms: 1, ..CALM },
         milestones: &[StraysInherited, TwoEpochsServing, SwapReplacedUnseen],
+    },
+    // Three offers, related or not, pass between three mounts.
+    Scenario {
+        name: "long-chains",
+        is_large: true,
+        bounds: Bounds { mounts: 3, keys: 2, writes: 3, grants: 5, ..CALM },
+        milestones: &[BuiltOnCarriedBatch, EarlierOfferLeftBehind],
+    },
+    // A new steward recovers lanes that each hold only some of the offers.
+    Scenario {
+        name: "broken-chains",
+        is_large: true,
+        bounds: Bounds { mounts: 3, keys: 2, grants: 3, seals: 1, takeovers: 1, ..CALM },
+        milestones: &[EarlierOfferLeftBehind, WorkResumedAfterTakeover],
     },
     // A new steward gathers a chain of batches from the lanes that carried them.
     Scenario {

@@ -1,12 +1,14 @@
 //! A steward, which may have been deposed long ago: its swaps, its folds and its validity.
 
 mod membership;
+mod offers;
 mod relay;
 
 use smallvec::SmallVec;
 
+use self::offers::{Burden, Offer};
 use crate::environment::Environment;
-use crate::history::{BatchId, Batches, Image};
+use crate::history::{Batches, Image};
 use crate::network::{Mode, ToMount};
 use crate::store::{Garbage, Head, Member, Slot};
 use crate::{KEYS_MAX, MOUNTS_MAX, MountId, Rule};
@@ -29,7 +31,7 @@ pub(crate) struct Steward {
     pub(crate) recovery: Option<Batches>,
     pub(crate) published: Image,
     /// In order of arrival.
-    pub(crate) offers: SmallVec<[BatchId; 8]>,
+    pub(crate) offers: SmallVec<[Offer; 4]>,
     /// These two are for the next head.
     index: Image,
     pub(crate) garbage: [Garbage; MOUNTS_MAX],
@@ -51,8 +53,7 @@ pub(crate) struct Peer {
     leases: [Mode; KEYS_MAX],
     /// The number of the last grant of each key on its present link.
     last_grants: [u8; KEYS_MAX],
-    /// The offers that it has been sent.
-    offers_seen: Batches,
+    burden: Burden,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -71,7 +72,7 @@ impl Steward {
     pub(crate) fn advance(&mut self, env: &mut Environment) {
         self.advance_membership(env);
         if self.recovery.is_none() {
-            self.carry(env, self.host, self.offers.len());
+            self.carry(env, self.host, self.offered());
             self.dismiss_folded_members(env);
         }
     }

@@ -78,6 +78,10 @@ impl Store {
 }
 
 impl Head {
+    pub(crate) fn is_closed(&self) -> bool {
+        self.members == [None; MOUNTS_MAX]
+    }
+
     pub(crate) fn is_live(&self, writer: MountId) -> bool {
         self.members[writer].is_some_and(|member| member.end.is_none())
     }

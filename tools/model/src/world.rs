@@ -27,7 +27,7 @@ impl World {
     /// An empty volume, which the mounts that are not newcomers have mounted in turn.
     pub(crate) fn new(bounds: Bounds, removed_rule: Option<Rule>) -> Self {
         let mut world = Self {
-            mounts: std::array::from_fn(Mount::new),
+            mounts: std::array::from_fn(|id| Mount::new(id, bounds.visitor == Some(id))),
             stewards: Default::default(),
             env: Environment::default(),
             abandoned_join: None,
@@ -45,6 +45,10 @@ impl World {
 
     pub(crate) fn step(&mut self, action: Action) {
         self.left.spend(action, self.is_free(action));
+        if self.env.obeys(Rule::LookAtHeadForEveryCall) {
+            // A call that began before the read may be answered later, but as of this moment.
+            self.mounts.iter_mut().for_each(|mount| mount.vigil = None);
+        }
         self.perform(action);
         loop {
             self.stewards.iter_mut().flatten().for_each(|steward| steward.advance(&mut self.env));
@@ -90,13 +94,14 @@ impl World {
             Action::Disconnect { mount } => self.disconnect(mount),
             Action::Join { mount, steward } => self.join(mount, steward),
             Action::AbandonJoin { mount, steward: host } => {
-                let join = mounts[mount].join(at(stewards, host).epoch());
+                let join = mounts[mount].join(env, at(stewards, host).epoch());
                 self.abandoned_join = Some(AbandonedJoin { host, join, is_overtaken: false });
             }
             Action::Leave { mount } => {
                 mounts[mount].stage = Stage::Leaving;
                 env.tell_steward(mount, ToSteward::Leave);
             }
+            Action::KeepVigil { mount } => mounts[mount].vigil = Some(env.store.head.index),
             Action::TakeOver { mount } => self.take_over(mount),
             Action::TakeOverUnawares { mount } => self.claim_head(mount),
 
@@ -105,6 +110,7 @@ impl World {
             }
             Action::Seal { steward, lane } => at(stewards, steward).seal(env, lane),
             Action::ReadLane { steward, lane } => at(stewards, steward).read_lane(env, lane),
+            Action::SeeOut { steward, visitor } => at(stewards, steward).handle_leave(env, visitor),
             Action::Fold { steward } => at(stewards, steward).fold(),
             Action::Swap { steward } => at(stewards, steward).swap(env),
             Action::LearnOfSwap { steward } => at(stewards, steward).learn_of_swap(env),
@@ -134,7 +140,7 @@ impl World {
 
     /// A steward cannot do without its own mount, so it ends too.
     fn disconnect(&mut self, mount: MountId) {
-        self.mounts[mount].session = None;
+        self.mounts[mount].end_session(&self.env);
         if let Some(link) = self.env.links[mount].take().filter(|link| link.is_attended) {
             at(&mut self.stewards, link.host).note_absence(mount);
         }
@@ -146,7 +152,8 @@ impl World {
 
     fn join(&mut self, mount: MountId, host: MountId) {
         let steward = at(&mut self.stewards, host);
-        steward.attach(&mut self.env, &self.mounts[mount].join(steward.epoch()));
+        let join = self.mounts[mount].join(&self.env, steward.epoch());
+        steward.attach(&mut self.env, &join);
         self.env.links[mount] = Some(Link::to(host));
         if let Some(earlier) = &mut self.abandoned_join {
             earlier.is_overtaken |= (earlier.host, earlier.join.writer) == (host, mount);

@@ -42,7 +42,7 @@ impl Steward {
             .any(|standing| self.is(writer, standing))
     }
 
-    /// A join gives up all the writer's leases, and accounts for its lane.
+    /// A join gives up the leases that it does not declare, and accounts for its lane.
     pub(crate) fn attach(&mut self, env: &mut Environment, join: &Join) {
         let writer = join.writer;
         if join.is_newcomer {
@@ -53,7 +53,8 @@ impl Steward {
             self.take_slot(env, writer, slot, *batches);
         }
         let peer = self.peer(writer);
-        *peer = Peer { may_be_valid: peer.may_be_valid, ..peer.stripped(Standing::Joined) };
+        let (may_be_valid, leases) = (peer.may_be_valid, join.leases);
+        *peer = Peer { may_be_valid, leases, ..peer.stripped(Standing::Joined) };
     }
 
     /// The writer keeps its leases.
@@ -66,11 +67,18 @@ impl Steward {
 
     pub(crate) fn note_absence(&mut self, writer: MountId) {
         let peer = self.peer(writer);
-        (peer.last_grants, peer.offers_seen) = Default::default();
+        (peer.last_grants, peer.burden) = Default::default();
         peer.standing = Standing::Absent;
     }
 
-    pub(super) fn handle_leave(&mut self, env: &mut Environment, writer: MountId) {
+    pub(crate) fn can_see_out(&self, env: &Environment, visitor: MountId) -> bool {
+        let has_expired = self.peers[visitor].is_some_and(|peer| !peer.may_be_valid);
+        self.recovery.is_none()
+            && self.is_live(visitor)
+            && (has_expired || !env.obeys(Rule::WaitOutVisitors))
+    }
+
+    pub(crate) fn handle_leave(&mut self, env: &mut Environment, writer: MountId) {
         self.drop_link(env, writer);
         let peer = self.peer(writer);
         peer.record.end = Some(LaneEnd { slots: peer.known_slots, is_sealed: false });
@@ -162,7 +170,7 @@ impl Steward {
             let own = env.history.made_by(writer);
             let is_folded = known_slots == record.folded_slots
                 && self.index.batches.includes(self.published.batches & own);
-            let has_offers = self.offers.iter().any(|id| own.contains(*id));
+            let has_offers = self.offered().overlaps(own);
             if is_folded && (!has_offers || !env.obeys(Rule::StayListedWhileOnOffer)) {
                 self.peers[writer] = None;
                 let seal = record.end.filter(|end| end.is_sealed).map(|end| end.slots);

@@ -5,7 +5,7 @@ use crate::environment::Environment;
 use crate::history::Batches;
 use crate::network::{Mode, ToMount, ToSteward};
 use crate::store::Slot;
-use crate::{Key, MOUNTS_MAX, MountId, Rule};
+use crate::{KEYS_MAX, Key, MOUNTS_MAX, MountId, Rule};
 
 impl Steward {
     pub(crate) fn handle(&mut self, env: &mut Environment, writer: MountId, message: ToSteward) {
@@ -17,9 +17,7 @@ impl Steward {
                 }
             }
             ToSteward::Stored { slot, batches } => self.take_slot(env, writer, slot, batches),
-            ToSteward::Offer(batches) => {
-                self.offers.extend((batches - self.published.batches).iter());
-            }
+            ToSteward::Offer(batches) => self.take_offers(env, writer, batches),
             ToSteward::Leave => self.handle_leave(env, writer),
         }
     }
@@ -48,10 +46,17 @@ impl Steward {
         }
         if !news.is_empty() {
             news.iter().for_each(|id| env.history.apply(&mut self.published, id));
-            self.offers.retain(|id| !news.contains(*id));
-            self.peers.iter_mut().flatten().for_each(|peer| peer.offers_seen -= news);
+            self.forget_offers(news);
             (0..MOUNTS_MAX).for_each(|writer| self.tell(env, writer, ToMount::Publish(news)));
         }
+    }
+
+    pub(crate) fn has_conflict(&self) -> bool {
+        (0..KEYS_MAX).any(|key| {
+            let mut held = self.peers.iter().flatten().map(|peer| peer.leases[key]);
+            held.clone().filter(|mode| *mode != Mode::None).count() > 1
+                && held.any(|mode| mode == Mode::Exclusive)
+        })
     }
 
     pub(crate) fn can_grant(&self, env: &Environment, to: MountId, key: Key, mode: Mode) -> bool {
@@ -67,33 +72,12 @@ impl Steward {
     }
 
     pub(crate) fn grant(&mut self, env: &mut Environment, to: MountId, key: Key, mode: Mode) {
-        let writes = env.history.writes_to(key);
-        if !env.obeys(Rule::CarryEarlierOffersToo) {
-            let unrelated = self.offers.iter().copied().collect::<Batches>() - writes;
-            self.peer(to).offers_seen |= unrelated;
-        }
-        if let Some(last) = self.offers.iter().rposition(|id| writes.contains(*id))
-            && env.obeys(Rule::CarryBeforeGrant)
-        {
-            self.carry(env, to, last + 1);
+        if env.obeys(Rule::CarryBeforeGrant) {
+            self.carry_for(env, to, key);
         }
         let peer = self.peer(to);
         peer.leases[key] = mode;
         peer.last_grants[key] = peer.last_grants.into_iter().max().unwrap_or_default() + 1;
         self.tell(env, to, ToMount::Grant { key, mode });
-    }
-
-    /// Sends whichever of the first `count` offers `to` does not have.
-    pub(super) fn carry(&mut self, env: &mut Environment, to: MountId, count: usize) {
-        if !self.is(to, Standing::Present) {
-            return;
-        }
-        for position in 0..count {
-            let id = self.offers[position];
-            if env.history.batch(id).writer != to && !self.peer(to).offers_seen.contains(id) {
-                self.peer(to).offers_seen |= Batches::only(id);
-                self.tell(env, to, ToMount::Carry(id));
-            }
-        }
     }
 }

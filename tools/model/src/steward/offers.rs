@@ -1,0 +1,75 @@
+//! The batches that mounts have handed over before they are durable, and who must carry which.
+
+use super::{Standing, Steward};
+use crate::environment::Environment;
+use crate::history::{BatchId, Batches};
+use crate::network::ToMount;
+use crate::{Key, MountId, Rule};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Offer {
+    pub(crate) batch: BatchId,
+    /// Itself included. This is the steward's reckoning, which the checks compare with the truth.
+    depends_on: Batches,
+}
+
+/// One mount's part in the offers. It is lost with the link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Burden {
+    /// What its next batch may depend on.
+    depends_on: Batches,
+    sent: Batches,
+}
+
+impl Steward {
+    pub(crate) fn offered(&self) -> Batches {
+        self.offers.iter().map(|offer| offer.batch).collect()
+    }
+
+    pub(super) fn take_offers(&mut self, env: &Environment, origin: MountId, batches: Batches) {
+        for batch in (batches - self.published.batches).iter() {
+            let (burden, itself) = (&mut self.peer(origin).burden, Batches::only(batch));
+            let depends_on = burden.depends_on | itself;
+            burden.sent |= itself;
+            if env.obeys(Rule::DependOnEarlierOffers) {
+                burden.depends_on = depends_on;
+            }
+            self.offers.push(Offer { batch, depends_on });
+        }
+    }
+
+    /// The code leaves durable batches in its frontiers, where they have no effect.
+    pub(super) fn forget_offers(&mut self, durable: Batches) {
+        self.offers.retain(|offer| !durable.contains(offer.batch));
+        self.offers.iter_mut().for_each(|offer| offer.depends_on -= durable);
+        for peer in self.peers.iter_mut().flatten() {
+            peer.burden.depends_on -= durable;
+            peer.burden.sent -= durable;
+        }
+    }
+
+    /// Sends what `to` must have before it may use `key`: the last offer to write that, and
+    /// whatever that offer depends on. Other offers stay behind, however much earlier they are.
+    pub(super) fn carry_for(&mut self, env: &mut Environment, to: MountId, key: Key) {
+        let last = self.offers.iter().rfind(|offer| env.history.batch(offer.batch).key == key);
+        if let Some(&Offer { depends_on, .. }) = last {
+            if env.obeys(Rule::DependOnGrantedOffers) {
+                self.peer(to).burden.depends_on |= depends_on;
+            }
+            self.carry(env, to, depends_on);
+        }
+    }
+
+    /// Sends whichever of `wanted` `to` does not have, in the order in which they arrived.
+    pub(super) fn carry(&mut self, env: &mut Environment, to: MountId, wanted: Batches) {
+        if !self.is(to, Standing::Present) {
+            return;
+        }
+        let burden = &mut self.peer(to).burden;
+        let unsent = wanted - burden.sent;
+        burden.sent |= unsent;
+        for offer in self.offers.iter().filter(|offer| unsent.contains(offer.batch)) {
+            self.tell(env, to, ToMount::Carry(offer.batch));
+        }
+    }
+}
