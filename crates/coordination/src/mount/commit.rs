@@ -65,13 +65,10 @@ impl Mount {
             }
             let pending =
                 writer.outbox.closed().find(|pending| Some(pending.loose.batch.id) == last);
-            let own = last.filter(|last| last.writer == writer.id).map_or(0, |last| last.sequence);
-            let sequence = own.max(writer.outbox.durable_sequence());
-            let barrier = Barrier {
-                writer: writer.id,
-                ticket: pending.map_or(0, |pending| pending.ticket),
-                sequence,
-            };
+            let ticket = pending.map_or(0, |pending| pending.ticket);
+            // The last change may be another mount's, made on top of this one's.
+            let sequence = writer.outbox.sequence_through(ticket);
+            let barrier = Barrier { writer: writer.id, ticket, sequence };
             Ok(barrier.outcome(state).is_none().then_some(barrier))
         })?;
         self.pass(barrier).await
@@ -87,8 +84,20 @@ impl Mount {
         });
     }
 
-    /// The wait is bounded: a mount that cannot store a batch, or reach a steward, lapses.
+    /// A visitor cannot store what it carries, so it gives no answer until others have. False if
+    /// it has dropped any of that instead, which makes the answer void.
+    pub(super) async fn await_carried(&self) -> bool {
+        let barrier = self.shared.with_state(|state| self.shared.barrier_after_everything(state));
+        self.wait_at(barrier).await.is_ok()
+    }
+
+    /// All that a visitor has shown is durable already.
     async fn pass(&self, barrier: Option<Barrier>) -> Result<(), Unavailable> {
+        self.wait_at(barrier.filter(|_| self.shared.setup.may_store)).await
+    }
+
+    /// The wait is bounded: a mount that cannot store a batch, or reach a steward, lapses.
+    async fn wait_at(&self, barrier: Option<Barrier>) -> Result<(), Unavailable> {
         let Some(barrier) = barrier else { return Ok(()) };
         let _waiting = self.shared.waiting();
         self.shared.until(|state| barrier.outcome(state)).await

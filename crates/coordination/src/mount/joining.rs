@@ -79,6 +79,7 @@ impl Shared {
             "a steward welcomes a writer under its own id, or not at all"
         );
         writer.note_folded(&welcome.marks);
+        writer.lane.note_welcome(state.now, welcome.epoch);
         writer
             .lane
             .unfolded_after(joining.settled_slot)

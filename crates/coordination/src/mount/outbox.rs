@@ -130,8 +130,10 @@ impl Outbox {
 
     /// Gives up the closed batches of a mount that has none of its own.
     pub(super) fn abandon_carried(&mut self) {
-        if let Some(last) = std::mem::take(&mut self.closed).back() {
-            (self.abandoned_through, self.closed_bytes) = (last.ticket, 0);
+        // A later batch may have left already, and a wait for that one covers these too.
+        if !std::mem::take(&mut self.closed).is_empty() {
+            tracing::debug!("dropping what this visitor carried");
+            (self.abandoned_through, self.closed_bytes) = (self.tickets_issued, 0);
         }
     }
 
@@ -159,15 +161,16 @@ impl Outbox {
         self.close_at.is_none() && self.closed.is_empty()
     }
 
-    /// The last of this writer's own batches that is durable along with all before it.
-    pub(super) fn durable_sequence(&self) -> u64 {
-        let mut ids = self.closed.iter().map(|pending| pending.loose.batch.id);
+    /// The last of this writer's own batches that is durable once those up to `ticket` are.
+    pub(super) fn sequence_through(&self, ticket: u64) -> u64 {
+        let later = self.closed.iter().filter(|pending| pending.ticket > ticket);
+        let mut ids = later.map(|pending| pending.loose.batch.id);
         ids.find(|id| id.writer == self.open_id.writer).unwrap_or(self.open_id).sequence - 1
     }
 
     /// Whether any of this writer's own changes is not yet durable.
     pub(super) fn has_own(&self) -> bool {
-        self.close_at.is_some() || self.durable_sequence() + 1 < self.open_id.sequence
+        self.close_at.is_some() || self.sequence_through(0) + 1 < self.open_id.sequence
     }
 
     /// Whether a change in `range` is known to this mount alone.

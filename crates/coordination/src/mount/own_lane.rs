@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
+use tarn_format::{DurableBatch, Epoch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
 use tarn_store::{Created, Urgency};
 
 use super::Shared;
 use super::state::{State, Writer};
+use crate::Timing;
 use crate::lane::WINDOW;
 use crate::message::{Stored, ToSteward};
 
@@ -47,6 +48,10 @@ pub(super) struct OwnLane {
     streak: u32,
     /// Settled slots that are not known to be folded, for the next steward.
     unfolded: VecDeque<Stored>,
+    /// The epoch in which its writer was last welcomed.
+    epoch: Option<Epoch>,
+    /// When to look for a seal that an earlier steward may have left.
+    probe_at: Option<Moment>,
 }
 
 struct Flight {
@@ -80,12 +85,33 @@ impl OwnLane {
         self.unfolded.iter().filter(move |stored| stored.slot > slot).cloned()
     }
 
+    pub(super) fn note_welcome(&mut self, now: Moment, epoch: Epoch) {
+        if self.epoch.replace(epoch).is_some_and(|last| last != epoch) {
+            // By then no earlier steward is sending seals any more.
+            self.probe_at = Some(now + Timing::VALIDITY);
+        }
+    }
+
     pub(super) fn note_folded(&mut self, slot: u64) {
         self.unfolded.retain(|stored| stored.slot > slot);
     }
 }
 
 impl Shared {
+    /// A steward may seal a lane and be replaced before the head records that. Its writer is then
+    /// taken back, and would lapse at its next commit, perhaps hours later. An empty segment finds
+    /// such a seal while there may be nothing to lose, and takes the slot from one that is late.
+    pub(super) fn probe_lane(self: &Arc<Self>, state: &mut State) {
+        let (now, Some(writer)) = (state.now, &mut state.writer) else { return };
+        let may_send = self.setup.may_store
+            && !state.is_leaving
+            && writer.lane.opens_at(Role::Overflow).is_some();
+        if may_send && writer.lane.probe_at.take_if(|at| *at <= now).is_some() {
+            tracing::debug!("probing this mount's lane for a seal");
+            self.append_segment(now, writer, Vec::new(), Role::Overflow);
+        }
+    }
+
     pub(super) fn append_segment(
         self: &Arc<Self>,
         now: Moment,

@@ -58,7 +58,14 @@ impl Mount {
                 (look, shared.attempt(state, look, &pins, &mut operation))
             });
             let lack = match outcome {
-                Ok(result) => return result,
+                Ok(result) if shared.setup.may_store => return result,
+                Ok(result) => {
+                    pins.clear();
+                    match self.await_carried().await {
+                        true => return result,
+                        false => continue,
+                    }
+                }
                 Err(lack) => lack,
             };
             waiting.get_or_insert_with(|| shared.waiting());
@@ -220,7 +227,9 @@ impl Shared {
             waits += 1;
             let has_lease =
                 self.with_state(|state| state.lease_until.is_some_and(|until| state.now < until));
-            if (!has_lease && waits >= 2) || COMPLAINT * waits > Timing::LEASE {
+            if (self.setup.may_store && !has_lease && waits >= 2)
+                || COMPLAINT * waits > Timing::LEASE
+            {
                 return Err(Unavailable::Unreachable);
             }
         }

@@ -227,7 +227,11 @@ impl Supervisor {
             (Some(succession), _) if shared.setup.may_store => {
                 self.replace_sighted(succession).await
             }
-            (Some(_), _) if self.is_mounting() => self.fail(MountError::Unrecovered),
+            (Some(succession), _)
+                if self.is_mounting() && self.trouble().nobody_took_over(now, succession) =>
+            {
+                self.fail(MountError::Unrecovered)
+            }
             (None, Some(steward)) if is_unreachable && self.is_mounting() => {
                 self.fail(MountError::StewardUnreachable(steward.address));
             }

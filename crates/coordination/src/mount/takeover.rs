@@ -95,6 +95,15 @@ impl Trouble {
         self.steward_is_alive() && self.connected_at.is_none() && waited > patience
     }
 
+    /// For a visitor, which has grounds to take over but cannot: whether any writer would have.
+    pub(super) fn nobody_took_over(&self, now: Moment, succession: Succession) -> bool {
+        let answering_since = self.store_failed_at.unwrap_or_default();
+        let has_stood = |seen: &Sighting| {
+            now - seen.first_seen.max(answering_since) > Timing::PATIENCE + Timing::VALIDITY
+        };
+        succession == Succession::Abandonment || self.sighting.as_ref().is_some_and(has_stood)
+    }
+
     /// One renewal proves nothing: a steward may die with a swap on its way.
     fn steward_is_alive(&self) -> bool {
         self.steward_seen.1 >= 2

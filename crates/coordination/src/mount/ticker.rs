@@ -50,6 +50,7 @@ impl Shared {
             self.send_heartbeat(state);
         }
         self.answer_recalls(state);
+        self.probe_lane(state);
         if !state.is_served() {
             self.signal(Signal::Starving);
         }
