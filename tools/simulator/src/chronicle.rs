@@ -34,6 +34,7 @@ pub(crate) struct Chronicle {
     pub(crate) violations: Vec<String>,
     began: Option<Instant>,
     running: ProcessId,
+    polls: u64,
     /// The batch that took the latest change in this poll.
     last_batch: Option<BatchId>,
     awaited: Vec<(&'static str, oneshot::Sender<ProcessId>)>,
@@ -80,6 +81,15 @@ pub(crate) fn violation(text: String) {
     CURRENT.with_borrow_mut(|chronicle| chronicle.violations.push(text));
 }
 
+/// Counts a poll of some process's task. False once the run has had more than any should need.
+pub(crate) fn may_poll() -> bool {
+    const POLLS_MAX: u64 = 10_000_000;
+    CURRENT.with_borrow_mut(|chronicle| {
+        chronicle.polls += 1;
+        chronicle.polls <= POLLS_MAX
+    })
+}
+
 /// Attributes to `process` whatever `action` logs.
 pub(crate) fn within<T>(process: ProcessId, action: impl FnOnce() -> T) -> T {
     CURRENT
@@ -120,6 +130,9 @@ impl Chronicle {
                 return *last = sequence.max(*last);
             }
             text if text.starts_with("joined the volume") => self.record(process, Fact::Joined),
+            text if text.starts_with("the volume is paused") => {
+                self.record(process, Fact::Unattended)
+            }
             text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),
             text if text.starts_with("this mount writes again") => {
                 self.record(process, Fact::Revived)

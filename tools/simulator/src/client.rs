@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
@@ -64,7 +65,7 @@ impl Client {
     /// Makes any call that needs no open file.
     pub(crate) async fn call(&self, call: Call) -> Result<Answer> {
         if let Some(answer) = self.kernel.recall(&call) {
-            self.note(call, Ok(answer.clone()));
+            self.note(call, answer.clone(), chronicle::position());
             return Ok(answer);
         }
         let commits = matches!(call, Call::Rename(..) | Call::Link(..));
@@ -83,7 +84,7 @@ impl Client {
     /// Asks the kernel something that it can answer by itself.
     pub(crate) fn sample_kernel(&self) {
         if let Some((call, answer)) = self.kernel.sample().filter(|_| !self.process.is_dead()) {
-            self.note(call, Ok(answer));
+            self.note(call, answer, chronicle::position());
         }
     }
 
@@ -97,6 +98,17 @@ impl Client {
         };
         self.submit(Call::Open(ino), open).await?;
         file.await.map_err(|_| DEAD)
+    }
+
+    pub(crate) fn has_lapsed(&self) -> bool {
+        self.filesystem.vitals().lapse.is_some()
+    }
+
+    /// The wait that ends a close, which answers for the mount's changes `before` a position.
+    pub(crate) async fn settle(&self, file: File, before: usize) -> Result<()> {
+        let settle =
+            async move |client: Self| client.filesystem.settle(file.handle).await.map(done);
+        self.submit(Call::Settle(Cover { opened: file.opened, before }), settle).await.map(drop)
     }
 
     pub(crate) async fn release(&self, file: File) {
@@ -154,14 +166,10 @@ impl Client {
             .inspect_err(|error| self.give_up(file, *error))?;
         let before = position.await.map_err(|_| DEAD)?;
         drop(staging);
-        let settle =
-            async move |client: Self| client.filesystem.settle(file.handle).await.map(done);
         let outcome = match finish {
             Finish::Close => {
                 self.claimed.lock().remove(&ino);
-                self.submit(Call::Settle(Cover { opened: file.opened, before }), settle)
-                    .await
-                    .map(drop)
+                self.settle(file, before).await
             }
             // fsync commits whatever is staged, so the claim lasts.
             Finish::Sync => (self.sync(file, before).await, self.claimed.lock().remove(&ino)).0,
@@ -203,9 +211,9 @@ impl Client {
         self.process.run(work).await.unwrap_or(Err(DEAD))
     }
 
-    /// Records an answer that took no time.
-    fn note(&self, call: Call, answer: Result<Answer>) {
-        let returned = Returned { call, answer, began: chronicle::position(), batch: None };
+    /// Records an answer that came from the kernel, or along with another.
+    fn note(&self, call: Call, answer: Answer, began: (usize, Duration)) {
+        let returned = Returned { call, answer: Ok(answer), began, batch: None };
         chronicle::record(self.process.id, Fact::Returned(returned));
     }
 
@@ -244,8 +252,9 @@ impl Client {
                 filesystem.set_attributes(*ino, None, changes).await.map(done)
             }
             Call::Lookup((parent, name)) => {
+                let began = chronicle::position();
                 let stat = filesystem.lookup(*parent, name.as_bytes()).await?;
-                self.note(Call::Stat(stat.ino), Ok(self.show(&stat, ticket)));
+                self.note(Call::Stat(stat.ino), self.show(&stat, ticket), began);
                 if stat.attributes.kind == Kind::Directory {
                     self.directories.lock().insert(stat.ino);
                     self.kernel.remember(call, &Answer::Inode(stat.ino), ticket);

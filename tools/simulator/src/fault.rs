@@ -10,11 +10,11 @@ use tarn_fs::Timing;
 use tokio::time::{sleep, timeout};
 
 use crate::chronicle::{self, NOBODY};
-use crate::history::{Call, Fact};
+use crate::history::{Call, Fact, ProcessId};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::{Outage, Service};
 use crate::workload;
-use crate::world::{Node, World};
+use crate::world::{Node, Role, World};
 
 /// A store outage up to this long must cost nothing but time.
 const OUTAGE_HARMLESS: Duration = Duration::from_secs(10);
@@ -41,14 +41,18 @@ pub struct Strike {
 pub enum Target {
     /// The mount that the head names.
     Steward,
-    /// Any one other mount.
+    /// Any one other mount that may write.
     Member,
+    /// Any one visitor.
+    Visitor,
     /// Each mount, with even chances.
     Some,
     /// Every mount.
     All,
     /// The next mount to log these words, at once or moments later.
     Logging(&'static str),
+    /// Any one mount but that one, at the same moment.
+    Bystander(&'static str),
 }
 
 /// What can go wrong.
@@ -91,26 +95,37 @@ impl World {
     }
 
     async fn aim(&self, target: Target) -> Vec<Arc<Node>> {
-        let (steward, mut living) = (self.steward().await, self.living());
+        let id = |node: &Arc<Node>| node.process.id;
+        let marked = match target {
+            Target::Logging(words) | Target::Bystander(words) => match self.ambush(words).await {
+                None => return Vec::new(),
+                speaker => speaker,
+            },
+            _ => self.steward().await.as_ref().map(id),
+        };
+        let mut victims = self.living();
+        victims.retain(|node| match target {
+            Target::Steward | Target::Logging(_) => Some(id(node)) == marked,
+            Target::Member => Some(id(node)) != marked && node.role == Role::Writer,
+            Target::Bystander(_) => Some(id(node)) != marked,
+            Target::Visitor => node.role == Role::Visitor,
+            Target::Some => self.dice.chance(0.5),
+            Target::All => true,
+        });
         match target {
-            Target::Steward => living = steward.into_iter().collect(),
-            Target::Member => {
-                living.retain(|node| steward.as_ref().is_none_or(|it| !Arc::ptr_eq(it, node)));
-                if !living.is_empty() {
-                    living = vec![self.dice.pick(&living)];
-                }
-            }
-            Target::Some => living.retain(|_| self.dice.chance(0.5)),
-            Target::All => {}
-            Target::Logging(words) => {
-                let speaker = timeout(AMBUSH, chronicle::next_mention(words)).await.ok().flatten();
-                if self.dice.chance(0.6) {
-                    sleep(self.dice.millis(0, 4 * self.plan.service.delay_max_ms)).await;
-                }
-                living = speaker.and_then(|process| self.node(process)).into_iter().collect();
-            }
+            Target::Some | Target::All => victims,
+            _ if victims.is_empty() => victims,
+            _ => vec![self.dice.pick(&victims)],
         }
-        living
+    }
+
+    /// Waits until a process logs `words`, or until moments later, and says which.
+    async fn ambush(&self, words: &'static str) -> Option<ProcessId> {
+        let speaker = timeout(AMBUSH, chronicle::next_mention(words)).await.ok()??;
+        if self.dice.chance(0.6) {
+            sleep(self.dice.millis(0, 4 * self.plan.service.delay_max_ms)).await;
+        }
+        Some(speaker)
     }
 
     async fn inflict(self: &Arc<Self>, node: &Node, fault: Fault, duration: Duration) {
@@ -137,18 +152,21 @@ impl World {
                 let had_mounted = node.client().is_some();
                 node.process.pause();
                 sleep(duration).await;
-                if duration >= PAUSE_FATAL && had_mounted {
+                if duration >= PAUSE_FATAL && had_mounted && node.role == Role::Writer {
                     chronicle::record(process, Fact::Lapsed);
                 }
                 node.process.resume();
             }
             Fault::Reset => self.switch.break_connections(process, 0.7),
             Fault::Cut(kind) => {
-                // Which side of a cut is the wrong one depends on who is steward, and who is left.
-                let _excuse = Disaster::new(self);
+                let _excuse = (!self.cut_has_a_wrong_side(kind)).then(|| Disaster::new(self));
                 self.cut(Cut { process, kind }, duration).await;
             }
-            Fault::StoreCut(outage) => self.outage((Some(process), outage), duration).await,
+            Fault::StoreCut(outage) => {
+                // A mount that believes the volume abandoned seals everybody.
+                let _excuse = (outage == Outage::Misdated).then(|| Disaster::new(self));
+                self.outage((Some(process), outage), duration).await;
+            }
             Fault::Isolate => {
                 let peers = self.cut(Cut { process, kind: CutKind::Both }, duration);
                 futures::join!(peers, self.outage((Some(process), Outage::Silent), duration));
@@ -163,10 +181,23 @@ impl World {
         chronicle::record(NOBODY, Fact::Disturbed);
     }
 
+    /// Whether the mount that is cut off is plainly the one that should suffer: it is alone against
+    /// the rest, and nothing else goes wrong.
+    fn cut_has_a_wrong_side(&self, kind: CutKind) -> bool {
+        let mut strikes = self.plan.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
+        let target = strikes.next().map(|strike| strike.target).filter(|_| strikes.count() == 0);
+        let is_at_work = |node: &Arc<Node>| node.role == Role::Visitor || node.client().is_some();
+        !matches!(target, None | Some(Target::Some | Target::All))
+            && !matches!(kind, CutKind::Partial | CutKind::Laggy)
+            && self.plan.mounts >= 3
+            && self.living().iter().all(is_at_work)
+    }
+
     async fn replace(self: &Arc<Self>, node: &Node, delay: Duration) {
         sleep(delay).await;
         let is_free = self.living().iter().all(|other| other.address != node.address);
-        self.start_worker((is_free && self.dice.chance(0.5)).then(|| node.address.clone()));
+        let address = (is_free && self.dice.chance(0.5)).then(|| node.address.clone());
+        self.start_worker(node.role, address);
     }
 
     async fn cut(&self, cut: Cut, duration: Duration) {
@@ -182,7 +213,8 @@ impl World {
             _ => Duration::ZERO,
         };
         let is_long = self.plan.strikes.iter().map(total).sum::<Duration>() > OUTAGE_HARMLESS;
-        let _excuse = is_long.then(|| Disaster::new(self));
+        let is_misleading = matches!(outage, Outage::Forbidden | Outage::Misdated);
+        let _excuse = (is_long || is_misleading).then(|| Disaster::new(self));
         chronicle::record(NOBODY, Fact::Disturbed);
         self.outage((None, outage), duration).await;
         chronicle::record(NOBODY, Fact::Disturbed);
@@ -191,7 +223,8 @@ impl World {
     async fn flood(&self, duration: Duration) {
         const PROGRAMS: usize = 3;
         *self.bucket.service.lock() = Service::default();
-        let clients = self.living().into_iter().filter_map(|node| node.client());
+        let writers = self.living().into_iter().filter(|node| node.role == Role::Writer);
+        let clients = writers.filter_map(|node| node.client());
         let programs = clients.flat_map(|client| {
             (0..PROGRAMS).map(move |program| workload::flood(client.clone(), program))
         });
@@ -200,7 +233,10 @@ impl World {
         *self.bucket.service.lock() = self.plan.service;
     }
 
-    async fn outage(&self, outage: (Option<usize>, Outage), duration: Duration) {
+    pub(crate) async fn outage(&self, outage: (Option<usize>, Outage), duration: Duration) {
+        if outage.1 == Outage::Forbidden {
+            chronicle::record(NOBODY, Fact::KeysRefused);
+        }
         self.bucket.outages.lock().push(outage);
         sleep(duration).await;
         let mut outages = self.bucket.outages.lock();

@@ -100,6 +100,10 @@ pub(crate) enum Fact {
     Returned(Returned),
     /// The mount has been shown another's batch that is not yet durable.
     Carried(BatchId),
+    /// The mount's keys may not write to the store.
+    Visiting,
+    /// A visitor has found no steward, so nobody knows which files it has open.
+    Unattended,
     /// The mount has started from what is durable.
     Joined,
     /// The mount has said that it has lapsed, or has been paused for so long that it must have.
@@ -111,6 +115,8 @@ pub(crate) enum Fact {
     Killed,
     /// A fault is aimed at this mount, so its programs may see errors and long waits.
     Harmed,
+    /// The store is refusing some mount's keys, which fails any collection that it is making.
+    KeysRefused,
     /// A fault has begun or ended somewhere, which may hold everybody up for a while.
     Disturbed,
     /// The faults are long over: nothing that was lost may be seen any more.

@@ -8,7 +8,7 @@ mod lapses;
 mod locks;
 mod progress;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_format::BatchId;
 
@@ -45,6 +45,13 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
 impl Chronicle {
     fn survives(&self, batch: BatchId) -> bool {
         self.published.get(&batch.writer).is_some_and(|last| batch.sequence <= *last)
+    }
+
+    /// A visitor's call takes effect at some point before it returns: when the head was read, or
+    /// before it waited for what it carried to become durable.
+    fn visitors(&self) -> BTreeSet<ProcessId> {
+        let visits = self.history.iter().filter(|event| matches!(event.fact, Fact::Visiting));
+        visits.map(|event| event.process).collect()
     }
 
     /// Every call with its position, and who made it.

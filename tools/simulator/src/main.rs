@@ -10,7 +10,11 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 12] = [
+const COUNTED: [&str; 16] = [
+    "as a Visitor",
+    "the volume is paused",
+    "its mount is leaving",
+    "landed in a deleted slot",
     " strikes process",
     "the store is down",
     "joined the volume",

@@ -29,11 +29,22 @@ const CUES: [&str; 13] = [
     "joined the volume",
 ];
 
+/// The steps of a handover.
+const HANDOVER_CUES: [&str; 5] = [
+    "the steward is retiring",
+    "no longer the steward",
+    "this mount is now the steward",
+    "joined the volume",
+    "asking to leave",
+];
+
 /// Everything about a run but its luck.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// How many mounts start at once.
     pub mounts: u64,
+    /// How many more do, with keys that may not write to the store.
+    pub visitors: u64,
     /// What their programs do.
     pub workload: Workload,
     /// What goes wrong.
@@ -82,6 +93,7 @@ impl Plan {
         };
         Self {
             mounts: 3,
+            visitors: 0,
             workload,
             strikes: Vec::new(),
             aftermath: Duration::from_secs(4),
@@ -100,13 +112,17 @@ impl Plan {
         let dice = Dice::new(!seed);
         let mounts = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]);
         let span_ms = dice.pick(&[500, 3000, 3000, 8000, 8000, 25_000]);
-        let strikes = strikes(&dice, span_ms);
+        let mut strikes = strikes(&dice, span_ms);
+        if dice.chance(0.25) {
+            aim_at_handover(&mut strikes, &dice, dice.millis(0, span_ms));
+        }
         let aftermath = dice.millis(200, 4000);
         let length = strikes.iter().map(|strike| strike.at + strike.duration).max();
         let length = length.unwrap_or_default() + aftermath;
         let rarely = |chance| if dice.chance(0.3) { chance } else { 0.0 };
         let plan = Self {
             mounts,
+            visitors: dice.pick(&[0, 0, 0, 0, 1, 2]),
             workload: workload(&dice, mounts, length),
             strikes,
             aftermath,
@@ -173,8 +189,11 @@ fn workload(dice: &Dice, mounts: u64, length: Duration) -> Workload {
 }
 
 fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
-    let outage =
-        || dice.pick(&[Outage::Silent, Outage::Failing, Outage::Unanswered, Outage::Storm]);
+    let outage = || {
+        use Outage::*;
+        let usual = [Silent, Failing, Unanswered, Storm, Stalled];
+        dice.pick(if dice.chance(0.85) { &usual } else { &[Forbidden, Misdated] })
+    };
     let cut = || {
         use CutKind::*;
         dice.pick(&[Deaf, Mute, Both, Partial, Laggy, Refusing, HalfOpen])
@@ -187,7 +206,8 @@ fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
     };
     let faults: Vec<_> = (0..dice.between(1, 4)).map(|_| fault()).collect();
     let strike = |_| {
-        let cue = Target::Logging(dice.pick(&CUES));
+        let words = dice.pick(&CUES);
+        let (cue, bystander) = (Target::Logging(words), Target::Bystander(words));
         let (steward, member) = (Target::Steward, Target::Member);
         let longest = dice.pick(&[100, 1000, 1000, 5000, 5000, 5000, 10_000, 10_000, 45_000]);
         Strike {
@@ -201,10 +221,22 @@ fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
                 Target::All,
                 cue,
                 cue,
+                bystander,
             ]),
             fault: dice.pick(&faults),
             duration: dice.millis(longest / 2, longest),
         }
     };
     (0..dice.pick(&[0, 1, 2, 2, 3, 3, 4, 6, 9])).map(strike).collect()
+}
+
+/// Has the steward leave, and most of the other faults lie in wait for some step of that.
+fn aim_at_handover(strikes: &mut Vec<Strike>, dice: &Dice, at: Duration) {
+    for strike in strikes.iter_mut().filter(|_| dice.chance(0.7)) {
+        let words = dice.pick(&HANDOVER_CUES);
+        strike.at = at;
+        strike.target = dice.pick(&[Target::Logging(words), Target::Bystander(words)]);
+    }
+    let duration = dice.millis(0, dice.pick(&[200, 5000]));
+    strikes.insert(0, Strike { at, target: Target::Steward, fault: Fault::Leave, duration });
 }

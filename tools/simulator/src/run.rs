@@ -15,7 +15,7 @@ use crate::dice::Dice;
 use crate::history::{Call, Fact};
 use crate::machine::store::{LATENESS_MAX, Service};
 use crate::plan::{Ending, Plan};
-use crate::world::World;
+use crate::world::{Node, Role, World};
 use crate::{judge, workload};
 
 /// No run that is getting anywhere takes this long.
@@ -32,7 +32,7 @@ const SLACK_BYTES: u64 = 64 << 10;
 pub struct Outcome {
     /// Each broken promise, starting with its name. Empty if the run passed.
     pub violations: Vec<String>,
-    chronicle: Chronicle,
+    pub(crate) chronicle: Chronicle,
 }
 
 /// Carries out `plan`. The same plan and seed always give the same outcome.
@@ -68,7 +68,8 @@ pub(crate) fn simulate(plan: &Plan, seed: u64, script: impl AsyncFnOnce(&Arc<Wor
 }
 
 async fn work_under_faults(world: &Arc<World>) {
-    (0..world.plan.mounts).for_each(|_| world.start_worker(None));
+    (0..world.plan.mounts).for_each(|_| world.start_worker(Role::Writer, None));
+    (0..world.plan.visitors).for_each(|_| world.start_worker(Role::Visitor, None));
     join_all(world.plan.strikes.iter().map(|strike| world.clone().strike(strike.clone()))).await;
     sleep(world.plan.aftermath).await;
     let service = Service { delay_max_ms: world.plan.service.delay_max_ms, ..Service::default() };
@@ -81,11 +82,28 @@ async fn end_mounts(world: &Arc<World>) {
         return nodes.iter().for_each(|node| world.kill(node));
     }
     join_all(nodes.iter().map(|node| node.stop_programs())).await;
-    let clients: Vec<_> = nodes.iter().filter_map(|node| node.client()).collect();
-    join_all(clients.iter().map(workload::sync)).await;
+    let (writers, visitors): (Vec<_>, Vec<_>) =
+        nodes.into_iter().partition(|node| node.role == Role::Writer);
+    join_all(clients(&writers).iter().map(workload::sync)).await;
     sleep(CALMING).await;
+    join_all(clients(&writers).iter().map(show_recovery)).await;
     chronicle::record(NOBODY, Fact::Calm);
-    join_all(clients.iter().map(survey)).await;
+    join_all(clients(&writers).iter().map(survey)).await;
+    if !clients(&writers).is_empty() {
+        join_all(clients(&visitors).iter().map(survey)).await;
+    }
+    leave(world, &writers).await;
+    if world.head().await.steward.is_none() {
+        join_all(clients(&visitors).iter().map(survey)).await;
+    }
+    leave(world, &visitors).await;
+}
+
+fn clients(nodes: &[Arc<Node>]) -> Vec<Client> {
+    nodes.iter().filter_map(|node| node.client()).collect()
+}
+
+async fn leave(world: &World, nodes: &[Arc<Node>]) {
     let spread_ms = if world.plan.ending == Ending::Straggling { 300 } else { 0 };
     let leave = async |node| {
         sleep(world.dice.millis(0, spread_ms)).await;
@@ -94,11 +112,21 @@ async fn end_mounts(world: &Arc<World>) {
     join_all(nodes.iter().map(Arc::as_ref).map(leave)).await;
 }
 
+/// A fault excuses its victim for a while, not for ever: by now it has lapsed, or it works.
+async fn show_recovery(client: &Client) {
+    if !client.has_lapsed()
+        && let Err(error) = workload::leave_mark(client).await
+    {
+        let process = client.process.id;
+        chronicle::violation(format!("recovery: process {process} cannot write: {error:?}"));
+    }
+}
+
 /// A new mount with an empty cache reads everything, and then the store itself is checked.
 pub(crate) async fn audit(world: &Arc<World>) {
     chronicle::record(NOBODY, Fact::Calm);
     chronicle::record(NOBODY, Fact::Disturbed);
-    let node = world.add_node(None);
+    let node = world.add_node(Role::Writer, None);
     let client = match world.mount(&node).await {
         Some(Ok(client)) => client,
         Some(Err(error)) => {

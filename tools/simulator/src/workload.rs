@@ -13,6 +13,7 @@ use crate::chronicle;
 use crate::client::{Client, Finish};
 use crate::dice::Dice;
 use crate::history::{Answer, Call, Data, Edit, Name};
+use crate::world::Role;
 
 /// What the programs of a run do.
 #[derive(Clone, Debug)]
@@ -101,6 +102,11 @@ impl Activity {
             Collect,
         ]
     };
+    /// What a visitor does, whatever the others are doing.
+    const READING: [Self; 6] = {
+        use Activity::*;
+        [Read, Read, Stat, Stat, List, Sync]
+    };
 }
 
 /// What the programs of all mounts share.
@@ -114,6 +120,7 @@ pub(crate) struct Job {
 pub(crate) struct Program {
     pub(crate) job: Arc<Job>,
     pub(crate) client: Client,
+    pub(crate) role: Role,
 }
 
 impl Job {
@@ -139,7 +146,11 @@ impl Program {
     /// Takes one step, and says how long to rest. Errors are the judge's business.
     pub(crate) async fn step(&self) -> Duration {
         let Job { workload, dice, .. } = &*self.job;
-        let outcome = self.perform(dice.pick(&workload.activities)).await;
+        let activity = match self.role {
+            Role::Writer => dice.pick(&workload.activities),
+            Role::Visitor => dice.pick(&Activity::READING),
+        };
+        let outcome = self.perform(activity).await;
         let (_, now) = chronicle::position();
         let rests = !workload.rush.contains(&now) && dice.chance(workload.rest);
         if rests || outcome == Err(Errno(libc::EIO)) {
@@ -291,7 +302,18 @@ pub(crate) async fn sync(client: &Client) -> Result<()> {
 
 pub(crate) async fn read(client: &Client, ino: Ino) -> Result<()> {
     let file = client.open(ino, false).await?;
-    (client.read(file).await, client.release(file).await).0
+    let outcome = client.read(file).await;
+    // A reader's close answers for nothing, but the judge holds it to the same progress.
+    let _ = client.settle(file, 0).await;
+    client.release(file).await;
+    outcome
+}
+
+/// Makes a file, and closes it.
+pub(crate) async fn leave_mark(client: &Client) -> Result<()> {
+    let name = (Ino::ROOT, format!("mark{}", client.process.id));
+    let ino = client.find(Call::Make(name, Kind::File)).await?;
+    client.edit(ino, vec![Edit::Append(Data("mark".into()))], async {}, Finish::Close).await
 }
 
 /// Lists, stats and reads everything, for the judge to compare.

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::chronicle::{self, NOBODY};
 use crate::client::Client;
 use crate::dice::Dice;
-use crate::history::{Answer, Call, Fact, ProcessId, Returned};
+use crate::history::{Answer, Call, Fact, Returned};
 use crate::machine::kernel::Kernel;
 use crate::machine::network::Switch;
 use crate::machine::process::Process;
@@ -37,10 +37,18 @@ pub(crate) struct World {
     nodes: Mutex<Vec<Arc<Node>>>,
 }
 
+/// What a mount's keys to the store allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Writer,
+    Visitor,
+}
+
 /// One process, from before it mounts until it exits.
 pub(crate) struct Node {
     pub(crate) process: Arc<Process>,
     pub(crate) address: String,
+    pub(crate) role: Role,
     client: Mutex<Option<Client>>,
     stop: CancellationToken,
     is_leaving: AtomicBool,
@@ -69,27 +77,32 @@ impl World {
     /// A process that is no mount, and its way to the store.
     pub(crate) fn tool(&self) -> (Arc<Process>, Store) {
         let process = Process::new(NOBODY, &self.dice, Default::default());
-        (process.clone(), self.store_for(&process))
+        (process.clone(), self.store_for(&process, Role::Writer))
     }
 
-    fn store_for(&self, process: &Arc<Process>) -> Store {
-        let wire = Wire { bucket: self.bucket.clone(), process: process.id };
+    fn store_for(&self, process: &Arc<Process>, role: Role) -> Store {
+        let may_write = role == Role::Writer;
+        let wire = Wire { bucket: self.bucket.clone(), process: process.id, may_write };
         Store::new(process.clone(), Arc::new(wire))
     }
 
     /// Starts a process, at a new address unless one is given.
-    pub(crate) fn add_node(&self, address: Option<String>) -> Arc<Node> {
+    pub(crate) fn add_node(&self, role: Role, address: Option<String>) -> Arc<Node> {
         let mut nodes = self.nodes.lock();
         let id = nodes.len() + 1;
         let node = Arc::new(Node {
             process: Process::new(id, &self.dice, self.plan.hardware),
             address: address.unwrap_or(format!("node{id}")),
+            role,
             client: Mutex::default(),
             stop: CancellationToken::new(),
             is_leaving: AtomicBool::new(false),
             life: Default::default(),
         });
         nodes.push(node.clone());
+        if role == Role::Visitor {
+            chronicle::record(id, Fact::Visiting);
+        }
         if self.disasters.load(Ordering::Relaxed) > 0 {
             chronicle::record(id, Fact::Harmed);
         }
@@ -101,14 +114,15 @@ impl World {
         let kernel = Kernel::new(process.clone(), &self.dice, self.plan.kernel_caches);
         let setup = Setup {
             host: process.clone(),
-            store: self.store_for(process),
-            may_store: true,
+            store: self.store_for(process, node.role),
+            may_store: node.role == Role::Writer,
             network: self.switch.plug(process.clone(), node.address.clone()),
             kernel: Arc::new(kernel.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },
         };
-        tracing::info!("process {} mounts at {}", process.id, node.address);
-        let options = Options { rejoin: self.plan.rejoins, ..Options::default() };
+        tracing::info!("process {} mounts at {} as a {:?}", process.id, node.address, node.role);
+        let (rejoin, read_only) = (self.plan.rejoins, node.role == Role::Visitor);
+        let options = Options { rejoin, read_only, ..Options::default() };
         let began = chronicle::position();
         let mounted = process.run(Filesystem::mount(setup, options)).await?;
         // Nobody can mount while the store is down.
@@ -123,8 +137,8 @@ impl World {
     }
 
     /// Starts a process that mounts and works until it is stopped.
-    pub(crate) fn start_worker(self: &Arc<Self>, address: Option<String>) {
-        let (world, node) = (self.clone(), self.add_node(address));
+    pub(crate) fn start_worker(self: &Arc<Self>, role: Role, address: Option<String>) {
+        let (world, node) = (self.clone(), self.add_node(role, address));
         let mut life = node.life.try_lock().expect("it is new");
         let node = node.clone();
         *life = Some(tokio::spawn(async move {
@@ -144,7 +158,8 @@ impl World {
             !node.process.is_dead() && timeout(duration, node.stop.cancelled()).await.is_err()
         };
         let program = async |_| {
-            let program = Program { job: self.job.clone(), client: client.clone() };
+            let program =
+                Program { job: self.job.clone(), client: client.clone(), role: node.role };
             while rest(program.step().await).await {}
         };
         let sampler = async {
@@ -180,14 +195,14 @@ impl World {
         self.nodes.lock().iter().filter(|node| !node.process.is_dead()).cloned().collect()
     }
 
-    pub(crate) fn node(&self, process: ProcessId) -> Option<Arc<Node>> {
-        self.living().into_iter().find(|node| node.process.id == process)
+    pub(crate) async fn head(&self) -> Head {
+        let head = self.bucket.objects.get(Head::KEY, None).await.expect("the head stays");
+        Head::decode(&head.bytes).expect("the store damages nothing")
     }
 
     /// The living process that the head names.
     pub(crate) async fn steward(&self) -> Option<Arc<Node>> {
-        let head = self.bucket.objects.get(Head::KEY, None).await.ok()?;
-        let address = Head::decode(&head.bytes).ok()?.steward?.address;
+        let address = self.head().await.steward?.address;
         self.living().into_iter().find(|node| node.address == address)
     }
 

@@ -23,6 +23,7 @@ struct Replay<'a> {
     truth: Reference,
     illusions: Vec<Illusion>,
     lost: BTreeMap<BatchId, Vec<&'a Returned>>,
+    visitors: BTreeSet<ProcessId>,
     /// Nothing is undurable or unannounced any more.
     is_calm: bool,
 }
@@ -40,12 +41,15 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         truth: Reference::new(),
         illusions: Vec::new(),
         lost: BTreeMap::new(),
+        visitors: chronicle.visitors(),
         is_calm: false,
     };
-    // A read takes its snapshot at some point before it returns, so it is tried at every one.
+    // These take their snapshot at some point before they return, so they are tried at every one.
     let mut reads: Vec<_> = chronicle
         .calls()
-        .filter(|(_, _, returned)| matches!(returned.call, Call::Read(..)))
+        .filter(|(_, life, returned)| {
+            matches!(returned.call, Call::Read(..)) || replay.visitors.contains(&life.process)
+        })
         .collect();
     reads.sort_by_key(|(_, _, returned)| returned.began.0);
     let (mut reads, mut unexplained) = (reads.into_iter().peekable(), Vec::new());
@@ -112,7 +116,8 @@ impl<'a> Replay<'a> {
                     self.illusion(*process).apply(&returned.call, new_inode(returned));
                 }
             }
-            Fact::Carried(batch) => {
+            // A visitor shows nothing that is not durable.
+            Fact::Carried(batch) if !self.visitors.contains(process) => {
                 for returned in self.lost.get(batch).cloned().unwrap_or_default() {
                     self.illusion(*process).apply(&returned.call, new_inode(returned));
                 }

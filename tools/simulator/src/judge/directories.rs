@@ -8,7 +8,9 @@ use crate::history::{Answer, Call};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let mut unacknowledged = Vec::new();
-    let mut last_acknowledged = BTreeMap::new();
+    // For each directory, its changes and when they were acknowledged.
+    let mut acknowledged = BTreeMap::<_, Vec<(usize, usize)>>::new();
+    let visitors = chronicle.visitors();
     let mut first_shown = BTreeMap::new();
     // A time that counted a lost change may come round again.
     let mut with_losses = BTreeSet::new();
@@ -25,15 +27,17 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         if let Some(before) = returned.acknowledges() {
             let is_covered = |change: &mut (_, _, _)| change.0 == life && change.1 < before;
             for (_, change, directory) in unacknowledged.extract_if(.., is_covered) {
-                let last = last_acknowledged.entry(directory).or_insert(change);
-                *last = change.max(*last);
+                acknowledged.entry(directory).or_default().push((change, position));
             }
         }
         if let (Call::Stat(ino), Ok(Answer::Stat { modified, .. })) =
             (&returned.call, &returned.answer)
         {
+            let as_of = if visitors.contains(&life.process) { returned.began.0 } else { position };
+            let mut changes = acknowledged.get(ino).into_iter().flatten();
             if let Some(shown) = first_shown.get(&(*ino, *modified))
-                && let Some(change) = last_acknowledged.get(ino).filter(|change| *change > shown)
+                && let Some((change, _)) =
+                    changes.find(|(change, at)| change > shown && *at < as_of)
             {
                 return Err((position, format!("#{shown} showed this time, before #{change}")));
             } else if !with_losses.contains(ino) {

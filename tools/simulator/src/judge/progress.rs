@@ -7,20 +7,33 @@ use tarn_fs::Errno;
 
 use super::Verdict;
 use crate::chronicle::Chronicle;
-use crate::history::{Answer, Call, Fact};
+use crate::history::{Answer, Call, Event, Fact, ProcessId};
 
 /// The longest that a call may take after the last fault began or ended.
 const STALL_MAX: Duration = Duration::from_secs(15);
 /// Just short of when a mount gives up saying goodbye.
 const UNMOUNT_STALL_MAX: Duration = Duration::from_millis(9900);
 
+/// Who cannot be expected to do well.
+#[derive(Default)]
+struct Excuses {
+    harmed: BTreeSet<ProcessId>,
+    leaving: BTreeSet<ProcessId>,
+    visitors: BTreeSet<ProcessId>,
+    unattended: BTreeSet<ProcessId>,
+    /// The writers that have mounted, and are neither harmed nor leaving.
+    sound_writers: BTreeSet<ProcessId>,
+    /// Whether a fault may have left the volume with nobody who can recover it for the visitors.
+    visitors_are_stranded: bool,
+    keys_were_refused: bool,
+}
+
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
-    let (mut harmed, mut disturbed_at) = (BTreeSet::new(), Duration::ZERO);
-    let (mut made, mut leaving) = (BTreeSet::new(), BTreeSet::new());
+    let (mut excuses, mut disturbed_at) = (Excuses::default(), Duration::ZERO);
+    let mut made = BTreeSet::new();
     for (position, event) in chronicle.history.iter().enumerate() {
+        excuses.note(event);
         match &event.fact {
-            Fact::Harmed => _ = harmed.insert(event.process),
-            Fact::Leaving => _ = leaving.insert(event.process),
             Fact::Disturbed => disturbed_at = event.at,
             Fact::Returned(returned) => {
                 if let (Ok(Answer::Inode(ino)), Some(batch)) = (&returned.answer, returned.batch)
@@ -28,16 +41,16 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 {
                     made.insert(*ino);
                 }
-                let is_late =
-                    leaving.contains(&event.process) && !matches!(returned.call, Call::Unmount);
-                if harmed.contains(&event.process) || is_late {
+                if excuses.cover(event.process, &returned.call) {
                     continue;
                 }
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
                 let stall = event.at.saturating_sub(returned.began.1.max(disturbed_at));
                 let why = match (&returned.call, &returned.answer) {
                     (_, Err(Errno(libc::EIO))) => "an unharmed mount failed",
-                    (Call::Read(ino, _) | Call::Commit(ino, _), Err(_)) if made.contains(ino) => {
+                    (Call::Read(ino, _) | Call::Commit(ino, _), Err(_))
+                        if made.contains(ino) && !excuses.unattended.contains(&event.process) =>
+                    {
                         "an open file was swept"
                     }
                     (Call::Unmount, _) if stall > UNMOUNT_STALL_MAX => {
@@ -52,4 +65,36 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         }
     }
     Ok(())
+}
+
+impl Excuses {
+    fn note(&mut self, Event { process, fact, .. }: &Event) {
+        let process = *process;
+        match fact {
+            Fact::Harmed => _ = (self.harmed.insert(process), self.sound_writers.remove(&process)),
+            Fact::Leaving => {
+                _ = (self.leaving.insert(process), self.sound_writers.remove(&process))
+            }
+            Fact::KeysRefused => self.keys_were_refused = true,
+            Fact::Visiting => _ = self.visitors.insert(process),
+            Fact::Unattended => _ = self.unattended.insert(process),
+            Fact::Returned(returned)
+                if matches!((&returned.call, &returned.answer), (Call::Mount, Ok(_)))
+                    && !self.harmed.contains(&process)
+                    && !self.visitors.contains(&process) =>
+            {
+                self.sound_writers.insert(process);
+            }
+            _ => return,
+        }
+        self.visitors_are_stranded |=
+            self.sound_writers.is_empty() && !self.harmed.is_subset(&self.visitors);
+    }
+
+    fn cover(&self, process: ProcessId, call: &Call) -> bool {
+        self.harmed.contains(&process)
+            || (self.leaving.contains(&process) && !matches!(call, Call::Unmount))
+            || (self.visitors.contains(&process) && self.visitors_are_stranded)
+            || (matches!(call, Call::CollectGarbage) && self.keys_were_refused)
+    }
 }

@@ -129,6 +129,11 @@ impl Process {
     }
 
     fn step(&self, task: &mut BoxFuture<'static, ()>, context: &mut Context<'_>) -> Poll<()> {
+        if !chronicle::may_poll() {
+            chronicle::violation(format!("progress: process {} is in a busy loop", self.id));
+            self.kill();
+            return Poll::Ready(());
+        }
         let step = || catch_unwind(AssertUnwindSafe(|| task.poll_unpin(context)));
         chronicle::within(self.id, step).unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -12,11 +12,14 @@ use tarn_format::ObjectId;
 use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Version};
 use tokio::time::{Instant, sleep};
 
+use crate::chronicle;
 use crate::dice::Dice;
 use crate::history::ProcessId;
 
 /// The longest that a stray copy of a write can take to arrive.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(20);
+const STALL_POLL: Duration = Duration::from_millis(50);
+const CLOCK_JUMP: Duration = Duration::from_secs(3600);
 
 /// How well the store works between outages. Each chance is per request.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +49,12 @@ pub enum Outage {
     Unanswered,
     /// Half are answered with 503.
     Storm,
+    /// They are held up, and all arrive when it ends, even those that their sender has given up.
+    Stalled,
+    /// They are refused, as when keys have expired.
+    Forbidden,
+    /// They work, but the store's clock has jumped, so that the head looks long abandoned.
+    Misdated,
 }
 
 pub(crate) struct Bucket {
@@ -61,6 +70,7 @@ pub(crate) struct Bucket {
 pub(crate) struct Wire {
     pub(crate) bucket: Arc<Bucket>,
     pub(crate) process: ProcessId,
+    pub(crate) may_write: bool,
 }
 
 #[derive(Clone)]
@@ -97,8 +107,11 @@ impl Bucket {
     async fn apply(&self, write: Write) -> Result<Option<Version>, RequestError> {
         match write {
             Write::Put(key, body, condition) => {
+                let is_seal = is_seal(&key, &body);
                 let version = self.objects.put(&key, body, condition).await?;
-                self.written_at.lock().insert(key, Instant::now());
+                if self.written_at.lock().insert(key, Instant::now()).is_some() && is_seal {
+                    tracing::info!("a seal has landed in a deleted slot");
+                }
                 Ok(Some(version))
             }
             Write::Delete(keys) => self.objects.delete(&keys).await.map(|()| None),
@@ -125,10 +138,15 @@ impl Wire {
         let exchange = tokio::spawn(async move {
             sleep(bucket.delay()).await;
             let has = |outage| bucket.has_outage(process, outage);
+            while has(Outage::Stalled) {
+                sleep(STALL_POLL).await;
+            }
             if has(Outage::Silent) {
                 return None;
             } else if has(Outage::Failing) {
                 return Some(Err(RequestError::Unknown("connection refused".into())));
+            } else if has(Outage::Forbidden) {
+                return Some(Err(forbidden()));
             } else if bucket.happens(|it| if has(Outage::Storm) { 0.5 } else { it.throttled }) {
                 return Some(Err(RequestError::Throttled));
             }
@@ -146,6 +164,10 @@ impl Wire {
     }
 
     async fn write(&self, write: Write) -> Result<Option<Version>, RequestError> {
+        if !self.may_write {
+            chronicle::violation(format!("visitors: process {} tried to write", self.process));
+            return Err(forbidden());
+        }
         let serve = async move |bucket: Arc<Bucket>| {
             if bucket.happens(|it| it.late) {
                 bucket.apply_late(write);
@@ -159,6 +181,14 @@ impl Wire {
     }
 }
 
+fn is_seal(key: &str, body: &Bytes) -> bool {
+    body.is_empty() && matches!(ObjectId::parse(key), Some(ObjectId::Segment { .. }))
+}
+
+fn forbidden() -> RequestError {
+    RequestError::Refused("access denied".into())
+}
+
 fn reset() -> RequestError {
     RequestError::Unknown("connection reset".into())
 }
@@ -166,11 +196,12 @@ fn reset() -> RequestError {
 #[async_trait]
 impl Backend for Wire {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        let key = key.to_owned();
+        let (key, process) = (key.to_owned(), self.process);
         let serve = async move |bucket: Arc<Bucket>| {
             let object = bucket.objects.get(&key, range).await?;
             let age = Duration::from_secs(bucket.written_at.lock()[&key].elapsed().as_secs());
-            Ok(Object { age: Some(age), ..object })
+            let jump = bucket.has_outage(process, Outage::Misdated).then_some(CLOCK_JUMP);
+            Ok(Object { age: Some(age + jump.unwrap_or_default()), ..object })
         };
         self.exchange(serve).await
     }
@@ -182,7 +213,7 @@ impl Backend for Wire {
         condition: Condition,
     ) -> Result<Version, RequestError> {
         match ObjectId::parse(key) {
-            Some(ObjectId::Segment { .. }) if body.is_empty() => tracing::info!("sending a seal"),
+            _ if is_seal(key, &body) => tracing::info!("sending a seal"),
             Some(ObjectId::Pack { .. }) => tracing::info!("sending a pack"),
             Some(ObjectId::Repack { .. }) => tracing::info!("sending moved chunks"),
             Some(ObjectId::Run { .. }) => tracing::info!("sending a run of the index"),
@@ -194,8 +225,15 @@ impl Backend for Wire {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
         let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
-        let serve =
-            async move |bucket: Arc<Bucket>| bucket.objects.list(&prefix, after.as_deref()).await;
+        // A listing is no snapshot: its second page is read later than its first.
+        let serve = async move |bucket: Arc<Bucket>| {
+            let mut listing = bucket.objects.list(&prefix, after.as_deref()).await?;
+            listing.truncate(bucket.dice.between(0, listing.len() as u64) as usize);
+            sleep(bucket.delay()).await;
+            let reached = listing.last().map(|last| last.key.clone()).or(after);
+            listing.extend(bucket.objects.list(&prefix, reached.as_deref()).await?);
+            Ok(listing)
+        };
         self.exchange(serve).await
     }
 

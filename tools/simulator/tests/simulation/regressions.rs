@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
-use tarn_simulator::Target::{All, Logging, Member, Steward};
+use tarn_simulator::Target::{All, Logging, Member, Steward, Visitor};
 use tarn_simulator::{Ending, Outage};
 
 use crate::scenario::Scenario;
@@ -70,4 +70,32 @@ fn stray_store_errors_do_not_put_off_a_takeover() {
         .strike(1000, Steward, PowerLoss, 0)
         .with(|plan| plan.aftermath = Duration::from_secs(25))
         .reaches(&["joined the volume epoch=2"]);
+}
+
+#[test]
+fn a_steward_leaves_promptly_though_its_likely_successors_have_lost_the_store() {
+    Scenario::new()
+        .strike(1000, Member, StoreCut(Outage::Unanswered), 24_000)
+        .strike(1000, Member, StoreCut(Outage::Unanswered), 32_000)
+        .strike(2000, Steward, Leave, 1000)
+        .strike(2000, Logging("this mount is now the steward"), Leave, 20_000)
+        .reaches(&["no other mount can reach the store"]);
+}
+
+#[test]
+fn a_visitor_that_is_mounting_gives_the_writers_time_to_take_over() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors) = (4, 1))
+        .strike(1000, Visitor, Kill, 100)
+        .strike(1000, Logging("registering a newcomer"), Pause, 6000)
+        .reaches(&["joined the volume epoch=2"]);
+}
+
+#[test]
+fn a_visitor_sits_out_a_short_outage() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors) = (1, 2))
+        .strike(500, Steward, Leave, 15_000)
+        .strike(5000, All, StoreDown(Outage::Silent), 10_000)
+        .reaches(&["the volume is paused", "still waiting for the steward"]);
 }

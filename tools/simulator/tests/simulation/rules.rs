@@ -1,9 +1,11 @@
 //! One scenario for each of the protocol's delicate rules. Each shows from the mounts' own log that
 //! it got as far as the rule.
 
+use std::time::Duration;
+
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
-use tarn_simulator::Target::{All, Logging, Member, Steward};
+use tarn_simulator::Target::{All, Bystander, Logging, Member, Steward, Visitor};
 use tarn_simulator::{CutKind, Outage};
 
 use crate::scenario::Scenario;
@@ -149,6 +151,16 @@ fn a_slow_sealer_ends_no_lane() {
 }
 
 #[test]
+fn authority_counts_from_when_the_swap_was_sent() {
+    Scenario::new()
+        .doing(&[SetMode, Rewrite, Stat, Stat])
+        .with(|plan| (plan.workload.rest_max_ms, plan.service.delay_max_ms) = (100, 100))
+        .strike(2000, Steward, Cleanup, 100)
+        .strike(2000, Logging("sending a run of the index"), Pause, 8000)
+        .reaches(&["Pause strikes", DEPOSED]);
+}
+
+#[test]
 fn an_unanswered_recall_stops_validity() {
     Scenario::new()
         .doing(&[Directory, MoveDirectory, Stat, Stat])
@@ -235,4 +247,46 @@ fn a_zombies_packs_are_its_own_until_its_lane_ends() {
         .strike(500, Steward, Cleanup, 4000)
         .strike(2000, Steward, Cleanup, 4000)
         .reaches(&["Pause strikes", "sending a pack", "sending deletions"]);
+}
+
+#[test]
+fn a_visitor_reads_the_head_for_every_call_until_there_is_a_steward() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors, plan.workload.rest_max_ms) = (1, 2, 300))
+        .strike(1000, Steward, Leave, 5000)
+        .reaches(&["the volume is paused", "its mount is leaving", "volume epoch=2 writer=6"]);
+}
+
+#[test]
+fn a_visitor_shows_nothing_that_it_could_not_save() {
+    Scenario::new()
+        .doing(&[Append, Replace, Create])
+        .with(|plan| (plan.visitors, plan.workload.rest_max_ms) = (2, 200))
+        .strike(1000, Steward, StoreCut(Outage::Silent), 7000)
+        .reaches(&["dropping what this visitor carried", "this mount has lapsed"]);
+}
+
+#[test]
+fn a_silent_visitor_is_waited_out_before_the_volume_closes() {
+    Scenario::new()
+        .doing(&[SetMode, Rewrite])
+        .with(|plan| (plan.mounts, plan.visitors, plan.workload.rest_max_ms) = (1, 1, 100))
+        .strike(1500, Visitor, Cut(CutKind::Deaf), 6000)
+        .strike(1500, Steward, Leave, 0)
+        .reaches(&["its mount is leaving", "joined the volume epoch=2"]);
+}
+
+#[test]
+fn a_handover_survives_the_loss_of_any_party_to_it() {
+    for cue in ["the steward is retiring", "no longer the steward", "is now the steward"] {
+        for fault in [Kill, Pause, Reset, Cut(CutKind::HalfOpen), StoreCut(Outage::Stalled)] {
+            Scenario::new()
+                .doing(&[Append, SetMode, Replace, Read, Stat])
+                .with(|plan| (plan.mounts, plan.aftermath) = (4, Duration::from_secs(1)))
+                .strike(500, Steward, Leave, 100)
+                .strike(500, Logging(cue), fault, 4000)
+                .strike(500, Bystander(cue), fault, 4000)
+                .reaches(&["the steward is retiring", "joined the volume epoch=2"]);
+        }
+    }
 }

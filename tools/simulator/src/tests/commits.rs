@@ -1,0 +1,57 @@
+//! What a commit includes, and what its close waits for.
+
+use std::time::Duration;
+
+use tarn_format::{Ino, Kind};
+use tokio::time::sleep;
+
+use super::{assert_sound, mount};
+use crate::client::Finish;
+use crate::history::{Answer, Call, Data, Edit, Fact};
+use crate::machine::network::{Cut, CutKind};
+use crate::run::simulate;
+use crate::{Plan, chronicle};
+
+/// The history does not describe a commit inside another call, so this checks for itself.
+#[test]
+fn unlocking_commits_what_is_staged() {
+    let mut seen = None;
+    simulate(&Plan::calm(), 0, async |world| {
+        let (writer, reader) = (mount(world).await, mount(world).await);
+        let ino = writer.find(Call::Make((Ino::ROOT, "log".into()), Kind::File)).await.unwrap();
+        writer.call(Call::Lock(ino, 1)).await.unwrap();
+        let before_closing = async {
+            writer.call(Call::Unlock(ino, 1)).await.unwrap();
+            reader.call(Call::Lock(ino, 2)).await.unwrap();
+            seen = reader.call(Call::Stat(ino)).await.ok();
+        };
+        let edits = vec![Edit::Append(Data("entry".into()))];
+        writer.edit(ino, edits, before_closing, Finish::Close).await.unwrap();
+    });
+    assert!(matches!(seen, Some(Answer::Stat { size: Some(5), .. })), "{seen:?}");
+}
+
+/// The file's last change is another mount's, but its close still answers for making it.
+#[test]
+fn a_close_waits_for_the_directory_time_under_another_mounts_change() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (maker, other, deaf) = (mount(world).await, mount(world).await, mount(world).await);
+        let directory = Call::Make((Ino::ROOT, "directory".into()), Kind::Directory);
+        let directory = maker.find(directory).await.unwrap();
+        other.call(Call::Stat(directory)).await.unwrap();
+        deaf.call(Call::Stat(directory)).await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+        deaf.call(Call::Stat(directory)).await.unwrap();
+        chronicle::record(deaf.process.id, Fact::Harmed);
+        let ino = maker.find(Call::Make((directory, "file".into()), Kind::File)).await.unwrap();
+        let file = maker.open(ino, true).await.unwrap();
+        let made = chronicle::position().0;
+        world.switch.cut(Cut { process: deaf.process.id, kind: CutKind::Deaf });
+        other.call(Call::SetMode(ino, 0)).await.unwrap();
+        maker.call(Call::Stat(ino)).await.unwrap();
+        maker.settle(file, made).await.unwrap();
+        let _ = deaf.call(Call::Stat(directory)).await;
+    });
+    assert_sound(&outcome);
+    assert!(outcome.mentions("previews have waited out") > 0, "{}", outcome.transcript());
+}

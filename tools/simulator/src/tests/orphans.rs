@@ -1,0 +1,60 @@
+//! Files that are open and have no name, while sweeps run.
+
+use std::time::Duration;
+
+use tarn_format::{Ino, Kind};
+use tokio::time::sleep;
+
+use super::{assert_sound, mount};
+use crate::client::Finish;
+use crate::history::{Call, Data, Edit, Fact};
+use crate::run::simulate;
+use crate::{Plan, chronicle, workload};
+
+#[test]
+fn a_newcomer_is_not_sealed_over_an_orphan_poll_that_it_never_got() {
+    for delay_ms in (0..300).step_by(10) {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let steward = mount(world).await;
+            let name = (Ino::ROOT, "orphan".to_owned());
+            let ino = steward.find(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            steward.open(ino, false).await.unwrap();
+            steward.call(Call::Unlink(name)).await.unwrap();
+            workload::sync(&steward).await.unwrap();
+            let arrival = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                mount(world).await
+            };
+            let _newcomer = futures::join!(steward.call(Call::CollectGarbage), arrival);
+            sleep(Duration::from_secs(5)).await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions("sparing an orphan"), 1);
+        assert_eq!(outcome.mentions("sealing a mount's lane"), 0, "{}", outcome.transcript());
+    }
+}
+
+/// A mount that was sealed is not asked which orphans it has open, and so may find one half swept.
+#[test]
+fn a_half_swept_orphan_never_reads_as_zeros() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (writer, reader) = (mount(world).await, mount(world).await);
+        let name = (Ino::ROOT, "orphan".to_owned());
+        let ino = writer.find(Call::Make(name.clone(), Kind::File)).await.unwrap();
+        let edits = vec![Edit::Append(Data("content".into()))];
+        writer.edit(ino, edits, async {}, Finish::Close).await.unwrap();
+        let file = reader.open(ino, false).await.unwrap();
+        chronicle::record(reader.process.id, Fact::Harmed);
+        reader.process.pause();
+        writer.call(Call::Unlink(name)).await.unwrap();
+        workload::sync(&writer).await.unwrap();
+        // Not yet durable when the collection folds, so it outlives the sweep.
+        writer.call(Call::SetMode(ino, 0)).await.unwrap();
+        writer.call(Call::CollectGarbage).await.unwrap();
+        workload::sync(&writer).await.unwrap();
+        reader.process.resume();
+        let _ = reader.read(file).await;
+    });
+    assert_sound(&outcome);
+    assert!(outcome.transcript().contains(&format!("Err(Errno({:x}))", libc::ESTALE)));
+}

@@ -1,0 +1,110 @@
+//! Seals whose steward is replaced before it can see them through.
+
+use std::time::Duration;
+
+use futures::future::join;
+use tarn_format::{Ino, Kind};
+use tokio::time::sleep;
+
+use super::{assert_sound, make_file, mount};
+use crate::history::{Call, Fact};
+use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
+use crate::run::simulate;
+use crate::{Outcome, Plan, chronicle, workload};
+
+const SEEDS: u64 = 16;
+const DECIDING: &str = "sealing a mount's lane";
+const SENDING: &str = "sending a seal";
+
+/// A steward loses touch with a mount that holds a lock, and sets out to seal it. At `cue` all its
+/// requests to the store are held up for `stall`, and the mount can reach the others again.
+/// Afterwards the mount writes, if it can, and so does a bystander.
+fn interrupt_sealer(seed: u64, cue: &'static str, stall: Duration) -> (Outcome, bool) {
+    let mut has_lapsed = false;
+    let outcome = simulate(&Plan::calm(), seed, async |world| {
+        let (steward, victim, bystander) =
+            (mount(world).await, mount(world).await, mount(world).await);
+        let ino = make_file(&victim, "file").await;
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(&victim).await.unwrap();
+        for client in [&steward, &victim] {
+            chronicle::record(client.process.id, Fact::Harmed);
+        }
+        let cut = Cut { process: victim.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        let interruption = async {
+            chronicle::next_mention(cue).await;
+            world.switch.cut(Cut { process: steward.process.id, kind: CutKind::Both });
+            world.switch.mend(cut);
+            world.outage((Some(steward.process.id), Outage::Stalled), stall).await;
+        };
+        join(interruption, bystander.call(Call::Stat(ino))).await.1.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        has_lapsed = victim.has_lapsed();
+        assert_eq!(workload::leave_mark(&victim).await.is_err(), has_lapsed, "a seal lay in wait");
+        workload::leave_mark(&bystander).await.unwrap();
+        // The judge learns what is durable from the steward.
+        sleep(Duration::from_secs(1)).await;
+    });
+    assert_sound(&outcome);
+    (outcome, has_lapsed)
+}
+
+#[test]
+fn a_steward_that_may_have_been_replaced_sends_no_seal() {
+    for seed in 0..SEEDS {
+        let (outcome, has_lapsed) = interrupt_sealer(seed, DECIDING, Duration::from_secs(20));
+        assert_eq!(outcome.lines_of(1, SENDING), 0, "{}", outcome.transcript());
+        assert!(outcome.lines_of(1, DECIDING) > 0 && !has_lapsed, "{}", outcome.transcript());
+    }
+}
+
+#[test]
+fn a_seal_that_is_long_on_its_way_finds_its_slot_taken() {
+    for seed in 0..SEEDS {
+        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(10));
+        assert!(outcome.lines_of(1, SENDING) > 0 && !has_lapsed, "{}", outcome.transcript());
+    }
+}
+
+#[test]
+fn a_seal_in_a_slot_that_was_folded_and_deleted_ends_no_lane() {
+    for seed in 0..SEEDS {
+        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(30));
+        let has_landed = outcome.mentions("a seal has landed in a deleted slot") > 0;
+        assert!(has_landed && !has_lapsed, "{}", outcome.transcript());
+    }
+}
+
+/// This is rude, but costs only the mount that was being sealed, and costs it within seconds.
+#[test]
+fn a_seal_that_lands_after_its_writer_was_taken_back_is_soon_found() {
+    for seed in 0..SEEDS {
+        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(4));
+        assert_eq!(outcome.lines_of(2, "joined the volume epoch=2 writer=2"), 1);
+        assert!(outcome.lines_of(2, "found a seal") > 0 && has_lapsed, "{}", outcome.transcript());
+    }
+}
+
+/// A steward seals a mount that still has validity, and hands over to one that seals nobody.
+#[test]
+fn the_head_passes_on_validity_that_a_sealed_mount_may_still_have() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (mut steward, stray) = (mount(world).await, mount(world).await);
+        let ino = steward.find(Call::Make((Ino::ROOT, "file".into()), Kind::File)).await.unwrap();
+        workload::sync(&steward).await.unwrap();
+        stray.call(Call::Stat(ino)).await.unwrap();
+        world.switch.cut(Cut { process: stray.process.id, kind: CutKind::HalfOpen });
+        chronicle::record(stray.process.id, Fact::Harmed);
+        world.kill(&world.node(steward.process.id).unwrap());
+        let second = mount(world).await;
+        steward = mount(world).await;
+        world.leave(&world.node(second.process.id).unwrap()).await;
+        steward.call(Call::SetMode(ino, 0)).await.unwrap();
+        workload::sync(&steward).await.unwrap();
+        let _ = stray.call(Call::Stat(ino)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("this mount is now the steward epoch=3"), 1);
+}
