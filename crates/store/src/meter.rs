@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tarn_host::{HostRef, Moment};
 
 use crate::latency::Latencies;
+use crate::race::Races;
 use crate::{Backend, Condition, Listed, Object, RequestError, Version};
 
 /// How long the store counts as throttling after it last said so.
@@ -67,8 +68,7 @@ pub(crate) struct Readings {
     /// Their size is not known in advance, so it counts as part of their latency.
     pub(crate) whole_reads: Latencies,
     pub(crate) writes: Latencies,
-    /// When the spare copies raced so far will have been earned.
-    pub(crate) rations_repaid_at: Moment,
+    pub(crate) races: Races,
     throttling_until: Moment,
     /// For each [`Limit`]: doubled by a request that is throttled, and halved by one that is not.
     pushback: [Duration; 2],

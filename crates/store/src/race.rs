@@ -1,22 +1,47 @@
-//! Sending a write twice at once, and taking whichever copy lands first.
+//! Sending a write several times at once, and taking whichever copy lands first.
 //!
-//! A program that closes one file after another waits for the store's *mean* latency, and the
-//! better of two tries is well below that. It doubles the price of those writes, so it is rationed.
+//! A program that closes one file after another waits for the store's *mean* latency, and the best
+//! of a few tries can be well below that. Whether it is depends on the store, and every copy is
+//! paid for. So each race is timed, and a copy is sent only while the timings say that it helps.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use tokio::sync::mpsc;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tarn_host::Moment;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::{Backend, Condition, Created, Store, StoreError, Urgency};
 
 /// Above this, the copies would compete for bandwidth.
-const RACED_BYTES_MAX: usize = 256 << 10;
-/// One spare copy is earned this often, which is enough for one program that does nothing else.
+const RACED_BYTES_MAX: usize = 512 << 10;
+/// A race is earned this often, which is enough for one program that does nothing else.
 const RATION_INTERVAL: Duration = Duration::from_millis(22);
 /// How many can be saved up, for a parallel build.
 const RATIONS_MAX: u32 = 400;
+/// What a copy must save to be sent. At S3's prices, that values an hour of waiting at $7.
+const GAIN_MIN_MS: f64 = 2.5;
+/// Until races have been timed, the store is taken to be one that rewards them.
+const LEAD_FIRST_MS: f64 = 20.0;
+/// A straggler counts for no more than this, and a race with no winner for this much against.
+const LEAD_MAX_MS: f64 = 100.0;
+/// The weight of each loser in the running mean.
+const LEAD_WEIGHT: f64 = 1.0 / 32.0;
+/// While no copy is worth sending, one write in this many is raced to see if that has changed.
+const TRIAL_INTERVAL: u32 = 16;
+
+/// What this process's races have shown, and spent.
+#[derive(Debug)]
+pub(crate) struct Races {
+    /// How long before a loser's answer the winner's comes, on average. It is zero if the store
+    /// treats the copies alike, and below zero if they get in each other's way.
+    lead_ms: f64,
+    unraced: u32,
+    /// When the races so far will have been earned.
+    repaid_at: Moment,
+}
 
 impl Store {
     /// The same store, never sending a spare copy unless the first is late.
@@ -25,47 +50,92 @@ impl Store {
         Self { races: false, ..self }
     }
 
-    /// [`Self::create`], for a write whose every millisecond a program is waiting for.
-    pub async fn create_racing(&self, key: &str, body: Bytes) -> Result<Created, StoreError> {
-        if !(self.races && body.len() <= RACED_BYTES_MAX && self.take_ration()) {
+    /// [`Self::create`], for a write that is worth up to `copies_max` requests to hasten.
+    pub async fn create_racing(
+        &self,
+        key: &str,
+        body: Bytes,
+        copies_max: u32,
+    ) -> Result<Created, StoreError> {
+        let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.meter.is_throttling();
+        let (copies, hedge_delay) = {
+            let mut readings = self.meter.readings.lock();
+            let copies =
+                readings.races.enter(self.host.now(), if may_race { copies_max } else { 1 });
+            readings.usage.hedges += u64::from(copies - 1);
+            (copies, readings.writes.hedge_delay(body.len() as u64).unwrap_or_default())
+        };
+        if copies == 1 {
             return self.create(key, body, Urgency::Foreground).await;
         }
-        let (landed, mut first) = mpsc::channel(2);
-        for landed in [landed.clone(), landed] {
-            let (meter, key, body) = (self.meter.clone(), key.to_owned(), body.clone());
-            // The loser runs to its end too: abandoning a request costs its connection.
-            let copy = async move {
-                if meter.put(&key, body, Condition::Absent).await.is_ok() {
-                    let _ = landed.try_send(());
-                }
-            };
-            self.host.spawn(tokio::time::timeout(self.patience, copy).map(drop).boxed());
-        }
-        let late =
-            self.meter.readings.lock().writes.hedge_delay(body.len() as u64).unwrap_or_default()
-                * 2;
-        if let Ok(Some(())) = tokio::time::timeout(late, first.recv()).await {
+        let (landed, first) = oneshot::channel();
+        let race = self.clone().send_copies(key.to_owned(), body.clone(), copies, landed);
+        self.host.spawn(timeout(self.patience, race).map(drop).boxed());
+        let mut first = first.fuse();
+        if let Ok(Ok(())) = timeout(hedge_delay * 2, &mut first).await {
             return Ok(Created::Won);
         }
         tokio::select! {
             biased;
-            Some(()) = first.recv() => Ok(Created::Won),
-            // A refusal speaks only for its own copy: one of the first two may have landed.
-            settled = self.create(key, body, Urgency::Foreground) => settled.map_err(|error| StoreError::Unavailable(error.to_string())),
+            Ok(()) = first => Ok(Created::Won),
+            // A refusal speaks only for its own copy: one of the first may have landed.
+            settled = self.create(key, body, Urgency::Foreground) => {
+                settled.map_err(|error| StoreError::Unavailable(error.to_string()))
+            }
         }
     }
 
-    fn take_ration(&self) -> bool {
-        if self.meter.is_throttling() {
-            return false;
+    /// The losers run to their end too: abandoning a request costs its connection.
+    async fn send_copies(self, key: String, body: Bytes, copies: u32, landed: oneshot::Sender<()>) {
+        let send = |_| self.meter.put(&key, body.clone(), Condition::Absent);
+        let mut answers: FuturesUnordered<_> = (0..copies).map(send).collect();
+        let (mut landed, mut won_at, mut lost_at) = (Some(landed), None, Vec::new());
+        while let Some(answer) = answers.next().await {
+            match landed.take_if(|_| answer.is_ok()) {
+                Some(landed) => {
+                    let _ = landed.send(());
+                    won_at = Some(self.host.now());
+                }
+                None => lost_at.push(self.host.now()),
+            }
         }
-        let (now, mut readings) = (self.host.now(), self.meter.readings.lock());
-        let repaid_at = readings.rations_repaid_at.max(now) + RATION_INTERVAL;
-        let is_allowed = repaid_at - now <= RATION_INTERVAL * RATIONS_MAX;
-        if is_allowed {
-            readings.rations_repaid_at = repaid_at;
-            readings.usage.hedges += 1;
+        self.meter.readings.lock().races.note(won_at, &lost_at);
+    }
+}
+
+impl Races {
+    /// How many copies of a write to send.
+    fn enter(&mut self, now: Moment, copies_max: u32) -> u32 {
+        let repaid_at = self.repaid_at.max(now) + RATION_INTERVAL;
+        if copies_max < 2 || repaid_at - now > RATION_INTERVAL * RATIONS_MAX {
+            return 1;
         }
-        is_allowed
+        let worthwhile = (2..=copies_max).rfind(|&copy| self.gain_ms(copy) >= GAIN_MIN_MS);
+        self.unraced += 1;
+        let Some(copies) = worthwhile.or((self.unraced == TRIAL_INTERVAL).then_some(2)) else {
+            return 1;
+        };
+        (self.repaid_at, self.unraced) = (repaid_at, 0);
+        copies
+    }
+
+    /// What the `copy`th copy saves. Of n times spread evenly over a range, the least is on average
+    /// 1/(n + 1) of the way up it, and leads the others by about a third of it.
+    fn gain_ms(&self, copy: u32) -> f64 {
+        3.0 * self.lead_ms / f64::from(copy * (copy + 1))
+    }
+
+    fn note(&mut self, won_at: Option<Moment>, lost_at: &[Moment]) {
+        for lost_at in lost_at {
+            let lead = |won_at: Moment| 1e3 * (lost_at.0.as_secs_f64() - won_at.0.as_secs_f64());
+            let lead_ms = won_at.map_or(-LEAD_MAX_MS, lead).clamp(-LEAD_MAX_MS, LEAD_MAX_MS);
+            self.lead_ms += (lead_ms - self.lead_ms) * LEAD_WEIGHT;
+        }
+    }
+}
+
+impl Default for Races {
+    fn default() -> Self {
+        Self { lead_ms: LEAD_FIRST_MS, unraced: 0, repaid_at: Moment::default() }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tarn_format::{DurableBatch, Epoch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
-use tarn_store::{Created, Urgency};
+use tarn_store::Created;
 
 use super::Shared;
 use super::state::{State, Writer};
@@ -24,6 +24,11 @@ const SHARED_PACE: Duration = Duration::from_millis(24);
 const BACK_TO_BACK: Duration = Duration::from_millis(60);
 /// After this many of those in a row, the store's latency is what a program's time is going on.
 const STREAK_TO_RACE: u32 = 2;
+const COPIES_RACED: u32 = 2;
+/// If they also come one at a time and this close, each millisecond saved on one is saved on the
+/// whole job, so more copies are worth their price.
+const IN_SERIES: Duration = Duration::from_millis(15);
+const COPIES_IN_SERIES: u32 = 4;
 
 /// What a lane is being used for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +51,8 @@ pub(super) struct OwnLane {
     last_landed: Moment,
     /// How many segments in a row have been sent back to back.
     streak: u32,
+    /// How many in a row have been sent in series.
+    series: u32,
     /// Settled slots that are not known to be folded, for the next steward.
     unfolded: VecDeque<Stored>,
     /// The epoch in which its writer was last welcomed.
@@ -71,6 +78,20 @@ impl OwnLane {
             _ => PACE,
         };
         Some(self.last_sent + pace)
+    }
+
+    /// How many copies the segment that leaves now is worth.
+    fn copies_of_next(&mut self, now: Moment, role: Role) -> u32 {
+        let gap = now - self.last_landed;
+        let count = |run: u32, goes_on| if goes_on { run.saturating_add(1) } else { 0 };
+        self.streak = count(self.streak, gap < BACK_TO_BACK);
+        self.series = count(self.series, gap < IN_SERIES && !self.is_sending());
+        match role {
+            Role::Private if self.series >= STREAK_TO_RACE => COPIES_IN_SERIES,
+            Role::Private if self.streak >= STREAK_TO_RACE => COPIES_RACED,
+            Role::Shared => COPIES_RACED,
+            Role::Private | Role::Overflow => 1,
+        }
     }
 
     pub(super) fn is_sending(&self) -> bool {
@@ -120,15 +141,9 @@ impl Shared {
         role: Role,
     ) {
         let lane = &mut writer.lane;
-        lane.streak =
-            if now - lane.last_landed < BACK_TO_BACK { lane.streak.saturating_add(1) } else { 0 };
-        let races = match role {
-            Role::Private => lane.streak >= STREAK_TO_RACE,
-            Role::Shared => true,
-            Role::Overflow => false,
-        };
+        let copies = lane.copies_of_next(now, role);
         let slot = lane.settled_slot + lane.in_flight.len() as u64 + 1;
-        let put = self.clone().put_segment(writer.id, slot, lane.settled_slot, batches, races);
+        let put = self.clone().put_segment(writer.id, slot, lane.settled_slot, batches, copies);
         lane.in_flight
             .push_back(Flight { _put: Task::spawn(&self.setup.host, put), batches: None });
         lane.last_sent = now;
@@ -140,18 +155,14 @@ impl Shared {
         slot: u64,
         settled_slot: u64,
         batches: Vec<LooseBatch>,
-        races: bool,
+        copies: u32,
     ) {
         let object = ObjectId::Segment { writer, slot };
         let (body, batches) = segment::encode(self.reader.volume(), object, settled_slot, &batches);
         // A slot's bytes never change once sent, and nothing but a lapse ends the trying.
         let (store, key) = (&self.setup.store, object.to_string());
         let created = loop {
-            let outcome = match races {
-                true => store.create_racing(&key, body.clone()).await,
-                false => store.create(&key, body.clone(), Urgency::Foreground).await,
-            };
-            match outcome {
+            match store.create_racing(&key, body.clone(), copies).await {
                 Ok(created) => break created,
                 Err(error) => tracing::warn!("still trying to store {object}: {error}"),
             }

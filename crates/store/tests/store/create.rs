@@ -1,10 +1,13 @@
 //! A create is won, lost or unknown, and never one mistaken for another.
 
+use std::time::Duration;
+
 use tarn_store::RequestError::{ConditionFailed, NotFound, Refused};
 use tarn_store::{Created, Store, StoreError, Urgency};
+use tokio::time::sleep;
 
 use crate::script::Fate::{Answered, Failed, ReplyLost};
-use crate::script::{FOR_EVER_MS, scripted, unknown};
+use crate::script::{FOR_EVER_MS, Fate, Scripted, scripted, unknown};
 
 async fn create(store: &Store, body: &'static str) -> Result<Created, StoreError> {
     store.create("slot", body.into(), Urgency::Foreground).await
@@ -61,7 +64,7 @@ async fn a_race_is_won_by_whichever_copy_lands() {
         [[Answered(10), Failed(1, ConditionFailed)], [Failed(1, ConditionFailed), Answered(10)]]
     {
         let (store, _) = scripted(script);
-        assert_eq!(store.create_racing("slot", "ours".into()).await.unwrap(), Created::Won);
+        assert_eq!(store.create_racing("slot", "ours".into(), 2).await.unwrap(), Created::Won);
         assert_eq!((store.usage().puts, store.usage().gets), (2, 0));
     }
 }
@@ -69,11 +72,11 @@ async fn a_race_is_won_by_whichever_copy_lands() {
 #[tokio::test(start_paused = true)]
 async fn a_race_with_no_winner_is_settled_like_any_create() {
     let (store, _) = scripted([ReplyLost]);
-    assert_eq!(store.create_racing("slot", "ours".into()).await.unwrap(), Created::Won);
+    assert_eq!(store.create_racing("slot", "ours".into(), 2).await.unwrap(), Created::Won);
     let (store, backend) = scripted([]);
     backend.objects.overwrite("slot", "".into());
     assert_eq!(
-        store.create_racing("slot", "ours".into()).await.unwrap(),
+        store.create_racing("slot", "ours".into(), 2).await.unwrap(),
         Created::Taken("".into())
     );
 }
@@ -82,12 +85,40 @@ async fn a_race_with_no_winner_is_settled_like_any_create() {
 async fn spare_copies_are_rationed() {
     let (store, _) = scripted([]);
     let keys: Vec<_> = (0..1000).map(|slot| slot.to_string()).collect();
-    futures::future::try_join_all(keys.iter().map(|key| store.create_racing(key, "ours".into())))
-        .await
-        .unwrap();
+    futures::future::try_join_all(
+        keys.iter().map(|key| store.create_racing(key, "ours".into(), 2)),
+    )
+    .await
+    .unwrap();
     assert_eq!(store.usage().puts, 1400);
 
     let store = scripted([]).0.frugal();
-    assert_eq!(store.create_racing("slot", "ours".into()).await.unwrap(), Created::Won);
+    assert_eq!(store.create_racing("slot", "ours".into(), 2).await.unwrap(), Created::Won);
     assert_eq!(store.usage().puts, 1);
+}
+
+/// How many copies each of the last 32 of 200 writes gets, if copies meet `fates` in that order.
+async fn copies_after_a_while(store: &Store, backend: &Scripted, fates: [Fate; 4]) -> f64 {
+    let mut puts = Vec::new();
+    for _ in 0..200 {
+        *backend.script.lock() = fates.clone().into();
+        let key = store.usage().puts.to_string();
+        assert_eq!(store.create_racing(&key, "ours".into(), 4).await.unwrap(), Created::Won);
+        sleep(Duration::from_millis(100)).await;
+        puts.push(store.usage().puts);
+    }
+    (puts[199] - puts[167]) as f64 / 32.0
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_are_sent_only_while_they_save_time() {
+    let (store, backend) = scripted([]);
+    let copies = |times| copies_after_a_while(&store, &backend, <[u64; 4]>::map(times, Answered));
+    let only_trials = 1.0 + 1.0 / 16.0;
+    assert_eq!(copies([30, 50, 60, 70]).await, 4.0);
+    assert_eq!(copies([30, 42, 42, 42]).await, 3.0);
+    assert_eq!(copies([50, 50, 50, 50]).await, only_trials);
+    assert_eq!(copies([30, 50, 60, 70]).await, 4.0);
+    // The copy that takes effect is the last to be answered.
+    assert_eq!(copies([70, 30, 30, 30]).await, only_trials);
 }
