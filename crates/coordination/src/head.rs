@@ -151,8 +151,12 @@ pub(crate) async fn swap(
         timeout(SWAP_ATTEMPT_DEADLINE, taken).await.unwrap_or(Attempt::Unknown)
     };
     let mut attempts = FuturesUnordered::new();
+    // Newcomers often start together, and then all but one lose, and must read who has won.
+    let expects_rivals = precedence == Precedence::Last && !store.is_throttling();
+    let mut look_after = if expects_rivals { Duration::ZERO } else { LOOK_AFTER };
     loop {
-        attempts.extend([after(Duration::ZERO, Step::Write), after(LOOK_AFTER, Step::Look)]);
+        attempts.extend([after(Duration::ZERO, Step::Write), after(look_after, Step::Look)]);
+        look_after = LOOK_AFTER;
         let jitter = Duration::from_millis(host.random() % 100);
         let mut resend = std::pin::pin!(sleep(RESEND_AFTER + jitter));
         loop {

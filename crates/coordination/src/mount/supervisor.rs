@@ -167,6 +167,10 @@ impl Supervisor {
     }
 
     async fn look(&mut self) {
+        if self.shared.with_state(|state| state.is_served()) {
+            // The steward has answered since this look was planned.
+            return;
+        }
         // Only a head read after we were welcomed can show that we are no longer listed.
         let writer = self.shared.with_state(|state| {
             state.last_look = state.next_look();
