@@ -25,8 +25,10 @@ const RATIONS_MAX: u32 = 400;
 const GAIN_MIN_MS: f64 = 2.5;
 /// Until races have been timed, the store is taken to be one that rewards them.
 const LEAD_FIRST_MS: f64 = 20.0;
-/// A straggler counts for no more than this, and a race with no winner for this much against.
+/// No loser counts for more than this, and a collision counts for this much against.
 const LEAD_MAX_MS: f64 = 100.0;
+/// A loser that takes this many times as long as the winner has probably collided with it.
+const STALLED: u32 = 10;
 /// The weight of each loser in the running mean.
 const LEAD_WEIGHT: f64 = 1.0 / 32.0;
 /// While no copy is worth sending, one write in this many is raced to see if that has changed.
@@ -87,19 +89,20 @@ impl Store {
 
     /// The losers run to their end too: abandoning a request costs its connection.
     async fn send_copies(self, key: String, body: Bytes, copies: u32, landed: oneshot::Sender<()>) {
+        let sent_at = self.host.now();
         let send = |_| self.meter.put(&key, body.clone(), Condition::Absent);
         let mut answers: FuturesUnordered<_> = (0..copies).map(send).collect();
-        let (mut landed, mut won_at, mut lost_at) = (Some(landed), None, Vec::new());
+        let (mut landed, mut winner, mut losers) = (Some(landed), None, Vec::new());
         while let Some(answer) = answers.next().await {
             match landed.take_if(|_| answer.is_ok()) {
                 Some(landed) => {
                     let _ = landed.send(());
-                    won_at = Some(self.host.now());
+                    winner = Some(self.host.now() - sent_at);
                 }
-                None => lost_at.push(self.host.now()),
+                None => losers.push(self.host.now() - sent_at),
             }
         }
-        self.meter.readings.lock().races.note(won_at, &lost_at);
+        self.meter.readings.lock().races.note(winner, &losers);
     }
 }
 
@@ -125,11 +128,15 @@ impl Races {
         3.0 * self.lead_ms / f64::from(copy * (copy + 1))
     }
 
-    fn note(&mut self, won_at: Option<Moment>, lost_at: &[Moment]) {
-        for lost_at in lost_at {
-            let lead = |won_at: Moment| 1e3 * (lost_at.0.as_secs_f64() - won_at.0.as_secs_f64());
-            let lead_ms = won_at.map_or(-LEAD_MAX_MS, lead).clamp(-LEAD_MAX_MS, LEAD_MAX_MS);
-            self.lead_ms += (lead_ms - self.lead_ms) * LEAD_WEIGHT;
+    /// Takes in how long each copy took. Stores deal with copies that collide by failing them all,
+    /// or by keeping the losers waiting for seconds.
+    fn note(&mut self, winner: Option<Duration>, losers: &[Duration]) {
+        for &loser in losers {
+            let lead_ms = match winner.filter(|&winner| loser <= winner * STALLED) {
+                Some(winner) => 1e3 * (loser.as_secs_f64() - winner.as_secs_f64()),
+                None => -LEAD_MAX_MS,
+            };
+            self.lead_ms += (lead_ms.clamp(-LEAD_MAX_MS, LEAD_MAX_MS) - self.lead_ms) * LEAD_WEIGHT;
         }
     }
 }

@@ -11,7 +11,7 @@ use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 
 use super::outbox::Pending;
-use super::own_lane::Role;
+use super::pacing::Role;
 use super::state::State;
 use super::{Mount, Shared};
 use crate::Unavailable;
@@ -185,7 +185,10 @@ impl Shared {
                 && (!pending.offered || !steward_stores_offers || now - pending.since > SLOW)
         };
         while writer.outbox.closed().any(is_ours_to_store) {
-            let opens_at = writer.lane.opens_at(role)?;
+            let opens_at = writer.lane.opens_at(
+                role,
+                writer.outbox.closed().filter(|pending| !pending.in_lane).count(),
+            )?;
             if opens_at > now {
                 return Some(opens_at);
             }

@@ -11,6 +11,7 @@ mod in_use;
 mod joining;
 mod outbox;
 mod own_lane;
+mod pacing;
 mod recall;
 mod revival;
 mod run;

@@ -119,6 +119,8 @@ async fn copies_are_sent_only_while_they_save_time() {
     assert_eq!(copies([30, 42, 42, 42]).await, 3.0);
     assert_eq!(copies([50, 50, 50, 50]).await, only_trials);
     assert_eq!(copies([30, 50, 60, 70]).await, 4.0);
+    // The store makes the losers wait.
+    assert_eq!(copies([5, 8, 90, 90]).await, only_trials);
     // The copy that takes effect is the last to be answered.
     assert_eq!(copies([70, 30, 30, 30]).await, only_trials);
 }

@@ -1,0 +1,100 @@
+//! When a lane's next segment leaves, and how many copies of it are raced.
+//!
+//! Segments are acknowledged in order, so each waits for the slowest of those ahead of it. For the
+//! same number of PUTs, a few segments in several copies are therefore quicker than many in one.
+
+use std::time::Duration;
+
+use tarn_host::Moment;
+
+/// While a segment is on its way, later commits wait this long from when it left, and share a PUT.
+const PACE: Duration = Duration::from_millis(12);
+/// The shared lane's pace and copies, which set what a busy volume pays.
+const SHARED_PACE: Duration = Duration::from_millis(24);
+const SHARED_COPIES: u32 = 2;
+/// Callers that were answered together tend to come back together, within this time.
+const GATHERING: Duration = Duration::from_millis(6);
+/// A commit that comes this soon after the last one landed was probably waiting for it.
+const BACK_TO_BACK: Duration = Duration::from_millis(60);
+/// The more of those come in a row, the surer it is that a program's time is going on the store.
+const STREAK_PER_COPY: u32 = 2;
+const COPIES_MAX: u32 = 4;
+
+/// What a lane is being used for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Every mount commits to its own.
+    Private,
+    /// It carries every mount's small batches.
+    Shared,
+    /// It takes what is too large for the shared lane, or too slow there.
+    Overflow,
+}
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    last_sent: Moment,
+    last_landed: Moment,
+    /// How many segments in a row have been sent back to back.
+    streak: u32,
+    /// The batches that last landed, less those sent since.
+    expected: usize,
+}
+
+impl Pacing {
+    pub(super) fn next_at(&self, role: Role, is_sending: bool, batches: usize) -> Moment {
+        if role == Role::Shared {
+            return self.last_sent + SHARED_PACE;
+        }
+        let paced = self.last_sent + if is_sending { PACE } else { Duration::ZERO };
+        if batches < self.expected { paced.max(self.last_landed + GATHERING) } else { paced }
+    }
+
+    /// Notes that a segment leaves, and says how many copies it is worth.
+    pub(super) fn send(&mut self, now: Moment, role: Role, batches: usize) -> u32 {
+        let is_back_to_back = now - self.last_landed < BACK_TO_BACK;
+        self.streak = if is_back_to_back { self.streak.saturating_add(1) } else { 0 };
+        self.expected = self.expected.saturating_sub(batches);
+        self.last_sent = now;
+        match role {
+            Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY),
+            Role::Shared => SHARED_COPIES,
+            Role::Overflow => 1,
+        }
+    }
+
+    pub(super) fn note_landed(&mut self, now: Moment, batches: usize) {
+        (self.last_landed, self.expected) = (now, batches);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Moment {
+        Moment(Duration::from_millis(1000 + ms))
+    }
+
+    #[test]
+    fn one_caller_never_waits_and_gets_more_copies_until_it_pauses() {
+        let mut pacing = Pacing::default();
+        let copies = [0, 40, 80, 120, 160, 200, 240, 280, 500].map(|ms| {
+            assert!(pacing.next_at(Role::Private, false, 1) <= at(ms));
+            let copies = pacing.send(at(ms), Role::Private, 1);
+            pacing.note_landed(at(ms + 39), 1);
+            copies
+        });
+        assert_eq!(copies, [1, 1, 2, 2, 3, 3, 4, 4, 1]);
+    }
+
+    #[test]
+    fn callers_that_were_answered_together_are_waited_for_briefly() {
+        let mut pacing = Pacing::default();
+        pacing.send(at(0), Role::Private, 3);
+        assert_eq!(pacing.next_at(Role::Private, true, 1), at(0) + PACE);
+        pacing.note_landed(at(40), 3);
+        assert_eq!(pacing.next_at(Role::Private, false, 2), at(40) + GATHERING);
+        assert!(pacing.next_at(Role::Private, false, 3) <= at(40));
+    }
+}
