@@ -9,6 +9,8 @@ use super::{BYTES_MAX, CHUNKS_MAX, Copies, Entry};
 
 /// Fewer reads or changes than this are worth no PUT, and say nothing about the working set.
 const SIGNIFICANT_COUNT: usize = 16;
+/// A session that reads under a sixteenth of the hint, and under this, was only a glance.
+const GLANCE_MAX: usize = 128;
 /// A chunk stays through this many hints without being read.
 const AGE_MAX: u8 = 2;
 
@@ -35,6 +37,9 @@ impl Collector {
 
     /// The hint to follow `previous`, unless it would differ by less than a sixteenth.
     pub(crate) fn next_hint(&self, previous: &[Entry]) -> Option<Vec<Entry>> {
+        if self.seen.len() < GLANCE_MAX.min(previous.len() / 16) {
+            return None;
+        }
         let copies = Copies::new(previous);
         let read = (self.reads.values().flatten())
             .map(|&new| Entry { place: copies.of(new.id, new.place).unwrap_or(new.place), ..new });

@@ -83,6 +83,15 @@ async fn a_mount_that_reads_one_file_makes_one_request_for_it_and_saves_nothing(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_glance_at_a_few_files_does_not_age_a_large_working_set() {
+    let mut workspace = Workspace::new();
+    let chunks = scatter(&workspace.chunks, 1200, 1);
+    workspace.session(&chunks[..1000]).await;
+    assert!(!workspace.session(&chunks[1000..1040]).await);
+    assert!(workspace.session(&chunks[1000..]).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_working_set_pays_nothing_for_the_old_and_replaces_it() {
     let mut workspace = Workspace::new();
     let both = scatter(&workspace.chunks, 600, 1);
