@@ -121,6 +121,7 @@ impl Barrier {
 
 impl Shared {
     fn barrier_after_everything(self: &Arc<Self>, state: &mut State) -> Option<Barrier> {
+        state.writer.as_mut()?.lane.pacing.note_awaited(state.now);
         self.close_batch(state);
         self.dispatch(state);
         let writer = state.writer.as_ref()?;

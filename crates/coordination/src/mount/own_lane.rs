@@ -21,7 +21,7 @@ pub(super) struct OwnLane {
     settled_slot: u64,
     /// The slots after it.
     in_flight: VecDeque<Flight>,
-    pacing: Pacing,
+    pub(super) pacing: Pacing,
     /// Settled slots that are not known to be folded, for the next steward.
     unfolded: VecDeque<Stored>,
     /// The epoch in which its writer was last welcomed.

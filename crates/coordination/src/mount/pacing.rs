@@ -19,6 +19,8 @@ const BACK_TO_BACK: Duration = Duration::from_millis(60);
 /// The more of those come in a row, the surer it is that a program's time is going on the store.
 const STREAK_PER_COPY: u32 = 2;
 const COPIES_MAX: u32 = 4;
+/// If no caller has waited for a commit for this long, as under `--async-close`, none is raced.
+const DEMAND_MEMORY: Duration = Duration::from_secs(1);
 
 /// What a lane is being used for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +37,7 @@ pub(super) enum Role {
 pub(super) struct Pacing {
     last_sent: Moment,
     last_landed: Moment,
+    last_awaited: Moment,
     /// How many segments in a row have been sent back to back.
     streak: u32,
     /// The batches that last landed, less those sent since.
@@ -52,7 +55,8 @@ impl Pacing {
 
     /// Notes that a segment leaves, and says how many copies it is worth.
     pub(super) fn send(&mut self, now: Moment, role: Role, batches: usize) -> u32 {
-        let is_back_to_back = now - self.last_landed < BACK_TO_BACK;
+        let is_back_to_back =
+            now - self.last_landed < BACK_TO_BACK && now - self.last_awaited < DEMAND_MEMORY;
         self.streak = if is_back_to_back { self.streak.saturating_add(1) } else { 0 };
         self.expected = self.expected.saturating_sub(batches);
         self.last_sent = now;
@@ -61,6 +65,10 @@ impl Pacing {
             Role::Shared => SHARED_COPIES,
             Role::Overflow => 1,
         }
+    }
+
+    pub(super) fn note_awaited(&mut self, now: Moment) {
+        self.last_awaited = now;
     }
 
     pub(super) fn note_landed(&mut self, now: Moment, batches: usize) {
@@ -81,11 +89,21 @@ mod tests {
         let mut pacing = Pacing::default();
         let copies = [0, 40, 80, 120, 160, 200, 240, 280, 500].map(|ms| {
             assert!(pacing.next_at(Role::Private, false, 1) <= at(ms));
+            pacing.note_awaited(at(ms));
             let copies = pacing.send(at(ms), Role::Private, 1);
             pacing.note_landed(at(ms + 39), 1);
             copies
         });
         assert_eq!(copies, [1, 1, 2, 2, 3, 3, 4, 4, 1]);
+    }
+
+    #[test]
+    fn commits_that_nobody_waits_for_are_not_raced() {
+        let mut pacing = Pacing::default();
+        for ms in (0..400).step_by(40) {
+            assert_eq!(pacing.send(at(ms), Role::Private, 1), 1);
+            pacing.note_landed(at(ms + 39), 1);
+        }
     }
 
     #[test]
