@@ -56,7 +56,7 @@ pub(crate) struct Args {
     /// Do not wait for the store in close(), so that only fsync() promises to survive a crash
     #[arg(long)]
     async_close: bool,
-    /// Pay for fewer PUTs, and wait a fifth longer when closing many files in a row
+    /// Pay for a third of the PUTs, and wait half as long again when closing many files in a row
     #[arg(long)]
     frugal: bool,
     /// Have the kernel ask about every name and attribute: slower, and the reference for caching
