@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 pub(crate) const VOLUME: VolumeId = VolumeId(7);
 pub(crate) const LATENCY: Duration = Duration::from_millis(50);
 pub(crate) const MEMORY: CacheConfig = CacheConfig { memory_bytes: 128 << 20, disk: None };
+/// Every write to it is told to slow down.
+pub(crate) const THROTTLED_KEY: &str = "throttled";
 
 pub(crate) type Chunk = (ChunkId, Place);
 
@@ -103,6 +105,9 @@ impl Backend for Slow {
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Condition) -> Result<Version, RequestError> {
+        if key == THROTTLED_KEY {
+            return Err(RequestError::Throttled);
+        }
         self.0.put(key, body, when).await
     }
 

@@ -2,7 +2,9 @@
 
 use tarn_chunks::CacheConfig;
 
-use crate::fixture::{LATENCY, MEMORY, Volume, repack, scatter};
+use tarn_store::Condition;
+
+use crate::fixture::{LATENCY, MEMORY, THROTTLED_KEY, Volume, repack, scatter};
 
 #[tokio::test(start_paused = true)]
 async fn a_subtree_takes_few_waits_in_any_order() {
@@ -84,4 +86,19 @@ async fn a_stream_does_not_evict_its_own_read_ahead() {
         assert_eq!(mount.gets(), before);
     }
     assert_eq!(mount.store.usage().bytes_read, volume.body(repack(1)).len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttling_store_is_asked_for_no_guesses() {
+    let volume = Volume::new();
+    let (id, place) = volume.pack(repack(1), 0..1, 600_000)[0];
+    for (throttled, gets) in [(1, 1), (2, 0)] {
+        let mount = volume.mount(MEMORY);
+        for _ in 0..throttled {
+            let _ = mount.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
+        }
+        mount.reader.prefetch(id, place);
+        tokio::time::sleep(LATENCY * 2).await;
+        assert_eq!(mount.gets(), gets);
+    }
 }

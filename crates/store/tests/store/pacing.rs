@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::poll;
 use tarn_store::RequestError::Throttled;
 use tarn_store::Urgency::{self, Background, Foreground};
-use tarn_store::{Store, StoreError};
+use tarn_store::{Condition, Store, StoreError};
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::script::Fate::{Answered, Failed};
@@ -98,4 +98,20 @@ async fn a_stall_of_everything_is_not_answered_with_a_flood() {
     *backend.otherwise.lock() = Answered(1500);
     join_all((0..1000).map(|_| read(&store, Foreground))).await;
     assert_eq!(store.usage().gets, 1032);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pushback_grows_with_throttling_and_reads_do_not_ease_that_of_writes() {
+    let (store, backend) = scripted([]);
+    let throttled = || Failed(1, Throttled);
+    for (fate, expected_ms) in
+        [(throttled(), 40), (throttled(), 80), (throttled(), 160), (Answered(1), 80)]
+    {
+        backend.script.lock().extend([fate]);
+        let _ = store.direct().put("key", "bytes".into(), Condition::Absent).await;
+        read(&store, Foreground).await.unwrap();
+        assert_eq!(store.pushback(), Duration::from_millis(expected_ms));
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(store.pushback(), Duration::ZERO);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
 use tarn_simulator::Target::{All, Logging, Member, Steward, Visitor};
-use tarn_simulator::{Ending, Outage};
+use tarn_simulator::{Ending, Outage, run};
 
 use crate::scenario::Scenario;
 
@@ -98,4 +98,17 @@ fn a_visitor_sits_out_a_short_outage() {
         .strike(500, Steward, Leave, 15_000)
         .strike(5000, All, StoreDown(Outage::Silent), 10_000)
         .reaches(&["the volume is paused", "still waiting for the steward"]);
+}
+
+#[test]
+fn a_store_that_turns_most_requests_away_costs_no_mount_its_lease() {
+    let Scenario(plan) = Scenario::new()
+        .with(|plan| (plan.service.throttled, plan.aftermath) = (0.7, Duration::from_secs(40)));
+    for seed in 0..8 {
+        let outcome = run(&plan, seed);
+        let upsets = ["has lapsed", "sealing a mount's lane", "another mount has taken over"];
+        let upset = upsets.into_iter().find(|words| outcome.mentions(words) > 0);
+        let wrong = outcome.violations.iter().find(|it| !it.starts_with("progress"));
+        assert_eq!((upset, wrong), (None, None), "{}seed {seed}", outcome.transcript());
+    }
 }
