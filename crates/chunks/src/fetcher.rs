@@ -173,6 +173,10 @@ impl Fetcher {
         self.sources.store.pushback() <= GUESSING_PUSHBACK_MAX
     }
 
+    pub(crate) fn shed_memory(&self) {
+        self.state.lock().memory.clear();
+    }
+
     /// Says that `stretch` is unlikely to be read again.
     pub(crate) fn demote(&self, stretch: Stretch) {
         let mut state = self.state.lock();

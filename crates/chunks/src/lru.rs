@@ -25,6 +25,10 @@ impl<K: Hash + Eq> Lru<K> {
         self.entries.to_back(key).cloned()
     }
 
+    pub(crate) fn clear(&mut self) {
+        *self = Self::new(self.bytes_max);
+    }
+
     /// Makes it the next to go.
     pub(crate) fn demote(&mut self, key: &K) {
         self.entries.to_front(key);

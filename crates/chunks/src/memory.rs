@@ -25,6 +25,10 @@ impl Memory {
         if self.is_past_end(span) { Some(Bytes::new()) } else { self.spans.get(&span) }
     }
 
+    pub(crate) fn clear(&mut self) {
+        self.spans.clear();
+    }
+
     pub(crate) fn demote(&mut self, span: Span) {
         self.spans.demote(&span);
     }

@@ -165,6 +165,12 @@ impl Reader {
         self.shared.fetcher.keep(Stretch { object, start: 0, end }, &body);
     }
 
+    /// Empties the caches in memory. The one on disk stays.
+    pub fn shed_memory(&self) {
+        self.shared.decoded.lock().clear();
+        self.shared.fetcher.shed_memory();
+    }
+
     /// Waits until the disk cache has caught up, so that the next mount finds all of it.
     pub async fn settle(&self) {
         if let Some(disk) = &self.shared.fetcher.disk {

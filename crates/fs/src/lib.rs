@@ -105,6 +105,11 @@ impl Filesystem {
         self.mount.vitals()
     }
 
+    /// Drops from memory what can be read again from the disk cache, if there is one.
+    pub fn shed_caches(&self) {
+        self.mount.shed_caches();
+    }
+
     /// Who has the volume mounted.
     pub async fn census(&self) -> Result<Census, MountError> {
         self.mount.census().await

@@ -94,6 +94,10 @@ impl Cache {
         }
     }
 
+    pub(crate) fn clear(&self) {
+        *self.queue.lock() = Queue::default();
+    }
+
     /// Lets go of the blocks of runs that no index uses any more.
     pub(crate) fn forget_closed_runs(&self) {
         let mut queue = self.queue.lock();

@@ -65,6 +65,11 @@ impl Index {
         Self { cache: self.cache.clone(), runs, deserts: Arc::default() }
     }
 
+    /// Drops every decoded block that no lookup is holding.
+    pub fn shed_blocks(&self) {
+        self.cache.clear();
+    }
+
     /// Its runs, oldest first.
     pub fn runs(&self) -> Vec<Run> {
         self.runs.iter().rev().map(|open| open.run.clone()).collect()

@@ -4,6 +4,7 @@ mod commands;
 mod control;
 mod daemon;
 mod failure;
+mod idle;
 mod logging;
 mod metrics;
 mod mount_helper;

@@ -89,3 +89,15 @@ async fn a_file_that_others_could_reach_is_left_alone() {
     }
     read_through(&volume, &path.join("not-a-directory"), 8 << 20, &chunks).await;
 }
+
+#[tokio::test]
+async fn what_is_shed_from_memory_comes_back_from_the_disk() {
+    let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let chunks = volume.pack(repack(1), 0..4, 600_000);
+    let mount = read_through(&volume, directory.path(), 64 << 20, &chunks).await;
+    let (gets, from_disk) = (mount.gets(), mount.reader.counters().bytes_from_disk);
+    mount.reader.shed_memory();
+    mount.read(&chunks).await;
+    assert_eq!(mount.gets(), gets);
+    assert!(mount.reader.counters().bytes_from_disk >= from_disk + 4 * 600_000);
+}

@@ -185,6 +185,14 @@ impl Mount {
         &self.shared.reader
     }
 
+    /// Drops from memory what can be read again from the disk cache, if there is one.
+    pub fn shed_caches(&self) {
+        if self.shared.setup.cache.disk.is_some() {
+            self.shared.with_state(|state| state.view.index.clone()).shed_blocks();
+            self.shared.reader.shed_memory();
+        }
+    }
+
     /// What the volume held at its last fold.
     pub fn totals(&self) -> Totals {
         self.shared.with_state(|state| state.view.totals)

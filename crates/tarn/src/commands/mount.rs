@@ -19,7 +19,7 @@ use crate::failure::Failure;
 use crate::mount_point::{self, outside};
 use crate::observer::Observer;
 use crate::volume::{NetworkArgs, Volume};
-use crate::{metrics, runtime};
+use crate::{idle, metrics, runtime};
 
 /// As long as a mount waits for any other first answer from the store.
 const PERMISSION_PATIENCE: Duration = Duration::from_secs(4);
@@ -94,6 +94,7 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         let serving = mount.serve(filesystem.clone())?;
         let observer = Observer::new(filesystem.clone(), serving.timings());
         control.open_to(observer.clone());
+        tokio::spawn(idle::give_back_memory(filesystem.clone(), observer.clone()));
         if let Some(listener) = metrics {
             tokio::spawn(metrics::serve(listener, args.url.clone(), observer));
         }

@@ -76,13 +76,29 @@ fn crash_under_load(trial: &Trial) -> Result<Vec<SmallFile>> {
 }
 
 pub(super) fn idle(trial: &Trial) -> Result<()> {
-    const SECONDS: f64 = 30.0;
+    const SECONDS: f64 = 60.0;
     let (volume, file) = (trial.used()?, &trial.neighbours(1)[0]);
     trial.with_mounts(volume, 25, |mounts| {
         parallel::all(mounts, |mount| file.verify(&mount.root))?;
+        let worker = &mounts[0];
+        expect_clean(&worker.root)?;
+        let mut sources = trial.workspace.tracked();
+        // The volume's first round has edited the programs.
+        sources.retain(|file| file.path.starts_with("app/"));
+        parallel::map(&sources, 16, |file| file.verify(&worker.root))?;
         let daemons = || mounts.iter().filter_map(|mount| mount.daemon.as_ref());
         let cpu_seconds = || daemons().map(|daemon| daemon.cpu_seconds()).sum::<Result<f64>>();
-        sleep(Duration::from_secs(10));
+        let weigh = |when: &str| {
+            daemons().enumerate().try_for_each(|(index, daemon)| {
+                let read = if index == 0 { "the sources" } else { "one file" };
+                let row = |what| format!("{what} {when} after reading {read}");
+                trial.column.add(&row("resident"), "MB", daemon.resident_mb()?);
+                trial.column.add(&row("proportional share"), "MB", daemon.proportional_mb()?);
+                anyhow::Ok(())
+            })
+        };
+        sleep(Duration::from_secs(15));
+        weigh("15 s")?;
 
         let (traffic, cpu) = (trial.testbed.traffic(volume)?, cpu_seconds()?);
         sleep(Duration::from_secs_f64(SECONDS));
@@ -90,10 +106,7 @@ pub(super) fn idle(trial: &Trial) -> Result<()> {
             trial.column.add("requests of all 25", "/s", traffic.requests() as f64 / SECONDS);
         }
         trial.column.add("processor of all 25", "%", (cpu_seconds()? - cpu) / SECONDS * 100.0);
-        for daemon in daemons() {
-            trial.column.add("memory of each", "MB", daemon.resident_mb()?);
-            trial.column.add("proportional share of each", "MB", daemon.proportional_mb()?);
-        }
+        weigh("75 s")?;
         parallel::all(mounts, |mount| file.verify(&mount.root)).map(drop)
     })
 }
