@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [large] [model] [simulation] [random] [seaweedfs] [policy] [conformance]
+#     scripts/test-long.sh [large] [model] [simulation] [random] [seaweedfs] [policy] [boot] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(large model simulation random seaweedfs policy conformance)
+((${#parts[@]})) || parts=(large model simulation random seaweedfs policy boot conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
@@ -33,8 +33,8 @@ for part in "${parts[@]}"; do
             unshare --net sh -c 'ip link set lo up && "$@"' - \
             "${tests[@]}" --test posix --test programs --test-threads 1
         ;;
-    policy)
-        scripts/test-policy.sh
+    policy | boot)
+        "scripts/test-$part.sh"
         ;;
     conformance)
         scripts/conformance.sh

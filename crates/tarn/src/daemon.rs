@@ -20,6 +20,7 @@ pub(crate) fn start(log_file: Option<&Path>) -> Result<(), Failure> {
     let log = open_log(&log_path).map_err(|error| {
         Failure::at(&log_path, error).during("cannot log").hint("Choose another --log-file.")
     })?;
+    withhold_descriptors();
     let mut arguments = env::args_os();
     let mut daemon = Command::new(env::current_exe()?)
         .arg0(arguments.next().unwrap_or_default())
@@ -50,14 +51,15 @@ pub(crate) struct Parent {
 
 impl Parent {
     pub(crate) fn new(is_daemon: bool) -> Self {
-        if is_daemon {
-            // Away from the terminal and its signals. Only a group leader could fail.
-            let _ = rustix::process::setsid();
-        }
         Self { is_waiting: is_daemon }
     }
 
     pub(crate) fn report_ready(&mut self) {
+        if self.is_waiting {
+            // Away from the terminal and its signals, but no sooner: an automounter knows its own
+            // by their process group, and makes anybody else wait for this very mount.
+            let _ = rustix::process::setsid();
+        }
         self.report(READY);
     }
 
@@ -73,6 +75,12 @@ impl Parent {
             let _ = rustix::stdio::dup2_stdout(io::stderr());
         }
     }
+}
+
+/// A daemon that inherited a caller's lock, pipe or open file would hold it until it exits.
+fn withhold_descriptors() {
+    // SAFETY: it only sets a flag on descriptors. Before Linux 5.11 it fails, and does nothing.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
 }
 
 fn default_log_file() -> PathBuf {

@@ -63,6 +63,9 @@ pub(crate) fn run() -> Result<(), Failure> {
         }
         match (&*name.replace('_', "-"), value.strip_prefix('=')) {
             ("ro", None) => tarn.arg("--read-only"),
+            ("remount", None) => {
+                return Err(Failure::new("a volume cannot be remounted").hint("Unmount it first."));
+            }
             ("env-file", Some(path)) => tarn.envs(read_variables(Path::new(path))?),
             (flag, _) => tarn.arg(format!("--{flag}{value}")),
         };

@@ -9,7 +9,7 @@ use crate::{Tarn, output};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  tarn completions bash > /etc/bash_completion.d/tarn
+  tarn completions bash > /usr/share/bash-completion/completions/tarn
   tarn completions fish > ~/.config/fish/completions/tarn.fish")]
 pub(crate) struct Args {
     /// The shell to complete for

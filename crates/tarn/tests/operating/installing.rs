@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 
-use tarn_testbed::{Signal, Testbed, VOLUME, succeed};
+use tarn_testbed::{Signal, Testbed, VOLUME, run_script, succeed};
 
 use crate::TARN;
 
@@ -104,4 +104,16 @@ fn keys_that_may_not_write_cannot_wake_a_volume() {
     Hint: With keys that may only read, add --read-only.
     ");
     succeed(testbed.tarn().args(["export", VOLUME, "tree"]));
+}
+
+#[test]
+fn a_daemon_keeps_no_lock_of_the_script_that_started_it() {
+    let testbed = Testbed::with_volume(TARN);
+    fs::write(testbed.scratch().join("keys"), environment_file(&testbed)).unwrap();
+    let script = format!(
+        "export $(cat keys) && mkdir tree && trap '{TARN} umount tree' EXIT
+        flock lock {TARN} mount {VOLUME} tree --cache-size 0 --log-file log
+        flock --nonblock lock true"
+    );
+    run_script(testbed.scratch(), &script);
 }
