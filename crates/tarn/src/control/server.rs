@@ -1,0 +1,105 @@
+//! The daemon's end of the socket.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::time::Duration;
+
+use rustix::process::geteuid;
+use tarn_fuse::MountEntry;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::{AWAIT_EXIT, SAVED, socket_folder};
+use crate::failure::Failure;
+use crate::observer::Observer;
+
+const REQUEST_BYTES_MAX: u64 = 1024;
+/// For descriptors to become free.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// How long a client that does not listen may delay the daemon's exit.
+const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Listens for commands until the daemon exits.
+pub(crate) struct Control {
+    news: watch::Sender<News>,
+    listening: JoinHandle<()>,
+}
+
+/// What clients may be waiting for.
+#[derive(Default)]
+struct News {
+    observer: Option<Observer>,
+    verdict: Option<String>,
+}
+
+impl Control {
+    pub(crate) fn listen(mount: &MountEntry) -> Result<Self, Failure> {
+        let folder = socket_folder(mount.owner);
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
+        let metadata = created.and_then(|()| fs::symlink_metadata(&folder));
+        if metadata.map_err(|error| Failure::at(&folder, error))?.uid() != mount.owner {
+            return Err(Failure::new(format!("{} belongs to another user", folder.display())));
+        }
+        // Daemons leave their sockets behind, since by then the number may be another mount's.
+        let path = folder.join(&mount.device);
+        let _ = fs::remove_file(&path);
+        let listener = UnixListener::bind(&path).map_err(|error| Failure::at(&path, error))?;
+        let (news, announced) = watch::channel(News::default());
+        Ok(Self { news, listening: tokio::spawn(accept_clients(listener, announced)) })
+    }
+
+    /// Starts answering questions.
+    pub(crate) fn open_to(&self, observer: Observer) {
+        self.news.send_modify(|news| news.observer = Some(observer));
+    }
+
+    pub(crate) async fn announce_exit(self, saved: &Result<(), Failure>) {
+        let verdict = saved.as_ref().map_or_else(Failure::to_string, |()| SAVED.to_owned());
+        self.news.send_modify(|news| news.verdict = Some(verdict));
+        let _ = tokio::time::timeout(FAREWELL_PATIENCE, self.listening).await;
+    }
+}
+
+async fn accept_clients(listener: UnixListener, mut news: watch::Receiver<News>) {
+    let mut clients = JoinSet::new();
+    let for_clients = news.clone();
+    loop {
+        tokio::select! {
+            biased;
+            accepted = listener.accept() => match accepted {
+                Ok((client, _)) => _ = clients.spawn(answer(client, for_clients.clone())),
+                Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+            },
+            Some(_) = clients.join_next() => {}
+            _ = wait_for(&mut news, |news| news.verdict.clone()) => break,
+        }
+    }
+    clients.join_all().await;
+}
+
+async fn answer(mut client: UnixStream, mut news: watch::Receiver<News>) -> Option<()> {
+    // Answers hold names from all over the volume, so do not rely on the folder's mode alone.
+    if ![0, geteuid().as_raw()].contains(&client.peer_cred().ok()?.uid()) {
+        return None;
+    }
+    let (from_client, mut to_client) = client.split();
+    let mut lines = BufReader::new(from_client.take(REQUEST_BYTES_MAX)).lines();
+    let request = lines.next_line().await.ok()??;
+    if request == AWAIT_EXIT {
+        let verdict = wait_for(&mut news, |news| news.verdict.clone()).await?;
+        return to_client.write_all(verdict.as_bytes()).await.ok();
+    }
+    let question = serde_json::from_str(&request).ok()?;
+    let observer = wait_for(&mut news, |news| news.observer.clone()).await?;
+    tokio::select! {
+        answered = observer.answer(question, to_client) => answered.ok(),
+        _hung_up = lines.next_line() => None,
+        _ = wait_for(&mut news, |news| news.verdict.clone()) => None,
+    }
+}
+
+async fn wait_for<T>(news: &mut watch::Receiver<News>, item: fn(&News) -> Option<T>) -> Option<T> {
+    item(&*news.wait_for(|news| item(news).is_some()).await.ok()?)
+}
