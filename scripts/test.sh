@@ -18,6 +18,7 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 step "Format and lints"
 cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings
+RUSTDOCFLAGS="-D warnings" cargo doc --locked --workspace --no-deps --document-private-items
 
 step "Build"
 cargo build --locked --workspace --all-targets
