@@ -1,3 +1,5 @@
+//! What `tarn top` and the metrics show of reads.
+
 use serde::{Deserialize, Serialize};
 
 /// What a reader has done so far. Bytes are counted as stored, so compressed.

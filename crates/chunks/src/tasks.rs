@@ -1,3 +1,5 @@
+//! The reader's background work.
+
 use futures::FutureExt;
 use tarn_host::HostRef;
 use tokio_util::sync::{CancellationToken, DropGuard};

@@ -1,3 +1,5 @@
+//! Points in time on one machine.
+
 use std::ops::{Add, Sub};
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The connections between the mounts of a volume.
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::mpsc;

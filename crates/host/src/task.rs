@@ -1,3 +1,5 @@
+//! Background work that has an owner.
+
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 

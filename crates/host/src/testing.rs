@@ -1,3 +1,5 @@
+//! A host for the tests of other crates.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 

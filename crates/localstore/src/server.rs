@@ -1,3 +1,5 @@
+//! Starting a store, and accepting its connections.
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;

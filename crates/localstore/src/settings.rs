@@ -1,3 +1,5 @@
+//! Latency, limits and faults: flags at the start, and JSON afterwards.
+
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;

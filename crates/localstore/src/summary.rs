@@ -1,3 +1,5 @@
+//! A first look at a request.
+
 use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
 use http::{Method, request};
 use percent_encoding::percent_decode_str;

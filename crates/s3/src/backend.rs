@@ -1,3 +1,5 @@
+//! The four requests that Tarn makes, in the terms of S3.
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,3 +1,5 @@
+//! From the user's AWS settings to a client.
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,3 +1,5 @@
+//! One request to a store, and all that it can come to.
+
 use std::ops::Range;
 use std::time::Duration;
 

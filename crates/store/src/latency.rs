@@ -1,3 +1,5 @@
+//! When a request counts as late, going by the ones before it.
+
 use std::collections::VecDeque;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! A store with no network.
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 

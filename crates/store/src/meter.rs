@@ -1,3 +1,5 @@
+//! What the requests so far have cost, and what they say about the store.
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;

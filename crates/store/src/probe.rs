@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 
 use crate::persist::Operation;
-use crate::{Backend, Condition, RequestError, Store, StoreError, Urgency, Version};
+use crate::{Backend, Condition, RequestError, Store, StoreError, Version};
 
 /// SeaweedFS stalls the third and later writers of one key for a second each.
 const RACERS: u8 = 2;
@@ -65,10 +65,10 @@ impl Store {
     async fn race_to_swap(&self, key: &str) -> Result<(), ProbeError> {
         let version = match self.put_if(key, Bytes::new(), &Condition::Absent).await? {
             Some(version) => version,
-            None => match self.read(key, None, Urgency::Foreground).await {
-                Err(StoreError::NotFound(_)) => Err(ProbeError::NotSupported("If-None-Match"))?,
-                found => found?.version,
-            },
+            None => {
+                let found = self.read_if_present(key).await?;
+                found.ok_or(ProbeError::NotSupported("If-None-Match"))?.version
+            }
         };
         self.race(key, Condition::Unchanged(version)).await
     }
@@ -84,10 +84,9 @@ impl Store {
         match outcomes.iter().flatten().count() {
             1 => Ok(()),
             // The winner's reply may have been lost, in which case its bytes are there.
-            0 => match self.read(key, None, Urgency::Foreground).await {
-                Ok(object) if !object.bytes.is_empty() => Ok(()),
-                Ok(_) | Err(StoreError::NotFound(_)) => Err(ProbeError::NotSupported(header)),
-                Err(error) => Err(error.into()),
+            0 => match self.read_if_present(key).await? {
+                Some(object) if !object.bytes.is_empty() => Ok(()),
+                _ => Err(ProbeError::NotSupported(header)),
             },
             _ => Err(ProbeError::NotEnforced(header)),
         }

@@ -1,3 +1,5 @@
+//! Reads, creates, listings and deletions that carry on until they have a verdict.
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -110,6 +112,14 @@ impl Store {
             self.meter.get(key, range.clone())
         };
         self.persist(operation, send).await
+    }
+
+    /// Reads a whole object that may well not be there.
+    pub async fn read_if_present(&self, key: &str) -> Result<Option<Object>, StoreError> {
+        match self.read(key, None, Urgency::Foreground).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 
     /// Creates an object unless it exists, resending the same bytes until the outcome is known.

@@ -1,3 +1,5 @@
+//! Linux's clocks and randomness.
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! Dialling and accepting the other mounts.
+
 use std::io;
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! `mount -t tarn` and fstab. `mount` runs this binary as `mount.tarn`, and it becomes `tarn mount`.
+//! `mount -t tarn` and fstab: run as `mount.tarn`, this binary becomes `tarn mount`.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;

@@ -22,7 +22,7 @@ pub(crate) struct NetworkArgs {
     /// Listen for other mounts here [default: a free port on every interface]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// Tell them to connect to this HOST[:PORT] [default: the address that faces the store]
+    /// Tell them to connect to this HOST or HOST:PORT [default: the address that faces the store]
     #[arg(long, value_name = "ADDR", value_parser = parse_advertised)]
     advertise: Option<String>,
 }

@@ -1,4 +1,4 @@
-//! Reading the index with an eye to what is dead. A chunk is live if an extent of its inode uses it.
+//! Reading the index with an eye to what is dead. A chunk is live if one of its extents remains.
 
 use std::collections::BTreeMap;
 

@@ -1,3 +1,5 @@
+//! Why a job could not be done. Damage that it finds is a [`Problem`](crate::Problem).
+
 use std::io;
 use std::path::{Path, PathBuf};
 

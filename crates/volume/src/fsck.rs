@@ -75,7 +75,7 @@ async fn check_index(snapshot: &Snapshot, report: &mut Report) -> Result<Referen
     while let Some(inode) = inodes.next().await? {
         report.problems.extend(inode.undecodable.iter().cloned().map(Problem::Undecodable));
         references.add(&inode);
-        // A mount may write to an orphan that a sweep has dropped, so what is left need not be whole.
+        // A mount may write to an orphan that a sweep has dropped, so the rest need not be whole.
         let Some(attributes) = inode.linked() else {
             report.orphans += u64::from(inode.ino != Ino(0));
             continue;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_format::{BatchId, DurableBatch, Head, Member, ObjectId, VolumeId, segment};
-use tarn_store::{Store, StoreError, Urgency};
+use tarn_store::{Store, StoreError};
 
 use crate::Problem;
 
@@ -103,7 +103,8 @@ impl<'a> Lane<'a> {
         let (slots, writer) = (self.slots(store).await?, self.member.writer);
         let read = |slot| async move {
             let object = ObjectId::Segment { writer, slot };
-            Ok::<_, StoreError>((slot, read_if_present(store, object).await?))
+            let found = store.read_if_present(&object.to_string()).await?;
+            Ok::<_, StoreError>((slot, found.map(|found| found.bytes)))
         };
         let mut bodies = stream::iter(slots).map(read).buffered(READS_MAX).boxed();
         let mut batches = Vec::new();
@@ -139,16 +140,5 @@ impl<'a> Lane<'a> {
             _ => None,
         };
         Ok(listing.iter().filter_map(|listed| slot(&listed.key)).collect())
-    }
-}
-
-pub(crate) async fn read_if_present(
-    store: &Store,
-    object: ObjectId,
-) -> Result<Option<Bytes>, StoreError> {
-    match store.read(&object.to_string(), None, Urgency::Foreground).await {
-        Ok(found) => Ok(Some(found.bytes)),
-        Err(StoreError::NotFound(_)) => Ok(None),
-        Err(error) => Err(error),
     }
 }

@@ -1,3 +1,5 @@
+//! The damage that a check or an export can find.
+
 use tarn_chunks::ReadError;
 use tarn_format::{BatchId, Damaged, Ino, Key, ObjectId};
 

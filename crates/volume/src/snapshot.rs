@@ -11,7 +11,7 @@ use tarn_chunks::{CacheConfig, ReadError, Reader};
 use tarn_format::{ChunkId, Damaged, Head, Identity, ObjectId, Place, VolumeId, frame};
 use tarn_host::HostRef;
 use tarn_index::Merge;
-use tarn_store::{Object, Store, StoreError, Urgency};
+use tarn_store::{Object, Store, StoreError};
 
 use crate::inode::Inodes;
 use crate::lanes::Tails;
@@ -110,11 +110,7 @@ impl Attempts {
 }
 
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
-    match store.with_patience(HEAD_PATIENCE).read(Head::KEY, None, Urgency::Foreground).await {
-        Ok(object) => Ok(Some(object)),
-        Err(StoreError::NotFound(_)) => Ok(None),
-        Err(error) => Err(error),
-    }
+    store.with_patience(HEAD_PATIENCE).read_if_present(Head::KEY).await
 }
 
 async fn current_head(store: &Store) -> Result<Head, VolumeError> {

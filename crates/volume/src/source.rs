@@ -172,7 +172,7 @@ impl Node {
             accessed: time(metadata.atime(), metadata.atime_nsec()),
             modified: time(metadata.mtime(), metadata.mtime_nsec()),
             changed: time(metadata.ctime(), metadata.ctime_nsec()),
-            // Linux has 12 bits of major and 20 of minor, and FUSE packs them as the C library does.
+            // Linux has 12 bits of major and 20 of minor, which FUSE packs as the C library does.
             device: metadata.rdev() as u32,
             parent: Ino(0),
             version: 0,

@@ -1,7 +1,7 @@
 //! Deterministic simulation: the shipping filesystem, on simulated machines, under faults.
 //!
 //! Several mounts run on one thread and one virtual clock, so a seed replays a run exactly. A
-//! [`Plan`] says what their programs do and what goes wrong; [`run`] carries it out, and holds
+//! [`Plan`] says what their programs do and what goes wrong; [`run()`] carries it out, and holds
 //! every answer against the promises.
 
 mod chronicle;

@@ -1,3 +1,5 @@
+//! A local store in this process, and clients of it.
+
 use std::sync::Arc;
 
 use clap::Parser;

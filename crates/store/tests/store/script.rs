@@ -1,3 +1,5 @@
+//! A store whose every answer a test can choose.
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;

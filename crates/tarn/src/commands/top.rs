@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Write as _};
 use std::io::{self, IsTerminal, Write};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
@@ -30,8 +31,8 @@ pub(crate) struct Args {
     /// A directory in the mount
     dir: PathBuf,
     /// The time between two screens
-    #[arg(long, value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
-    interval: u64,
+    #[arg(long, value_name = "SECONDS", default_value = "1")]
+    interval: NonZeroU64,
     /// Stop after this many screens
     #[arg(long, value_name = "N")]
     count: Option<u64>,
@@ -47,7 +48,7 @@ fn show(Args { dir, interval, count }: &Args) -> Result<(), Failure> {
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
     let mut before = sample()?;
     for _ in 0..count.unwrap_or(u64::MAX) {
-        thread::sleep(Duration::from_secs(*interval));
+        thread::sleep(Duration::from_secs(interval.get()));
         let after = sample()?;
         if after.uptime < before.uptime {
             return Err(Failure::new("the mount has ended"));

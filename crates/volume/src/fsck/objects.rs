@@ -6,13 +6,12 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, ObjectId, Place, VolumeId};
-use tarn_store::{Store, StoreError};
+use tarn_store::{Object, Store, StoreError};
 use tarn_upkeep::find_leaks;
 
 use super::{Depth, Report};
 use crate::Problem;
 use crate::inode::Inode;
-use crate::lanes::read_if_present;
 use crate::snapshot::chunk_in;
 
 const READS_MAX: usize = 12;
@@ -103,13 +102,15 @@ impl References {
         objects: Vec<ObjectId>,
         problems: &mut Vec<Problem>,
     ) -> Result<(), StoreError> {
-        let read = |object| async move { (object, read_if_present(store, object).await) };
+        let read = |object: ObjectId| async move {
+            (object, store.read_if_present(&object.to_string()).await)
+        };
         let mut bodies = stream::iter(objects).map(read).buffered(READS_MAX);
         while let Some((object, body)) = bodies.next().await {
             let chunks = self.chunks[&object].iter();
             match body? {
-                Some(body) => {
-                    problems.extend(chunks.filter_map(|chunk| chunk.check(volume, &body)))
+                Some(Object { bytes, .. }) => {
+                    problems.extend(chunks.filter_map(|chunk| chunk.check(volume, &bytes)))
                 }
                 None => problems.push(Problem::Missing(object)),
             }

@@ -1,3 +1,5 @@
+//! What destroying deletes, refuses and leaves.
+
 use std::time::Duration;
 
 use tarn_format::{Head, ObjectId};
