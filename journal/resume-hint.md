@@ -47,7 +47,8 @@ that a 30 GB workspace would not have.
 
 **Bounds and decay.** A hint holds at most 16,384 chunks and 16 MiB, none over 256 KiB. A chunk is
 dropped by the third hint in a row that has not seen it read. A session that reads under 16 chunks,
-or would change under a sixteenth of the hint, saves nothing, so a storm makes no PUTs. The pause
+or would change under a sixteenth of the hint, saves nothing, so a storm makes no PUTs. Nor does one
+that reads under a sixteenth of it and under 128 chunks: three such glances used to erase it. The pause
 gathers for at most 2 s and keeps what has arrived.
 
 **What it costs.** Up to 16 MiB of storage, in which a deleted file's bytes can linger. A mount that
