@@ -14,7 +14,7 @@ a type of our own, and passes up the `Date` header, which gives an object's age 
 Only `404 NoSuchKey` means that an object is absent: a bare 404 may be a proxy's, and is retried.
 
 **It does not read profiles**, nor run `credential_process`. Keys in the environment are used as they
-are, with no file read and no task started. Everything else goes through `reqsign`'s standard chain,
+are, with no task started. Everything else goes through `reqsign`'s standard chain,
 in a task that renews at half of the remaining life and keeps the old keys while renewal fails, so
 that a swap of `head` never waits for a token service. We chose it over the AWS SDK's chain because it
 brings few dependencies and can use our HTTP client. Profiles, `credential_process` and container

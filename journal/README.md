@@ -1,0 +1,60 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, and what we guessed wrong.
+Entries say what was true when they were written; [the docs](../docs/architecture.md) say what is
+true now. With time for only three, read [carrying batches](carrying-batches.md),
+[racing commits](racing-commits.md) and [kernel caching](kernel-caching.md).
+
+Before any code, we read [what other systems did](prior-art.md).
+
+## Many writers, one tree
+
+| The question | The answer |
+| --- | --- |
+| [How do mounts hear of each other's changes?](star-topology.md) | Through the steward, down the same link as their leases. |
+| [How much does a lease cover?](lease-sizes.md) | Whatever its holder is not using. |
+| [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
+| [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
+| [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
+| [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
+
+## The wait for a close
+
+| The question | The answer |
+| --- | --- |
+| [What do we take from the S3 library?](s3-client.md) | Signing and parsing, but not its retries or its errors. |
+| [When is a slow request sent again?](hedging.md) | A quarter beyond the 90th percentile. |
+| [Can a close be quicker than the mean PUT?](racing-commits.md) | Yes, by sending copies and taking the first. |
+
+## The wait for a cold read
+
+| The question | The answer |
+| --- | --- |
+| [How is the index laid out?](index-layout.md) | Small blocks, in columns. |
+| [How much is fetched at a miss?](read-ahead.md) | More, the more of its neighbours have been read. |
+| [What can one resume tell the next?](resume-hint.md) | Copies of what it read, in order. |
+| [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
+| [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
+| [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |
+
+## The kernel
+
+| The question | The answer |
+| --- | --- |
+| [What may the kernel cache?](kernel-caching.md) | What can be withdrawn before its lease moves. |
+| [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
+
+## Running it
+
+| The question | The answer |
+| --- | --- |
+| [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
+| [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
+
+## How we know
+
+- The instruments: [the model](protocol-model.md), [the history checker](history-checker.md),
+  [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
+- The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
+  [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
+- [A second look](changed-tests.md) at every test that was changed after it failed.
