@@ -34,7 +34,7 @@ pub(crate) enum Greeting {
     Census,
 }
 
-/// A mount presents itself. It holds no lease but `kept`, and has no batch that is not durable.
+/// A mount presents itself. It holds no lease but `leases`, and has no batch that is not durable.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Join {
     /// Who it was until now, if anybody.
@@ -46,7 +46,9 @@ pub(crate) struct Join {
     pub(crate) number: u64,
     /// Its segments that it has not seen folded, so that nobody need read them back.
     pub(crate) segments: Vec<Stored>,
-    /// Keys that its kernel may still serve.
+    /// What it keeps from its last link.
+    pub(crate) leases: Vec<Lease>,
+    /// Keys that its kernel may still serve, though it may have given them up itself.
     pub(crate) kept: Vec<Key>,
     /// Why it will only read, for a census to show.
     pub(crate) lapse: Option<String>,
@@ -217,9 +219,17 @@ pub(crate) trait Message: Serialize + DeserializeOwned {
     }
 }
 
-impl Message for Greeting {}
 impl Message for bool {}
 impl Message for u32 {}
+
+impl Message for Greeting {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Join(join) => join.leases.iter().all(|lease| !lease.range.is_empty()),
+            _ => true,
+        }
+    }
+}
 
 impl Message for ToSteward {
     fn is_well_formed(&self) -> bool {

@@ -54,6 +54,10 @@ impl Holdings {
         true
     }
 
+    pub(super) fn leases(&self) -> impl Iterator<Item = Lease> {
+        self.held.iter().map(|(range, mode)| Lease { range: range.clone(), mode: *mode })
+    }
+
     pub(super) fn add(&mut self, Lease { range, mode }: Lease) {
         let stretches = match mode {
             Mode::Exclusive => vec![range],

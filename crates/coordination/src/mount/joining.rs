@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::WriterId;
+use tarn_format::{Epoch, WriterId};
 use tarn_host::Moment;
 
 use super::Shared;
-use super::holdings::Holdings;
 use super::session::Session;
 use super::state::{State, Writer};
+use crate::lease::Lease;
 use crate::message::{Heartbeat, Join, Sender, ToSteward, Welcome};
 
 /// A link on which a [`Join`] has been sent.
@@ -39,6 +39,11 @@ impl Shared {
         let (kept, forgetting) = self.with_state(|_| self.setup.kernel.forget_most());
         forgetting.await;
         self.with_state(|state| {
+            if let Some(writer) = state.writer.as_mut().filter(|_| state.is_leaving) {
+                // If it has asked to leave, its keys may have gone to others with no record of that.
+                writer.retained = None;
+            }
+            let leases = state.writer.as_mut().map(|writer| writer.leases_for(state.epoch));
             let lane = state.writer.as_ref().map(|writer| &writer.lane);
             let heartbeat =
                 Heartbeat { sent: state.now.0, in_use: state.is_in_use(), grants_settled: 0 };
@@ -48,6 +53,7 @@ impl Shared {
                 epoch: state.epoch,
                 number: link_number,
                 segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
+                leases: leases.unwrap_or_default(),
                 kept,
                 lapse: state.lapse.clone().filter(|_| !state.may_revive),
                 may_store: self.setup.may_store,
@@ -92,10 +98,11 @@ impl Shared {
         }
         state.session = Some(Session {
             sender,
+            epoch: welcome.epoch,
             hosts_steward: joining.hosts_steward,
             shares_lane: welcome.share_lane,
             has_asked_to_leave: false,
-            holdings: Holdings::default(),
+            holdings: writer.retained.take().map(|(_, holdings)| holdings).unwrap_or_default(),
             requests: BTreeMap::new(),
             recalls: Vec::new(),
             grants_seen: 0,
@@ -113,5 +120,17 @@ impl Shared {
         let index = state.view.index.clone();
         self.setup.host.spawn(async move { index.warm().await }.boxed());
         self.rearm.notify_one();
+    }
+}
+
+impl Writer {
+    /// The leases that it may bring to the steward of `epoch`.
+    ///
+    /// Those of one epoch never conflict, so a steward can rebuild its table from what the mounts
+    /// say. Older ones might: a steward grants shared leases on a sealed writer's keys before the
+    /// head records the seal, and if it dies then, that writer is still listed.
+    fn leases_for(&mut self, epoch: Epoch) -> Vec<Lease> {
+        self.retained.take_if(|(vouched_in, _)| vouched_in.0 + 1 < epoch.0);
+        self.retained.iter().flat_map(|(_, holdings)| holdings.leases()).collect()
     }
 }

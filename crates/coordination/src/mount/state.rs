@@ -1,7 +1,7 @@
 //! What a mount knows, and the three ways in which it can lose some of it.
 //!
-//! A broken link costs the leases. A sealed lane also costs the writer's id. A lapse also costs
-//! what was not yet durable, and so the right to write.
+//! A broken link costs its validity. A sealed lane also costs the leases and the writer's id. A
+//! lapse also costs what was not yet durable, and so the right to write.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Shared;
 use super::feed::Tap;
+use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use super::revival::Life;
@@ -80,6 +81,8 @@ pub(super) struct Writer {
     pub(super) inodes_created: u32,
     pub(super) outbox: Outbox,
     pub(super) lane: OwnLane,
+    /// Between two links: the leases that it held, and the epoch that last vouched for them.
+    pub(super) retained: Option<(Epoch, Holdings)>,
     /// The previews of each batch that not every mount has been shown.
     pub(super) unannounced: VecDeque<(u64, Vec<Preview>)>,
 }
@@ -92,6 +95,7 @@ impl Writer {
             inodes_created: 0,
             outbox: Outbox::new(id),
             lane: OwnLane::default(),
+            retained: None,
             unannounced: VecDeque::new(),
         }
     }
@@ -192,13 +196,16 @@ impl Shared {
         }
     }
 
-    /// Gives up the link and all leases. What is not durable now goes to this mount's own lane.
+    /// Gives up the link. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
         state.link_number += 1;
-        state.session = None;
-        if let Some(writer) = state.writer.as_mut().filter(|_| !self.setup.may_store) {
-            // It cannot store what it carries, and has made nothing that depends on it.
-            writer.outbox.abandon_carried();
+        if let (Some(session), Some(writer)) = (state.session.take(), &mut state.writer) {
+            if self.setup.may_store {
+                writer.retained = Some((session.epoch, session.holdings));
+            } else {
+                // It cannot store what it carries, so it gives up the leases that came with that.
+                writer.outbox.abandon_carried();
+            }
         }
         state.watches.clear();
         self.setup.kernel.set_validity(Moment::default());

@@ -77,7 +77,8 @@ impl Steward {
         writer: WriterId,
         Applicant { join, sender, mut receiver, is_host }: Applicant,
     ) -> Result<(), End> {
-        self.take_slots(writer, join.segments)?;
+        tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), "a mount has joined");
+self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, events, now) = (self.links_opened, self.events.clone(), self.now);
         let listener = Task::spawn(&self.setup.host, async move {
@@ -107,7 +108,7 @@ impl Steward {
         };
         let seat = peer.record.seat;
         // Only a writer that was listed all along has kept its leases all along.
-        self.table.reset(seat, if join.writer.is_some() { &join.kept } else { &[] });
+        self.table.reset(seat, &join.leases, if join.writer.is_some() { &join.kept } else { &[] });
         self.rounds.excuse(writer);
         Ok(())
     }

@@ -30,7 +30,7 @@ pub(crate) enum Succession {
 }
 
 impl Steward {
-    /// Every listed writer must now join, which gives up its leases, or be sealed.
+    /// Every listed writer must now join, and say which leases it holds, or be sealed.
     pub(super) fn begin_recovery(&mut self) {
         let succession = self.succession;
         let Head { members, .. } = self.committed.head.clone();
@@ -63,7 +63,8 @@ impl Steward {
     pub(super) fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.values().all(|peer| peer.accounted_for);
         if let Some(mut batches) = self.recovery.take_if(|_| is_complete) {
-            batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+            tracing::debug!(batches = batches.len(), "every lane is accounted for");
+batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(batches)?;
         }
         Ok(())

@@ -136,12 +136,15 @@ impl LeaseTable {
         self.must_review = true;
     }
 
-    /// Takes everything from `seat` but shared leases on `kept`.
-    pub(super) fn reset(&mut self, seat: Seat, kept: &[Key]) {
+    /// Takes everything from `seat` but `leases`, and shared leases on `kept`.
+    pub(super) fn reset(&mut self, seat: Seat, leases: &[Lease], kept: &[Key]) {
         self.cancel_requests(seat);
         self.grants.remove(&seat);
         self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
         self.update(&Key::everything(), |holders| holders.lowered(seat, None));
+        for Lease { range, mode } in leases {
+            self.update(range, |holders| holders.raised(seat, *mode));
+        }
         for key in kept {
             // Another writer can only have the key if the kernel's copy has long expired.
             self.update(&key.alone(), |holders| match holders.blocking(seat, Mode::Shared) {
