@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,6 +47,8 @@ pub(crate) struct Join {
     pub(crate) number: u64,
     /// Its segments that it has not seen folded, so that nobody need read them back.
     pub(crate) segments: Vec<Stored>,
+    /// `None` if its view may hold something that was lost.
+    pub(crate) progress: Option<Progress>,
     /// What it keeps from its last link.
     pub(crate) leases: Vec<Lease>,
     /// Keys that its kernel may still serve, though it may have given them up itself.
@@ -55,6 +58,15 @@ pub(crate) struct Join {
     /// False for a visitor.
     pub(crate) may_store: bool,
     pub(crate) heartbeat: Heartbeat,
+}
+
+/// How far a mount's view has got, so that it can be sent only the rest.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// It has the index of this revision of the head, or of a later one.
+    pub(crate) revision: u64,
+    /// The last batch of each writer that it has.
+    pub(crate) applied: BTreeMap<WriterId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,7 +186,7 @@ pub(crate) enum ToMount {
     Goodbye,
 }
 
-/// All that a mount needs to start afresh.
+/// All that a mount needs to catch up.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     pub(crate) epoch: Epoch,
@@ -182,7 +194,9 @@ pub(crate) struct Welcome {
     pub(crate) seat: Seat,
     pub(crate) manifest: Manifest,
     pub(crate) marks: Vec<Mark>,
-    /// The durable batches since `marks`, in order.
+    /// Whether the mount keeps its view. Otherwise it starts afresh from `manifest`.
+    pub(crate) keeps_view: bool,
+    /// The durable batches that it then lacks, in order.
     pub(crate) tail: Vec<DurableBatch>,
     pub(crate) previews: Vec<Preview>,
     pub(crate) roster: Roster,

@@ -1,9 +1,10 @@
-//! Presenting a mount to a steward, and starting afresh from its welcome.
+//! Presenting a mount to a steward, and catching up from its welcome.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::join;
 use tarn_format::{Epoch, WriterId};
 use tarn_host::Moment;
 
@@ -11,7 +12,8 @@ use super::Shared;
 use super::session::Session;
 use super::state::{State, Writer};
 use crate::lease::Lease;
-use crate::message::{Heartbeat, Join, Sender, ToSteward, Welcome};
+use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
+use crate::previews::Previews;
 
 /// A link on which a [`Join`] has been sent.
 pub(super) struct Joining {
@@ -23,7 +25,7 @@ pub(super) struct Joining {
 }
 
 impl Shared {
-    /// Waits until this mount can start afresh, and describes it. `reserved` is the id that it gave
+    /// Waits until all that this mount has is durable, and describes it. `reserved` is the id that it gave
     /// itself, if it took over as a newcomer.
     pub(super) async fn prepare_join(
         self: &Arc<Self>,
@@ -31,13 +33,14 @@ impl Shared {
         hosts_steward: bool,
         reserved: Option<WriterId>,
     ) -> (Join, Joining) {
-        self.with_state(|state| self.dispatch(state));
-        self.until(|state| {
+        let (kept, forgetting) = self.with_state(|state| {
+            self.dispatch(state);
+            self.setup.kernel.forget_most()
+        });
+        let storing = self.until(|state| {
             state.writer.as_ref().is_none_or(|writer| writer.outbox.is_empty()).then_some(())
-        })
-        .await;
-        let (kept, forgetting) = self.with_state(|_| self.setup.kernel.forget_most());
-        forgetting.await;
+        });
+        join(storing, forgetting).await;
         self.with_state(|state| {
             if let Some(writer) = state.writer.as_mut().filter(|_| state.is_leaving) {
                 // If it has asked to leave, its keys may have gone to others with no record of that.
@@ -53,6 +56,7 @@ impl Shared {
                 epoch: state.epoch,
                 number: link_number,
                 segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
+                progress: state.progress().filter(|_| self.setup.may_store),
                 leases: leases.unwrap_or_default(),
                 kept,
                 lapse: state.lapse.clone().filter(|_| !state.may_revive),
@@ -73,9 +77,12 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
-        // What was folded since the last link broke will never be published to this mount.
+        // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
-        state.view.reset(&welcome.manifest, &welcome.marks);
+        match welcome.keeps_view {
+            true => state.view.previews = Previews::default(),
+            false => state.view.reset(&welcome.manifest, &welcome.marks),
+        }
         welcome.tail.iter().for_each(|durable| state.view.apply_durable(durable));
         state.view.add_previews(welcome.previews);
 
@@ -120,6 +127,14 @@ impl Shared {
         let index = state.view.index.clone();
         self.setup.host.spawn(async move { index.warm().await }.boxed());
         self.rearm.notify_one();
+    }
+}
+
+impl State {
+    /// A writer with an empty outbox has only durable batches in its view.
+    fn progress(&self) -> Option<Progress> {
+        let (revision, _) = self.revision.filter(|_| self.writer.is_some())?;
+        Some(Progress { revision, applied: self.view.applied.clone() })
     }
 }
 

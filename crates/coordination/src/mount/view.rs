@@ -29,7 +29,7 @@ pub(super) struct View {
     pub(super) next: Option<NextIndex>,
     overlay: BTreeMap<Key, (Option<Bytes>, BatchId)>,
     /// The last batch of each writer that is in the view.
-    applied: BTreeMap<WriterId, u64>,
+    pub(super) applied: BTreeMap<WriterId, u64>,
     /// The highest stamp that has been seen or used.
     pub(super) stamp: u64,
     /// The chunks of batches that are not yet durable.

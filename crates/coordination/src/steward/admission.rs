@@ -1,6 +1,6 @@
 //! Letting mounts in: registering newcomers, and welcoming them and those that return.
 
-use tarn_format::{Member, Seat, WriterId};
+use tarn_format::{BatchId, DurableBatch, Member, Seat, WriterId};
 use tarn_host::Task;
 
 use super::peer::{Peer, PeerLink, Standing};
@@ -78,7 +78,7 @@ impl Steward {
         Applicant { join, sender, mut receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), "a mount has joined");
-self.take_slots(writer, join.segments)?;
+        self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, events, now) = (self.links_opened, self.events.clone(), self.now);
         let listener = Task::spawn(&self.setup.host, async move {
@@ -99,6 +99,7 @@ self.take_slots(writer, join.segments)?;
             recorded_in: peer.recorded_in,
             accounted_for: true,
             last_join: join.number,
+            progress: join.progress,
             link: Some(PeerLink { number, sender, _listener: listener }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
@@ -114,6 +115,14 @@ self.take_slots(writer, join.segments)?;
     }
 
     pub(super) fn welcome(&mut self, writer: WriterId) {
+        // Whatever has been folded since a mount last heard of the index can no longer be sent.
+        let progress = self.peer(writer).progress.take();
+        let progress = progress.filter(|progress| progress.revision >= self.index_revision);
+        let lacks = |durable: &&DurableBatch| {
+            let BatchId { writer, sequence } = durable.batch.id;
+            let last = progress.as_ref().and_then(|progress| progress.applied.get(&writer));
+            last.is_none_or(|last| sequence > *last)
+        };
         let head = &self.committed.head;
         let welcome = Welcome {
             epoch: head.epoch,
@@ -121,7 +130,8 @@ self.take_slots(writer, join.segments)?;
             seat: self.peers[&writer].record.seat,
             manifest: head.manifest.clone(),
             marks: head.members.iter().map(Mark::folded).collect(),
-            tail: self.ledger.tail().to_vec(),
+            keeps_view: progress.is_some(),
+            tail: self.ledger.tail().iter().filter(lacks).cloned().collect(),
             previews: self.previews.to_vec(),
             roster: self.roster(),
             share_lane: self.traffic.shares_lane(),

@@ -180,6 +180,7 @@ impl Steward {
         if let Some(Staged { batches, marks, .. }) =
             self.chores.staged.take_if(|staged| staged.revision <= head.revision)
         {
+            self.index_revision = head.revision;
             self.ledger.drop_folded(batches);
             self.broadcast(&ToMount::Folded { manifest: head.manifest.clone(), marks });
         }

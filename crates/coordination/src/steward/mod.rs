@@ -117,6 +117,8 @@ struct Steward {
 
     /// The head as the store has it. The next is built from the fields below.
     committed: Versioned,
+    /// Its index has been the same since this revision, at least.
+    index_revision: u64,
     next_writer: WriterId,
     peers: BTreeMap<WriterId, Peer>,
     manifest: Manifest,
@@ -197,6 +199,8 @@ impl Steward {
             reader,
             events,
             now,
+            // Taking over changed nothing but the steward.
+            index_revision: head.revision - 1,
             next_writer: head.next_writer,
             peers: BTreeMap::new(),
             manifest: head.manifest.clone(),

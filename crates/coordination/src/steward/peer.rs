@@ -10,7 +10,7 @@ use tarn_host::{Moment, Task};
 use super::handover::Candidacy;
 use super::offers::Burden;
 use crate::Timing;
-use crate::message::{Heartbeat, Message, Sender, ToMount};
+use crate::message::{Heartbeat, Message, Progress, Sender, ToMount};
 
 pub(super) struct Peer {
     /// Its entry in the next head.
@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub(super) accounted_for: bool,
     /// The number of its latest join.
     pub(super) last_join: u64,
+    /// What that join said of its view, until it is welcomed.
+    pub(super) progress: Option<Progress>,
     pub(super) link: Option<PeerLink>,
     /// Its latest heartbeat, and when that arrived.
     pub(super) heartbeat: Option<(Heartbeat, Moment)>,
@@ -87,6 +89,7 @@ impl Peer {
             recorded_in: 0,
             accounted_for: false,
             last_join: 0,
+            progress: None,
             link: None,
             heartbeat: None,
             heard_at: now,

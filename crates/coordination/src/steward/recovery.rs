@@ -64,7 +64,7 @@ impl Steward {
         let is_complete = self.peers.values().all(|peer| peer.accounted_for);
         if let Some(mut batches) = self.recovery.take_if(|_| is_complete) {
             tracing::debug!(batches = batches.len(), "every lane is accounted for");
-batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+            batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(batches)?;
         }
         Ok(())
