@@ -28,7 +28,7 @@ A paused steward gave 3.8 s twice, and once, between other changes, 6.5 s, which
 - After every machine lost power, a newcomer waited eight seconds and then stood aside for the dead:
   15.5 s. Having watched that long, it no longer stands aside.
 - A leaving steward named a successor that had lost the store, took the office back, and named it
-  again. It now picks another, and if there is none, just goes.
+  again. It now picks another, and [asks first](handover.md).
 - In a storm of 503s a steward was deposed, answered its summons, and was sealed a second later while
   still storing its batches. It now gets three seconds while the store is throttling.
 
@@ -38,5 +38,5 @@ bound to one epoch, and [the model](protocol-model.md) reproduces both.
 
 **Found only on separate machines.** A clean handover took up to 3.3 s. The leaving steward's mount
 must join its successor, and was spending 0.7 s asking a kernel that had already unmounted to forget
-its cache; the same race could stop the daemon with a failed assertion. With both mended it takes
-0.9 to 1.2 s at full load, which still misses the target of 0.3.
+its cache; the same race could stop the daemon with a failed assertion. With both mended it took
+0.9 to 1.2 s at full load. [The rest](handover.md) came later.

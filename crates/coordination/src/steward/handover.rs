@@ -31,7 +31,7 @@ impl Steward {
     pub(super) fn hand_over(&mut self) -> Result<(), End> {
         let willing = self.candidates().find(|peer| peer.candidacy == Candidacy::Willing);
         match willing.map(|peer| peer.record.writer) {
-            Some(_) if self.renewal.is_in_flight() => Ok(()),
+            Some(_) if self.renewal.is_in_flight() || self.must_fold_before_handover() => Ok(()),
             Some(_) if self.renewal.head_has_changed => {
                 self.record_promptly();
                 Ok(())

@@ -12,6 +12,8 @@ use crate::message::ToMount;
 
 /// Mounts tend to leave together. Hearing from them first saves handing over to each in turn.
 const FAREWELLS: Duration = Duration::from_millis(60);
+/// How long a handover waits for a fold, which may fail or be outrun.
+const TIDYING: Duration = Duration::from_secs(1);
 
 pub(super) struct Retirement {
     began: Moment,
@@ -25,6 +27,12 @@ enum Hint {
     Unsaved,
     Saving(#[expect(dead_code, reason = "held to keep it running")] Task),
     Saved(Option<Place>),
+}
+
+impl Retirement {
+    pub(super) fn may_tidy_up(&self, now: Moment) -> bool {
+        now - self.began < TIDYING
+    }
 }
 
 impl Steward {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{DurableBatch, Garbage};
+use tarn_format::{DurableBatch, Garbage, Member};
 use tarn_upkeep::Revision;
 
 use super::Finished;
@@ -15,6 +15,8 @@ use crate::steward::{Event, Steward};
 const UNFOLDED_AGE_MAX: Duration = Duration::from_secs(10);
 const UNFOLDED_SLOTS_MAX: u64 = 160;
 const UNFOLDED_BYTES_MAX: usize = 16 << 20;
+/// About a second of the shared lane.
+const HANDOVER_SLOTS_MAX: u64 = 40;
 /// A decoded key costs several times its stored size.
 const METADATA_WEIGHT: usize = 8;
 
@@ -25,15 +27,22 @@ impl Steward {
             .all(|peer| self.ledger.mark(peer.record.writer) == Mark::folded(&peer.record))
     }
 
+    /// Everybody waits while a successor is told of the unfolded slots, so there should be few.
+    pub(in crate::steward) fn must_fold_before_handover(&self) -> bool {
+        self.retirement.as_ref().is_some_and(|retirement| retirement.may_tidy_up(self.now))
+            && self.unfolded_slots() >= HANDOVER_SLOTS_MAX
+    }
+
+    fn unfolded_slots(&self) -> u64 {
+        let unfolded = |record: &Member| self.ledger.mark(record.writer).slot - record.folded_slot;
+        self.peers.values().map(|peer| unfolded(&peer.record)).sum()
+    }
+
     pub(super) fn fold_is_due(&mut self) -> bool {
         if self.is_all_folded() {
             return false;
         }
         let since = *self.chores.unfolded_since.get_or_insert(self.now);
-        let slots = self
-            .peers
-            .values()
-            .map(|peer| self.ledger.mark(peer.record.writer).slot - peer.record.folded_slot);
         let weight = |durable: &DurableBatch| {
             let chunk_bytes: usize =
                 durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
@@ -43,7 +52,8 @@ impl Steward {
             || self.peers.values().any(|peer| {
                 peer.standing == Standing::Ended && peer.record.end.is_some_and(|end| end.sealed)
             })
-            || slots.sum::<u64>() >= UNFOLDED_SLOTS_MAX
+            || self.unfolded_slots() >= UNFOLDED_SLOTS_MAX
+            || self.must_fold_before_handover()
             || self.ledger.tail().iter().map(weight).sum::<usize>() >= UNFOLDED_BYTES_MAX
     }
 
@@ -62,7 +72,7 @@ impl Steward {
     }
 
     pub(super) fn dismiss_folded_members(&mut self) {
-        let is_done = |record: &tarn_format::Member| {
+        let is_done = |record: &Member| {
             self.ledger.mark(record.writer) == Mark::folded(record)
                 && !self.offers.has_any_of(record.writer)
         };
