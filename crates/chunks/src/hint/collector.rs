@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use tarn_format::ChunkId;
 
 use super::recorder::Report;
@@ -29,6 +30,14 @@ impl Collector {
                 self.reads.entry(reporter).or_default().push(Entry { id, place, age: 0 });
             }
         }
+    }
+
+    /// All that it has been told, as reports for another collector.
+    pub(crate) fn into_reports(self) -> impl Iterator<Item = Bytes> {
+        self.reads.into_iter().map(|(reporter, entries)| {
+            let reads = entries.iter().map(|entry| (entry.id, entry.place)).collect();
+            Report { reporter, reads }.encode()
+        })
     }
 
     pub(crate) fn has_heard_enough(&self) -> bool {

@@ -16,6 +16,12 @@ pub(super) struct Report {
     pub(super) reads: Vec<(ChunkId, Place)>,
 }
 
+impl Report {
+    pub(super) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("reports serialise").into()
+    }
+}
+
 /// Records a mount's first reads. What it reads much later says little about a resume.
 pub(crate) struct Recorder {
     reporter: u64,
@@ -41,6 +47,6 @@ impl Recorder {
         let report =
             Report { reporter: self.reporter, reads: std::mem::take(&mut self.unreported) };
         (!report.reads.is_empty())
-            .then(|| postcard::to_stdvec(&report).expect("reports serialise").into())
+            .then(|| report.encode())
     }
 }

@@ -30,6 +30,11 @@ impl Reader {
         self.shared.collector.lock().note_report(&reads);
     }
 
+    /// On a mount that was steward: what it had noted, for its successor's `note_reads`.
+    pub fn take_noted_reads(&self) -> impl Iterator<Item = Bytes> + use<> {
+        std::mem::take(&mut *self.shared.collector.lock()).into_reports()
+    }
+
     /// On the steward: stores the hint for the next resume as `object`, unless `previous` is
     /// about as good or the store is failing or throttling.
     pub async fn save_hint(&self, object: ObjectId, previous: Option<Place>) -> Option<Place> {

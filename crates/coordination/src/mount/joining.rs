@@ -100,6 +100,9 @@ impl Shared {
         for (sequence, previews) in writer.unannounced.iter().cloned() {
             sender.send(&ToSteward::Announce { sequence, previews });
         }
+        if !joining.hosts_steward {
+            self.reader.take_noted_reads().for_each(|reads| sender.send(&ToSteward::Reads(reads)));
+        }
         if !state.collections.is_empty() {
             sender.send(&ToSteward::CollectGarbage);
         }

@@ -2,6 +2,7 @@
 
 mod churn;
 mod copies;
+mod hints;
 mod history;
 mod import;
 mod orphans;

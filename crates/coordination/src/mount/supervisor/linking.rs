@@ -12,7 +12,7 @@ use super::{Signal, Supervisor};
 use crate::head::{self, Swap, Versioned};
 use crate::message::{Greeting, Whereabouts, split};
 use crate::mount::Shared;
-use crate::mount::takeover::{self};
+use crate::mount::takeover;
 use crate::steward::{Applicant, StewardHandle, Succession, Term};
 use crate::{MountError, Timing};
 
