@@ -52,6 +52,6 @@ that reads under a sixteenth of it and under 128 chunks: three such glances used
 gathers for at most 2 s and keeps what has arrived.
 
 **What it costs.** Up to 16 MiB of storage, in which a deleted file's bytes can linger. A mount that
-crashes loses its unsent reports, and a steward that is not the last to leave loses those it had
-collected. Reads of large files are not hinted: in the main job they leave the cold test phase
+crashes loses its unsent reports, and a steward those it had collected; one that leaves passes them
+on. Reads of large files are not hinted: in the main job they leave the cold test phase
 0.15-0.45 s behind the warm one.

@@ -46,7 +46,6 @@ impl Recorder {
     pub(crate) fn take_report(&mut self) -> Option<Bytes> {
         let report =
             Report { reporter: self.reporter, reads: std::mem::take(&mut self.unreported) };
-        (!report.reads.is_empty())
-            .then(|| report.encode())
+        (!report.reads.is_empty()).then(|| report.encode())
     }
 }
