@@ -39,6 +39,9 @@ pub(crate) struct Load {
     /// Adds attributes, hard links, moves of directories, truncation, mappings and more.
     #[arg(long)]
     pub varied: bool,
+    /// Adds threads that all fight over the names of one directory.
+    #[arg(long)]
+    pub crowded: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -46,7 +49,8 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn flags(self) -> impl Iterator<Item = String> {
-        self.varied.then(|| "--varied".into()).into_iter().chain([format!("--pace={}", self.pace)])
+        let switches = [self.varied.then_some("--varied"), self.crowded.then_some("--crowded")];
+        switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
 }
 
@@ -156,6 +160,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
         if is_writer {
             steps.push(Workload::sharing);
         }
+    }
+    if load.crowded {
+        steps.extend([Workload::crowding as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

@@ -45,7 +45,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 12] = [
+pub(crate) const SHORT_SET: [&str; 13] = [
     "calm",
     "kills",
     "zombie",
@@ -58,6 +58,7 @@ pub(crate) const SHORT_SET: [&str; 12] = [
     "flags",
     "handovers",
     "imports",
+    "blackouts",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -68,7 +69,7 @@ const USUAL: Scenario = Scenario {
     rounds: 1,
     calm_seconds: 6,
     skewed_clocks: false,
-    load: Load { varied: false, pace: 0 },
+    load: Load { varied: false, crowded: false, pace: 0 },
     writer_flags: &[""],
     reader_flags: &[""],
     visitors: 0,
@@ -78,7 +79,7 @@ const USUAL: Scenario = Scenario {
 };
 
 const VARIED: Scenario = Scenario {
-    load: Load { varied: true, pace: 20 },
+    load: Load { varied: true, crowded: false, pace: 20 },
     must_test: &[
         Promise::Durable,
         Promise::Visible,
@@ -178,6 +179,16 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..VARIED
     },
     Scenario { name: "handovers", tracks: &[SHORT_HANDOVERS], calm_seconds: 5, ..VARIED },
+    Scenario { name: "blackouts", tracks: &[BLACKOUTS], rounds: 3, calm_seconds: 8, ..USUAL },
+    Scenario {
+        name: "crowds",
+        mounts: 6,
+        readers: 2,
+        load: Load { varied: false, crowded: true, pace: 0 },
+        tracks: &[&[Cleanup, Restart(Steward)]],
+        calm_seconds: 30,
+        ..USUAL
+    },
     Scenario {
         name: "imports",
         mounts: 1,
@@ -261,7 +272,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "full-load",
         mounts: 25,
-        load: Load { varied: true, pace: 100 },
+        load: Load { varied: true, crowded: false, pace: 100 },
         tracks: &[
             KILLS,
             SHORT_PAUSES,

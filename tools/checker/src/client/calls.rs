@@ -148,6 +148,10 @@ impl<'a> Caller<'a> {
                 let to = self.mount.join(to);
                 make_parent(&to)?;
                 let moved = fs::rename(path, &to).during("rename");
+                // A lapse can undo the mkdir, and then `ENOENT` says nothing about the source.
+                if moved.is_err() && !to.parent().is_some_and(Path::is_dir) {
+                    return moved.map(|()| Outcome::Done);
+                }
                 unless_absent(moved, |()| finish_names(&[path, &to], commit))
             }
             Action::BuildNest => nests::build(path, id),

@@ -62,6 +62,13 @@ impl Workload {
         self.rest(10);
     }
 
+    /// Every mount at once in one directory, where the kernel's locks meet the leases.
+    pub(super) fn crowding(&mut self, caller: &mut Caller) {
+        let (writing, ..) = self.choose_place();
+        self.churn_names(caller, &format!("crowd/generation{}", now() / SECOND / 2), writing);
+        self.rest(10);
+    }
+
     /// Multi-megabyte writes and reads, at about the same total rate for any number of nodes.
     pub(super) fn bulk(&mut self, caller: &mut Caller) {
         let path = format!("area{}/large", self.skewed(self.nodes.min(4)));

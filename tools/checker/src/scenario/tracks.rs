@@ -118,3 +118,8 @@ pub(super) const VISITS: &[Strike] = &[
     Handover(Leaver, Blow::Kill),
     Kill(Steward, Deleted),
 ];
+/// Everybody dies while the store is silent, so nothing that was still on its way can land.
+pub(super) const BLACKOUTS: &[Strike] = &[
+    Chain(&Outage("silent", 2), 1_000, &Kill(All, Deleted)),
+    Chain(&Outage("silent", 2), 1_000, &Kill(Any, Deleted)),
+];
