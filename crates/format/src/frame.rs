@@ -3,9 +3,12 @@
 //! The identity is not stored. A reader says what it expects, so intact bytes from the wrong
 //! file, offset, object or volume fail the check just as damaged ones do.
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{ChunkId, ObjectId, VolumeId};
 
@@ -15,6 +18,14 @@ pub const CONTENT_BYTES_MAX: usize = 64 << 20;
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const CHECKSUM_BYTES: usize = 8;
+
+thread_local! {
+    // Making one asks the processor what it can do. In a virtual machine that takes longer than
+    // compressing a small file.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(1).expect("1 is a valid level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// What a frame is expected to be.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -74,12 +85,13 @@ fn checksum(identity: Identity, covered: &[u8]) -> [u8; CHECKSUM_BYTES] {
 
 fn compress(content: &[u8]) -> Option<Vec<u8>> {
     const WORTHWHILE_BYTES_MIN: usize = 128;
-    (content.len() >= WORTHWHILE_BYTES_MIN).then(|| zstd::bulk::compress(content, 1).ok())?
+    (content.len() >= WORTHWHILE_BYTES_MIN)
+        .then(|| COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(content)).ok())?
 }
 
 fn decompress(body: &[u8]) -> Option<Bytes> {
     let length = usize::try_from(zstd::zstd_safe::get_frame_content_size(body).ok()??).ok()?;
     (length <= CONTENT_BYTES_MAX)
-        .then(|| zstd::bulk::decompress(body, length).ok())?
+        .then(|| DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(body, length)).ok())?
         .map(Into::into)
 }
