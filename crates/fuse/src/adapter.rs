@@ -10,7 +10,7 @@ mod xattrs;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, join};
@@ -23,6 +23,7 @@ use self::listing::Listing;
 pub(crate) use self::locks::Locking;
 use crate::cache::Cache;
 use crate::double_vision::Sightings;
+use crate::lingering::Lingering;
 use crate::lock_owners::LockOwners;
 use crate::meter::{Meter, Operation};
 use crate::moves::Moves;
@@ -37,6 +38,7 @@ pub(crate) struct Adapter {
     pub(crate) own_calls: OwnCalls,
     notifier: Arc<Notifier>,
     runtime: tokio::runtime::Handle,
+    lingering: Lingering,
     nodes: Arc<Nodes>,
     moves: Moves,
     pub(crate) sightings: Sightings,
@@ -65,6 +67,7 @@ impl Adapter {
             cache,
             notifier,
             runtime: tokio::runtime::Handle::current(),
+            lingering: Lingering::new(),
             files: Mutex::default(),
             listings: Mutex::default(),
             lock_owners: LockOwners::default(),
@@ -78,18 +81,36 @@ impl Adapter {
         join(self.cache.follow_receipts(), self.sightings.sweep()).await;
     }
 
-    /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.
-    /// Handing it to another thread would triple the cost of a cache hit.
+    /// Starts `request`, and lingers if that was enough to answer it.
     pub(crate) fn run(
         &'static self,
         operation: Operation,
         request: impl Future<Output = ()> + Send + 'static,
     ) {
+        if self.start(operation, request).is_ready() {
+            self.linger();
+        }
+    }
+
+    /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.
+    /// Handing it to another thread would triple the cost of a cache hit.
+    pub(crate) fn start(
+        &'static self,
+        operation: Operation,
+        request: impl Future<Output = ()> + Send + 'static,
+    ) -> Poll<()> {
         let _entered = self.runtime.enter();
         let stopwatch = self.meter.start(operation);
         let mut request = Box::pin(request);
-        if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+        let progress = request.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        if progress.is_pending() {
             self.runtime.spawn(request.map(|()| drop(stopwatch)));
         }
+        progress
+    }
+
+    /// The last thing to do for a request that has been answered. It may hold the thread for long.
+    pub(crate) fn linger(&self) {
+        self.lingering.linger(self.notifier.device());
     }
 }

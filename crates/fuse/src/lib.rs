@@ -8,6 +8,7 @@ mod adapter;
 mod cache;
 mod convert;
 mod double_vision;
+mod lingering;
 mod lock_owners;
 mod meter;
 mod mount;

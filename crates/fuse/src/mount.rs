@@ -20,7 +20,7 @@ use crate::requests::Requests;
 use crate::sentinel;
 
 /// Threads that read requests, and answer those that need no waiting.
-/// The kernel wakes them in rotation, so each one more makes a lone caller slower.
+/// One of them serves a lone caller, while the other stands by: see [`crate::lingering`].
 const DISPATCH_THREADS: usize = 2;
 
 /// How a mount appears to the kernel.

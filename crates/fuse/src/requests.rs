@@ -58,6 +58,13 @@ impl Requests {
         self.adapter().run(operation, async move { reply.send(work.await) });
     }
 
+    /// Nobody waits for a release, so its reply does not wait for the work.
+    fn acknowledge(&self, reply: ReplyEmpty, release: impl Future<Output = ()> + Send + 'static) {
+        let _ = self.adapter().start(Operation::Release, release);
+        reply.ok();
+        self.adapter().linger();
+    }
+
     fn make(&self, parent: INodeNo, name: &OsStr, node: NewNode, reply: ReplyEntry) {
         let name = owned(name);
         self.answer(Operation::Create, reply, |adapter| async move {
@@ -121,6 +128,12 @@ impl Filesystem for Requests {
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
         self.adapter().forget(Ino(ino.0), lookups);
+        self.adapter().linger();
+    }
+
+    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
+        nodes.iter().for_each(|node| self.adapter().forget(Ino(node.ino().0), node.nlookup()));
+        self.adapter().linger();
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -379,8 +392,7 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.adapter().run(Operation::Release, self.adapter().release(Handle(handle.0)));
-        reply.ok();
+        self.acknowledge(reply, self.adapter().release(Handle(handle.0)));
     }
 
     fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -420,8 +432,7 @@ impl Filesystem for Requests {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.adapter().run(Operation::Release, self.adapter().release_directory(Handle(handle.0)));
-        reply.ok();
+        self.acknowledge(reply, self.adapter().release_directory(Handle(handle.0)));
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {

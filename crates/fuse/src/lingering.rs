@@ -1,0 +1,161 @@
+//! Keeps a dispatch thread awake for a moment after a reply, since the next request is often near.
+//!
+//! Waking a sleeping thread costs several times what most requests do, above all in a virtual
+//! machine, and one system call can be five requests in a row. So one thread polls for the next,
+//! provided that a processor is free anyway and that polling has lately paid. The other keeps out of
+//! the kernel's queue meanwhile, or every caller would pay to wake it for nothing.
+
+use std::fs::File;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+/// Time for a caller to wake, do a little work and call again.
+const PATIENCE: Duration = Duration::from_micros(150);
+/// After this many requests in a row have been caught by polling, one thread is enough.
+const STREAK: u32 = 16;
+/// How often the thread that stands by checks that the other is keeping up.
+const NAP: Duration = Duration::from_millis(1);
+/// After polling in vain time and again, it is tried after one reply in two to this power.
+const MISSES_MAX: u32 = 7;
+/// How long a count of the machine's running threads is believed.
+const CENSUS_LIFE: Duration = Duration::from_millis(5);
+
+pub(crate) struct Lingering {
+    /// Held by the thread that is polling.
+    poller: Mutex<(Record, Processors)>,
+    /// Held by the thread that is standing by.
+    standby: Mutex<()>,
+    /// How often a thread has run out of requests and begun to poll.
+    polls: AtomicU64,
+}
+
+/// How polling has fared. Each miss in a row skips more replies, but the one that ends a burst none.
+#[derive(Default)]
+struct Record {
+    hits: u32,
+    misses: u32,
+    skips_left: u32,
+}
+
+/// Whether the machine has a processor that nobody wants.
+struct Processors {
+    count: usize,
+    load: Option<File>,
+    census: Option<(Instant, bool)>,
+}
+
+impl Lingering {
+    pub(crate) fn new() -> Self {
+        let count = thread::available_parallelism().map_or(1, usize::from);
+        let processors = Processors { count, load: File::open("/proc/loadavg").ok(), census: None };
+        let poller = Mutex::new((Record::default(), processors));
+        Self { poller, standby: Mutex::default(), polls: AtomicU64::new(0) }
+    }
+
+    /// Returns when the calling thread, which has answered its request, should read `device` again.
+    pub(crate) fn linger(&self, device: BorrowedFd<'_>) {
+        let Some(mut poller) = self.poller.try_lock() else { return };
+        let ((record, processors), began) = (&mut *poller, Instant::now());
+        if record.skips() || !processors.has_spare(began) || has_request(device) {
+            return;
+        }
+        if record.hits >= STREAK
+            && let Some(_standby) = self.standby.try_lock()
+        {
+            drop(poller);
+            return self.stand_by();
+        }
+        self.polls.fetch_add(1, Ordering::Relaxed);
+        while !has_request(device) {
+            if began.elapsed() > PATIENCE {
+                return record.note_miss();
+            }
+        }
+        record.note_hit();
+    }
+
+    /// Sleeps until the other thread has had a slow request, or a backlog, or has gone to sleep.
+    fn stand_by(&self) {
+        loop {
+            let polls = self.polls.load(Ordering::Relaxed);
+            thread::sleep(NAP);
+            if polls == self.polls.load(Ordering::Relaxed) {
+                return self.poller.lock().0.hits = 0;
+            }
+        }
+    }
+}
+
+impl Record {
+    fn skips(&mut self) -> bool {
+        self.skips_left.checked_sub(1).inspect(|left| self.skips_left = *left).is_some()
+    }
+
+    fn note_hit(&mut self) {
+        *self = Self { hits: self.hits.saturating_add(1), ..Self::default() };
+    }
+
+    fn note_miss(&mut self) {
+        let skips_left = (1 << self.misses) - 1;
+        *self = Self { hits: 0, misses: MISSES_MAX.min(self.misses + 1), skips_left };
+    }
+}
+
+impl Processors {
+    fn has_spare(&mut self, now: Instant) -> bool {
+        let census = self.census.filter(|(taken, _)| now - *taken < CENSUS_LIFE);
+        // This thread is one of them, and so by now is its caller.
+        let take = || (now, self.running().is_some_and(|running| running <= self.count));
+        self.census.insert(census.unwrap_or_else(take)).1
+    }
+
+    /// How many threads are on a processor or waiting for one: the 3 in `0.20 0.18 0.12 3/80 11206`.
+    fn running(&self) -> Option<usize> {
+        let mut line = [0; 128];
+        let length = self.load.as_ref()?.read_at(&mut line, 0).ok()?;
+        str::from_utf8(&line[..length]).ok()?.split([' ', '/']).nth(3)?.parse().ok()
+    }
+}
+
+/// Also true once the connection has ended, which the next read reports.
+fn has_request(device: BorrowedFd<'_>) -> bool {
+    poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn polling_in_vain_becomes_rare_and_one_hit_restores_it() {
+        let mut record = Record::default();
+        let mut polls_in = |replies, outcome: fn(&mut Record)| {
+            (0..replies)
+                .filter(|_| (!record.skips()).then(|| outcome(&mut record)).is_some())
+                .count()
+        };
+        assert_eq!(polls_in(2, Record::note_miss), 2);
+        assert!(polls_in(10_000, Record::note_miss) < 100);
+        assert!(polls_in(10_000, Record::note_hit) > 9_800);
+    }
+
+    #[test]
+    fn no_processor_is_spare_when_threads_are_queueing_or_cannot_be_counted() {
+        let has_spare = |load: &str| {
+            let mut file = tempfile::tempfile().unwrap();
+            file.write_all(load.as_bytes()).unwrap();
+            Processors { count: 8, load: Some(file), census: None }.has_spare(Instant::now())
+        };
+        assert!(has_spare("31.20 9.18 0.12 8/800 11206\n"));
+        assert!(!has_spare("0.20 0.18 0.12 9/800 11206\n"));
+        assert!(!has_spare(""));
+    }
+}
