@@ -20,7 +20,7 @@ use crate::lru::Lru;
 use crate::peers::{self, Peers};
 use crate::read_ahead::{Advice, ReadAhead, is_large};
 use crate::sources::Sources;
-use crate::span::{SPAN_BYTES, Stretch};
+use crate::span::Stretch;
 use crate::tasks::Tasks;
 use crate::{CacheConfig, Counters, Peer, ReadError};
 
@@ -161,8 +161,15 @@ impl Reader {
 
     /// Caches the whole body of an object that this mount has just stored or fetched.
     pub fn remember(&self, object: ObjectId, body: Bytes) {
-        let end = body.len() as u64 / SPAN_BYTES + 1;
-        self.shared.fetcher.keep(Stretch { object, start: 0, end }, &body);
+        self.shared.fetcher.keep(Stretch::whole(object, &body), &body);
+    }
+
+    /// The same, without pushing anything out of memory.
+    pub fn remember_on_disk(&self, object: ObjectId, body: Bytes) {
+        if let Some(disk) = &self.shared.fetcher.disk {
+            let stretch = Stretch::whole(object, &body);
+            disk.write(stretch, &stretch.split(&body));
+        }
     }
 
     /// Empties the caches in memory. The one on disk stays.

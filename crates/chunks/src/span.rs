@@ -27,6 +27,11 @@ pub(crate) struct Stretch {
 }
 
 impl Stretch {
+    /// All of an object with this body, including the short span that marks its end.
+    pub(crate) fn whole(object: ObjectId, body: &[u8]) -> Self {
+        Self { object, start: 0, end: body.len() as u64 / SPAN_BYTES + 1 }
+    }
+
     /// The spans that hold a frame.
     pub(crate) fn covering(place: Place) -> Self {
         let Range { start, end } = place.range();

@@ -22,7 +22,10 @@ use crate::staged::Staged;
 use crate::{Errno, Filesystem, Result};
 
 const PACK_BYTES: usize = 4 << 20;
-const UPLOADS_AT_ONCE: usize = 12;
+/// A pack takes about a tenth of a second, so this sets the rate of a large write, and its memory.
+const UPLOADS_AT_ONCE: usize = 20;
+/// A file's later packs are cached on disk alone, which leaves room for those in flight.
+const PACKS_KEPT_IN_MEMORY: usize = 4;
 /// A file spills when it has this much in memory.
 const FILE_MEMORY_MAX: usize = 8 << 20;
 /// Once all files together have this much, each spills much sooner.
@@ -111,7 +114,8 @@ impl Filesystem {
         }
         for (pack, chunks) in names.into_iter().zip(packs).filter(|(_, chunks)| !chunks.is_empty())
         {
-            let upload = self.spiller.start(pack, chunks).await;
+            let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
+            let upload = self.spiller.start(pack, chunks, is_streaming).await;
             file.staged.lock().uploads.push(upload);
         }
         Ok(())
@@ -137,7 +141,7 @@ impl Spiller {
         bytes
     }
 
-    async fn start(&self, pack: ObjectId, chunks: Vec<Arc<Spilled>>) -> Upload {
+    async fn start(&self, pack: ObjectId, chunks: Vec<Arc<Spilled>>, is_streaming: bool) -> Upload {
         let permit = self.uploads.clone().acquire_owned().await;
         let (store, reader, (done, stored)) =
             (self.store.clone(), self.reader.clone(), oneshot::channel());
@@ -146,7 +150,10 @@ impl Spiller {
             match store.create(&pack.to_string(), body.clone(), Urgency::Foreground).await {
                 Ok(Created::Won) => {
                     let size = body.len() as u64;
-                    reader.remember(pack, body);
+                    match is_streaming {
+                        true => reader.remember_on_disk(pack, body),
+                        false => reader.remember(pack, body),
+                    }
                     for (chunk, place) in chunks.iter().zip(places) {
                         *chunk.bytes.lock() = SpilledBytes::Encoded(ChunkSource::Stored(place));
                     }
