@@ -18,7 +18,7 @@ pub(crate) struct Mount {
     pub(crate) epoch: u8,
     pub(crate) session: Option<Session>,
     /// What it held when its last link ended.
-    pub(crate) retained: Retained,
+    retained: Retained,
     /// The index from which a visitor answers while it has no steward.
     pub(crate) vigil: Option<Image>,
     stamp: u8,
@@ -48,6 +48,8 @@ pub(crate) enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Session {
     epoch: u8,
+    /// The last index that it was told of.
+    index: Batches,
     pub(crate) view: Image,
     pub(crate) is_valid: bool,
     pub(crate) leases: [Mode; KEYS_MAX],
@@ -56,11 +58,13 @@ pub(crate) struct Session {
     pub(crate) secrets: Batches,
 }
 
-/// Leases that a mount will declare when it joins, and the epoch whose steward last knew of them.
+/// What a mount brings from one session to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Retained {
-    pub(crate) leases: [Mode; KEYS_MAX],
+struct Retained {
     epoch: u8,
+    leases: [Mode; KEYS_MAX],
+    /// Its view, and the index that it had.
+    progress: Option<(Image, Batches)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -143,14 +147,15 @@ impl Mount {
     }
 
     pub(crate) fn end_session(&mut self, env: &Environment) {
-        let Some(Session { leases, epoch, .. }) = self.session.take() else { return };
-        let has_left = self.stage == Stage::Leaving && env.obeys(Rule::DeclareNothingAfterLeaving);
-        let only_visits = self.is_visitor && env.obeys(Rule::VisitorsDeclareNothing);
+        let Some(Session { leases, epoch, view, index, .. }) = self.session.take() else { return };
+        self.retained = Retained { epoch, leases, progress: Some((view, index)) };
         if self.is_visitor {
-            (self.outbox, self.carried_after_leaving) = Default::default();
+            (self.outbox, self.carried_after_leaving, self.retained.progress) = Default::default();
         }
-        if !has_left && !only_visits && leases != [Mode::None; KEYS_MAX] {
-            self.retained = Retained { leases, epoch };
+        if (self.stage == Stage::Leaving && env.obeys(Rule::DeclareNothingAfterLeaving))
+            || (self.is_visitor && env.obeys(Rule::VisitorsDeclareNothing))
+        {
+            self.retained.leases = Default::default();
         }
     }
 
@@ -183,14 +188,8 @@ impl Mount {
 
     pub(crate) fn handle(&mut self, env: &mut Environment, message: ToMount) {
         match message {
-            ToMount::Welcome { view, tail } => {
-                if self.stage == Stage::Registering {
-                    self.stage = Stage::Working;
-                }
-                let (epoch, leases) = (self.epoch, std::mem::take(&mut self.retained).leases);
-                self.session = Some(Session { epoch, view, leases, ..Session::default() });
-                self.see(env, tail);
-            }
+            ToMount::Welcome { view, index } => self.handle_welcome(env, view, index),
+            ToMount::Folded(index) => self.session().index = index,
             ToMount::Renewed => self.session().is_valid = true,
             ToMount::Grant { key, mode } => {
                 let session = self.session();
@@ -210,6 +209,21 @@ impl Mount {
                 self.note_durable(env, batches);
             }
         }
+    }
+
+    /// In the code it is the steward that compares the indexes, and it sends only what is needed.
+    fn handle_welcome(&mut self, env: &Environment, published: Image, index: Batches) {
+        if self.stage == Stage::Registering {
+            self.stage = Stage::Working;
+        }
+        let Retained { leases, progress, .. } = std::mem::take(&mut self.retained);
+        let is_current = |(_, known): &(Image, Batches)| {
+            *known == index || !env.obeys(Rule::KeepViewOnlyOnSameIndex)
+        };
+        let view = progress.filter(is_current).map_or(published, |(view, _)| view);
+        self.session =
+            Some(Session { epoch: self.epoch, index, view, leases, ..Session::default() });
+        self.see(env, published.batches - index);
     }
 
     fn see(&mut self, env: &Environment, batches: Batches) {

@@ -54,8 +54,9 @@ pub(crate) enum ToSteward {
 pub(crate) enum ToMount {
     Welcome {
         view: Image,
-        tail: Batches,
+        index: Batches,
     },
+    Folded(Batches),
     /// Validity until this term ends.
     Renewed,
     Grant {

@@ -54,6 +54,8 @@ pub enum Rule {
     DeclareOnlyRecentLeases,
     /// It declares none once its mount has asked to leave.
     DeclareNothingAfterLeaving,
+    /// A mount keeps its view across a link only if nothing has been folded meanwhile.
+    KeepViewOnlyOnSameIndex,
 
     /// A visitor declares none at all: it drops what it carries, and may be ended unawares.
     VisitorsDeclareNothing,

@@ -225,6 +225,13 @@ pub static SCENARIOS: &[Scenario] = &[
         },
         milestones: &[GrantCrossesRelease],
     },
+    // A mount is away while batches are published, and perhaps folded.
+    Scenario {
+        name: "catching-up",
+        is_large: false,
+        bounds: Bounds { takeovers: 1, folds: 1, breaks: 1, slow_links: SECOND, ..CALM },
+        milestones: &[WorkResumedAfterTakeover],
+    },
     // A mount misses a whole epoch, whose steward seals it but never gets to record that.
     Scenario {
         name: "old-leases",

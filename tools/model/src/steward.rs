@@ -100,7 +100,10 @@ impl Steward {
 
     pub(crate) fn learn_of_swap(&mut self, env: &mut Environment) {
         let Swap { head, was_sent_this_term } = self.in_flight.take().expect("it sent a swap");
-        self.committed = head;
+        if std::mem::replace(&mut self.committed, head).index != head.index {
+            let folded = ToMount::Folded(head.index.batches);
+            (0..MOUNTS_MAX).for_each(|writer| self.tell(env, writer, folded));
+        }
         // A second renewal within one term would tell nobody anything.
         if !self.has_authority {
             self.has_authority = was_sent_this_term || !env.obeys(Rule::CountAuthorityFromSending);

@@ -52,6 +52,7 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         RefuseOvertakenJoins => ("late-joins", Exclusive),
         DeclareOnlyRecentLeases => ("old-leases", Exclusive),
         DeclareNothingAfterLeaving => ("handover", Exclusive),
+        KeepViewOnlyOnSameIndex => ("catching-up", Ordered),
         VisitorsDeclareNothing => ("visit", Exclusive),
         WaitOutVisitors => ("visit", Fresh),
         KeepVigilOnlyIfClosed => ("vigil", Fresh),

@@ -155,8 +155,8 @@ impl Steward {
 
     fn welcome(&mut self, env: &mut Environment, writer: MountId) {
         self.peer(writer).standing = Standing::Present;
-        let tail = self.published.batches - self.committed.index.batches;
-        self.tell(env, writer, ToMount::Welcome { view: self.published, tail });
+        let index = self.committed.index.batches;
+        self.tell(env, writer, ToMount::Welcome { view: self.published, index });
         self.renew(env, writer);
     }
 
