@@ -122,14 +122,19 @@ impl Mount {
     /// Makes everything durable, and gives back the leases. Nothing may be cached above any more.
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
-        let is_steward = self.shared.with_state(|state| {
+        let deadline = self.shared.with_state(|state| {
             state.is_leaving = true;
             self.shared.dispatch(state);
-            state.session.as_ref().is_some_and(|session| session.hosts_steward)
+            match &state.session {
+                Some(session) if session.hosts_steward => CLOSE_DEADLINE,
+                _ if self.shared.setup.may_store => LEAVE_DEADLINE,
+                // A visitor cannot replace a dead steward, and others may be slow to.
+                _ => Timing::VALIDITY,
+            }
         });
         self.shared.signal(Signal::Starving);
         let left = self.shared.until(|state| state.writer.is_none().then_some(()));
-        if timeout(if is_steward { CLOSE_DEADLINE } else { LEAVE_DEADLINE }, left).await.is_err() {
+        if timeout(deadline, left).await.is_err() {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
         }
         saved

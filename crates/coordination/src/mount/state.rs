@@ -30,7 +30,7 @@ const VALIDITY_LOW: Duration = Duration::from_millis(1400);
 /// How long the steward has to renew the head for a mount that was idle.
 const WAKING: Duration = Duration::from_millis(400);
 /// A lease this old has missed even an idle steward's renewals.
-const LEASE_AGE_HIGH: Duration = Duration::from_secs(10);
+pub(super) const LEASE_AGE_HIGH: Duration = Duration::from_secs(10);
 
 pub(super) struct State {
     /// The time when the lock was taken.

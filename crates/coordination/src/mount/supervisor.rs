@@ -231,9 +231,7 @@ impl Supervisor {
             (Some(succession), _) if shared.setup.may_store => {
                 self.replace_sighted(succession).await
             }
-            (Some(succession), _)
-                if self.is_mounting() && self.trouble().nobody_took_over(now, succession) =>
-            {
+            (Some(_), _) if self.is_mounting() && self.trouble().nobody_took_over(now) => {
                 self.fail(MountError::Unrecovered)
             }
             (None, Some(steward)) if is_unreachable && self.is_mounting() => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tarn_format::{Epoch, Head, Steward, WriterId};
 use tarn_host::Moment;
 
-use super::state::State;
+use super::state::{LEASE_AGE_HIGH, State};
 use crate::Timing;
 use crate::head::Versioned;
 use crate::steward::{Succession, enrol};
@@ -96,12 +96,14 @@ impl Trouble {
     }
 
     /// For a visitor, which has grounds to take over but cannot: whether any writer would have.
-    pub(super) fn nobody_took_over(&self, now: Moment, succession: Succession) -> bool {
-        let answering_since = self.store_failed_at.unwrap_or_default();
+    /// An idle one is the last to notice.
+    pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
+        let takeover = Timing::PATIENCE + Timing::RENEWAL;
         let has_stood = |seen: &Sighting| {
-            now - seen.first_seen.max(answering_since) > Timing::PATIENCE + Timing::VALIDITY
+            (now - seen.first_seen).max(seen.age.unwrap_or_default()) > LEASE_AGE_HIGH + takeover
         };
-        succession == Succession::Abandonment || self.sighting.as_ref().is_some_and(has_stood)
+        self.sighting.as_ref().is_some_and(has_stood)
+            && self.store_failed_at.is_none_or(|failed_at| now - failed_at > takeover)
     }
 
     /// One renewal proves nothing: a steward may die with a swap on its way.

@@ -112,3 +112,15 @@ fn a_store_that_turns_most_requests_away_costs_no_mount_its_lease() {
         assert_eq!((upset, wrong), (None, None), "{}seed {seed}", outcome.transcript());
     }
 }
+
+#[test]
+fn visitors_come_and_go_while_idle_writers_have_yet_to_notice_a_dead_steward() {
+    Scenario::new()
+        .with(|plan| {
+            (plan.mounts, plan.visitors, plan.aftermath) = (2, 1, Duration::from_secs(15));
+            (plan.workload.rest, plan.workload.rest_max_ms) = (1.0, 400_000);
+        })
+        .strike(6000, Steward, PowerLoss, 30_000)
+        .strike(6000, Visitor, Leave, 0)
+        .reaches(&["could not say goodbye", "joined the volume epoch=2"]);
+}
