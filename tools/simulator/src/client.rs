@@ -245,7 +245,8 @@ impl Client {
                 filesystem.remove_directory(*parent, name.as_bytes()).await.map(done)
             }
             Call::Rename(from, to, mode) => {
-                filesystem.rename(borrow(from), borrow(to), *mode, |_| true).await.map(done)
+                let rename = filesystem.rename(borrow(from), borrow(to), *mode, |_| true);
+                self.kernel.moving([from, to], rename).await.map(done)
             }
             Call::SetMode(ino, mode) => {
                 let changes = AttributeChanges { mode: Some(*mode), ..Default::default() };

@@ -1,6 +1,7 @@
 //! Tests that script each call themselves.
 
 mod commits;
+mod handovers;
 mod operations;
 mod orphans;
 mod seals;

@@ -14,7 +14,7 @@ use tarn_fs::KernelCache;
 use tarn_host::{HostRef, Moment};
 
 use crate::dice::Dice;
-use crate::history::{Answer, Call};
+use crate::history::{Answer, Call, Name};
 
 const TIME_TO_LIVE: Duration = Duration::from_secs(1);
 
@@ -31,6 +31,8 @@ struct State {
     validity: Moment,
     withdrawals: u64,
     answers: BTreeMap<Key, (Call, Answer, Moment)>,
+    /// The names of renames under way, to either of which the kernel may carry a cached entry.
+    moving: Vec<Key>,
 }
 
 impl Kernel {
@@ -64,12 +66,19 @@ impl Kernel {
         chosen.map(|(call, answer, _)| (call.clone(), answer.clone()))
     }
 
+    /// Runs a rename, whose names count as cached even before the mount has leases on them.
+    pub(crate) async fn moving<T>(&self, names: [&Name; 2], rename: impl Future<Output = T>) -> T {
+        let keys = names.map(entry_key);
+        self.state.lock().moving.extend(keys.clone().into_iter().filter(|_| self.is_enabled));
+        let outcome = rename.await;
+        self.state.lock().moving.retain(|key| !keys.contains(key));
+        outcome
+    }
+
     /// The kernel knows what its own programs have changed.
     pub(crate) fn note_change(&self, call: &Call) {
         let answers = &mut self.state.lock().answers;
-        let mut drop_name = |name: &crate::history::Name| {
-            answers.remove(&Key::new(name.0, Part::Entry(name.1.as_bytes())));
-        };
+        let mut drop_name = |name| _ = answers.remove(&entry_key(name));
         match call {
             Call::Unlink(name) | Call::RemoveDirectory(name) => drop_name(name),
             Call::Rename(from, to, _) => [from, to].into_iter().for_each(drop_name),
@@ -126,17 +135,23 @@ impl KernelCache for Kernel {
     }
 
     fn forget_most(&self) -> (Vec<Key>, BoxFuture<'static, ()>) {
-        let (names, attributes) = self.live().answers.keys().cloned().partition(is_name);
+        let (mut names, attributes): (Vec<_>, _) =
+            self.live().answers.keys().cloned().partition(is_name);
+        names.extend_from_slice(&self.state.lock().moving);
         (names, self.withdraw(attributes))
     }
 }
 
 fn key_of(call: &Call) -> Option<Key> {
     match call {
-        Call::Lookup((parent, name)) => Some(Key::new(*parent, Part::Entry(name.as_bytes()))),
+        Call::Lookup(name) => Some(entry_key(name)),
         Call::Stat(ino) => Some(Key::first_of(*ino)),
         _ => None,
     }
+}
+
+fn entry_key((parent, name): &Name) -> Key {
+    Key::new(*parent, Part::Entry(name.as_bytes()))
 }
 
 fn is_name(key: &Key) -> bool {
