@@ -143,10 +143,14 @@ impl LeaseTable {
         self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
         self.update(&Key::everything(), |holders| holders.lowered(seat, None));
         for Lease { range, mode } in leases {
-            self.update(range, |holders| holders.raised(seat, *mode));
+            // Leases never conflict with each other, so any holder in the way has only kept the key.
+            self.update(range, |holders| match holders.blocking(seat, *mode) {
+                0 => holders.raised(seat, *mode),
+                _ => Holders::default().raised(seat, *mode),
+            });
         }
         for key in kept {
-            // Another writer can only have the key if the kernel's copy has long expired.
+            // Another writer can only have the key if the kernel has no copy after all.
             self.update(&key.alone(), |holders| match holders.blocking(seat, Mode::Shared) {
                 0 => holders.raised(seat, Mode::Shared),
                 _ => holders,
