@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use super::{assert_sound, make_file, mount};
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Plan, chronicle};
 
@@ -48,4 +49,29 @@ fn a_name_that_a_kernel_may_have_cached_does_not_weaken_a_lease_on_it() {
     });
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "{}", outcome.transcript());
+}
+
+/// A waiter keeps its lease on a file's locks through a hasty takeover. The holder has been sealed,
+/// but does not know, and may go on believing in its lock for as long as its validity lasts.
+#[test]
+fn a_sealed_mounts_lock_is_not_taken_under_a_lease_that_was_kept() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (holder, waiter) = (mount(world).await, mount(world).await);
+        let ino = make_file(&holder, "file").await;
+        let file = holder.open(ino, false).await.unwrap();
+        waiter.call(Call::Stat(ino)).await.unwrap();
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        let takeover = async {
+            sleep(Duration::from_millis(300)).await;
+            chronicle::record(holder.process.id, Fact::Harmed);
+            world.switch.cut(Cut { process: holder.process.id, kind: CutKind::HalfOpen });
+            world.bucket.outages.lock().push((Some(holder.process.id), Outage::Silent));
+            mount(world).await
+        };
+        join(waiter.call(Call::Lock(ino, 2)), takeover).await.0.unwrap();
+        let _ = holder.sync(file, 0).await;
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("sealing a mount's lane: it is gone"), 1);
 }
