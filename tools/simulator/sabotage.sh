@@ -99,4 +99,5 @@ without "fix for latent seals" coordination 's/self.probe_lane(state);//'
 without "fix for previews under a carried change" coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for kept names" coordination 's/_ => Holders::default().raised(seat, \*mode)/_ => holders.raised(seat, *mode)/'
 without "fix for impatient visitors" coordination 's/> LEASE_AGE_HIGH + takeover/> LEASE_AGE_HIGH * 0/'
+without "fix for the locks of strays" coordination 's/!is_member && self.roster.has_strays/false/'
 exit $missed

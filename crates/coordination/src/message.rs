@@ -20,7 +20,7 @@ use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::Preview;
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -216,6 +216,8 @@ pub(crate) struct Mark {
 pub(crate) struct Roster {
     pub(crate) steward: WriterId,
     pub(crate) members: Vec<(WriterId, String)>,
+    /// Whether others, who have been sealed, may not know that yet and still rely on their locks.
+    pub(crate) has_strays: bool,
 }
 
 pub(crate) trait Message: Serialize + DeserializeOwned {

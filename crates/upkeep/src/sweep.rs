@@ -127,8 +127,10 @@ impl Upkeep {
     }
 }
 
+/// A sealed writer may rely on its locks for as long as it has validity.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    locks.iter().all(|lock| head.live_members().all(|member| member.writer != lock.writer))
+    !head.stray_validity
+        && locks.iter().all(|lock| head.live_members().all(|member| member.writer != lock.writer))
 }
 
 impl Swept {

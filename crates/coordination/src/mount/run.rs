@@ -29,8 +29,14 @@ const PINS_MAX: usize = 3;
 enum Lack {
     Validity,
     Room,
+    /// That the validity of sealed mounts has run out.
+    Quiet,
     Blocks(Box<(Index, Miss)>, Generation),
-    Grant { request: u64, granted: oneshot::Receiver<()>, continues: bool },
+    Grant {
+        request: u64,
+        granted: oneshot::Receiver<()>,
+        continues: bool,
+    },
 }
 
 /// Keeps a mount in use for as long as an operation waits.
@@ -74,6 +80,9 @@ impl Mount {
             }
             match lack {
                 Lack::Validity => shared.wait_for_steward(look, State::is_valid).await?,
+                Lack::Quiet => {
+                    shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
+                }
                 Lack::Room => shared.until(|state| state.has_room().then_some(())).await,
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
@@ -168,6 +177,8 @@ impl Shared {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
             Err(Lack::Room)
+        } else if effects.awaits_strays {
+            Err(Lack::Quiet)
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
         } else if effects.is_damaged {

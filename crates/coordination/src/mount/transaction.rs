@@ -50,6 +50,7 @@ pub struct Transaction<'a> {
 pub(super) struct Effects {
     pub(super) leases: Vec<Lease>,
     pub(super) lacks_lease: bool,
+    pub(super) awaits_strays: bool,
     pub(super) miss: Option<Miss>,
     pub(super) is_damaged: bool,
     pub(super) writes: bool,
@@ -171,8 +172,12 @@ impl Transaction<'_> {
     /// Succeeds only if this attempt is the one that counts. An operation calls it after its last
     /// read or write, before changing anything outside the transaction, and must then return `Ok`.
     pub fn confirm(&self) -> Result<(), Incomplete> {
-        let Effects { lacks_lease, writes, .. } = self.effects;
-        if lacks_lease || (writes && !self.may_write) { Err(Incomplete(())) } else { Ok(()) }
+        let Effects { lacks_lease, awaits_strays, writes, .. } = self.effects;
+        if lacks_lease || awaits_strays || (writes && !self.may_write) {
+            Err(Incomplete(()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Confirms the attempt, and takes a stake in this mount's right to write.
@@ -198,9 +203,11 @@ impl Transaction<'_> {
         self.writer.seat
     }
 
-    /// Whether `writer`'s locks still count.
-    pub fn is_member(&self, writer: WriterId) -> bool {
-        self.roster.members.iter().any(|(member, _)| *member == writer)
+    /// Whether `writer`'s locks still count. If it may be a stray, the attempt waits for it.
+    pub fn is_member(&mut self, writer: WriterId) -> bool {
+        let is_member = self.roster.members.iter().any(|(member, _)| *member == writer);
+        self.effects.awaits_strays |= !is_member && self.roster.has_strays;
+        is_member
     }
 
     /// The mount's present life.

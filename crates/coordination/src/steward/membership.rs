@@ -37,6 +37,10 @@ impl Steward {
         }
         self.register_newcomers()?;
         self.advance_recovery()?;
+        let has_strays = self.now < self.strays_until;
+        if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
+            self.broadcast(&ToMount::Roster(self.roster()));
+        }
         let revision = self.committed.head.revision;
         let writers: Vec<_> = self.peers.keys().copied().collect();
         for writer in writers {
@@ -68,6 +72,7 @@ impl Steward {
             members: counted
                 .map(|peer| (peer.record.writer, peer.record.address.clone()))
                 .collect(),
+            has_strays: self.has_strays,
         }
     }
 

@@ -136,6 +136,8 @@ struct Steward {
     inherited_validity: Moment,
     /// Until then, mounts that this steward never met may answer from cache.
     strays_until: Moment,
+    /// What the roster last said of that.
+    has_strays: bool,
     /// The revision that records the seals made in recovery.
     recovery_revision: u64,
 
@@ -217,6 +219,7 @@ impl Steward {
             } else {
                 Moment::default()
             },
+            has_strays: false,
             recovery_revision: 0,
             table: LeaseTable::default(),
             ledger: Ledger::default(),
