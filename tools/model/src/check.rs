@@ -33,22 +33,26 @@ pub struct Counterexample {
 struct Protocol {
     scenario: &'static Scenario,
     removed_rule: Option<Rule>,
+    promises: Vec<Promise>,
     /// For each of the scenario's milestones.
     reached: Vec<AtomicBool>,
 }
 
-const PROMISES: [Promise; 5] =
-    [Promise::Durable, Promise::Fresh, Promise::Ordered, Promise::Fenced, Promise::Exclusive];
 const SAFE: &str = "every promise holds";
 const THOROUGH: &str = "every milestone has been reached";
 
-/// Searches `scenario` until a promise breaks or no state is left.
+/// Searches `scenario` until one of `promises` breaks or no state is left.
 ///
 /// With a rule removed it goes breadth first, for a short counterexample. Otherwise it goes depth
 /// first, which needs far less memory.
-pub fn check(scenario: &'static Scenario, removed_rule: Option<Rule>, threads: usize) -> Outcome {
+pub fn check(
+    scenario: &'static Scenario,
+    removed_rule: Option<Rule>,
+    promises: &[Promise],
+    threads: usize,
+) -> Outcome {
     let reached = scenario.milestones.iter().map(|_| AtomicBool::new(false)).collect();
-    let protocol = Protocol { scenario, removed_rule, reached };
+    let protocol = Protocol { scenario, removed_rule, promises: promises.into(), reached };
     let checker = protocol.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     match removed_rule {
         Some(_) => outcome(checker.spawn_bfs().join()),
@@ -58,7 +62,10 @@ pub fn check(scenario: &'static Scenario, removed_rule: Option<Rule>, threads: u
 
 fn outcome(checker: impl Checker<Protocol>) -> Outcome {
     let counterexample = checker.discovery(SAFE).map(|path| Counterexample {
-        promise: broken_promise(path.last_state()).expect("that is why it was reported"),
+        promise: checker
+            .model()
+            .broken_promise(path.last_state())
+            .expect("that is why it was reported"),
         steps: path.into_actions().iter().map(|action| format!("{action:?}")).collect(),
     });
     let Protocol { scenario, reached, .. } = checker.model();
@@ -72,11 +79,11 @@ fn outcome(checker: impl Checker<Protocol>) -> Outcome {
     }
 }
 
-fn broken_promise(world: &World) -> Option<Promise> {
-    PROMISES.into_iter().find(|promise| !promise.holds_in(world))
-}
-
 impl Protocol {
+    fn broken_promise(&self, world: &World) -> Option<Promise> {
+        self.promises.iter().copied().find(|promise| !promise.holds_in(world))
+    }
+
     /// True in the state that reaches the last milestone. One property for each would go on being
     /// evaluated, and would copy its path in every state where it held.
     fn note_milestones(&self, world: &World) -> bool {
@@ -102,7 +109,7 @@ impl Model for Protocol {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         // The search ends only between blocks of states, and would report the last that it saw.
-        if broken_promise(world).is_none() {
+        if self.broken_promise(world).is_none() {
             world.possible_actions(actions);
         }
     }
@@ -115,7 +122,9 @@ impl Model for Protocol {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFE, |_, world| broken_promise(world).is_none()),
+            Property::always(SAFE, |protocol: &Self, world| {
+                protocol.broken_promise(world).is_none()
+            }),
             Property::sometimes(THOROUGH, Self::note_milestones),
         ]
     }

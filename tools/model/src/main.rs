@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
 use clap::builder::PossibleValuesParser;
-use tarn_model::{Counterexample, Outcome, Rule, SCENARIOS, check};
+use clap::{Parser, ValueEnum};
+use tarn_model::{Counterexample, Outcome, Promise, Rule, SCENARIOS, check};
 
 /// Checks a model of Tarn's protocol exhaustively. Fails on a broken promise or a missed milestone.
 #[derive(Parser)]
@@ -19,6 +19,9 @@ struct Args {
     /// Remove a rule, and see what breaks
     #[arg(long, value_name = "RULE")]
     without: Option<Rule>,
+    /// Check only this promise
+    #[arg(long)]
+    promise: Option<Promise>,
     /// How many threads search
     #[arg(long, default_value_t = 4)]
     threads: usize,
@@ -30,11 +33,12 @@ fn main() -> ExitCode {
         true => scenario.is_large == args.large,
         false => args.scenarios.iter().any(|name| name == scenario.name),
     });
+    let promises = args.promise.as_ref().map_or(Promise::value_variants(), std::slice::from_ref);
     let mut status = ExitCode::SUCCESS;
     for scenario in chosen {
         let began = Instant::now();
         let Outcome { states, transitions, counterexample, missed } =
-            check(scenario, args.without, args.threads);
+            check(scenario, args.without, promises, args.threads);
         let (name, seconds) = (scenario.name, began.elapsed().as_secs());
         println!("{name}: {states} states, {transitions} transitions, {seconds} s");
         if let Some(Counterexample { promise, steps }) = counterexample {

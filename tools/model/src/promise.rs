@@ -3,10 +3,11 @@
 use crate::KEYS_MAX;
 use crate::history::Image;
 use crate::network::Mode;
+use crate::steward::Steward;
 use crate::world::World;
 
 /// A safety property.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Promise {
     /// If every mount died now, the store alone would give back every acknowledged batch.
     Durable,
@@ -15,7 +16,7 @@ pub enum Promise {
     /// No batch is applied without what it was built on, or over a write that it had not seen:
     /// not in a recovery, nor in the steward's ledger, nor in the view of a mount that may answer.
     Ordered,
-    /// A mount whose locks have been given away never works again under the same id.
+    /// A mount whose locks may be given away has no validity, and never works again under its id.
     Fenced,
     /// The steward never has one mount down as writing a key that another holds.
     Exclusive,
@@ -49,7 +50,10 @@ impl Promise {
             Self::Fenced => world.mounts.iter().all(|mount| {
                 let host = env.links[mount.id].as_ref().filter(|link| link.is_attended);
                 let steward = host.and_then(|link| world.stewards[link.host].as_ref());
-                !env.locks_broken[mount.id] || steward.is_none_or(|it| it.is_deposed(env))
+                let may_lose_locks = |it: &Steward| it.disregards_locks_of(env, mount.id);
+                let is_robbed = world.stewards.iter().flatten().any(may_lose_locks);
+                (!is_robbed || mount.serving().is_none())
+                    && (!env.locks_broken[mount.id] || steward.is_none_or(|it| it.is_deposed(env)))
             }),
         }
     }

@@ -76,6 +76,8 @@ pub enum Rule {
     WaitOutSealedMount,
     /// A new steward that has sealed anybody lets nobody write until the old validity has run out.
     WaitOutStrays,
+    /// Nor does it let anybody disregard the locks of those that it sealed.
+    LeaveStraysTheirLocks,
     /// The head says when a sealed mount may still be valid, so that a successor waits too.
     RecordStrayValidity,
 }

@@ -6,7 +6,7 @@ use tarn_model::{Promise, Rule, SCENARIOS, Scenario, check};
 #[test]
 fn every_small_scenario_keeps_the_promises_and_reaches_its_milestones() {
     for scenario in SCENARIOS.iter().filter(|scenario| !scenario.is_large) {
-        let outcome = check(scenario, None, 4);
+        let outcome = check(scenario, None, Promise::value_variants(), 4);
         assert!(outcome.counterexample.is_none(), "{}: {outcome:#?}", scenario.name);
         assert_eq!(outcome.missed, [], "{}", scenario.name);
     }
@@ -18,12 +18,12 @@ fn removing_any_rule_breaks_a_promise() {
         let (name, promise) = consequence(rule);
         let scenario = Scenario::named(name).filter(|scenario| !scenario.is_large).unwrap();
         // One thread finds the same counterexample every time.
-        let broken = check(scenario, Some(rule), 1).counterexample.map(|found| found.promise);
-        assert_eq!(broken, Some(promise), "without {rule:?}, in {name}");
+        let broken = check(scenario, Some(rule), &[promise], 1).counterexample;
+        assert!(broken.is_some(), "{promise:?} holds without {rule:?}, in {name}");
     }
 }
 
-/// Where to look, and what breaks first.
+/// Where to look, and the promise that it is for.
 fn consequence(rule: Rule) -> (&'static str, Promise) {
     use Promise::*;
     use Rule::*;
@@ -43,17 +43,17 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         StoreWhatIsCarried => ("leases", Ordered),
         IgnoreCopies => ("leases", Ordered),
         StayListedWhileOnOffer => ("eviction", Durable),
-        CrossedGrantsStand => ("leases", Exclusive),
-        FlushBeforeJoining => ("leases", Ordered),
-        AccountForEveryLane => ("takeover", Exclusive),
+        CrossedGrantsStand => ("leases", Fresh),
+        FlushBeforeJoining => ("leases", Fresh),
+        AccountForEveryLane => ("takeover", Fresh),
         RecoverInStampOrder => ("takeover", Ordered),
-        ShunOlderEpochs => ("rivals", Exclusive),
-        RefuseJoinsOfOtherEpochs => ("late-joins", Exclusive),
-        RefuseOvertakenJoins => ("late-joins", Exclusive),
+        ShunOlderEpochs => ("rivals", Fresh),
+        RefuseJoinsOfOtherEpochs => ("late-joins", Fresh),
+        RefuseOvertakenJoins => ("late-joins", Fresh),
         DeclareOnlyRecentLeases => ("old-leases", Exclusive),
         DeclareNothingAfterLeaving => ("handover", Exclusive),
         KeepViewOnlyOnSameIndex => ("catching-up", Ordered),
-        VisitorsDeclareNothing => ("visit", Exclusive),
+        VisitorsDeclareNothing => ("visit", Fresh),
         WaitOutVisitors => ("visit", Fresh),
         KeepVigilOnlyIfClosed => ("vigil", Fresh),
         LookAtHeadForEveryCall => ("vigil", Fresh),
@@ -62,6 +62,7 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         CountValidityFromAsking => ("clocks", Fresh),
         WaitOutSealedMount => ("eviction", Fresh),
         WaitOutStrays => ("takeover", Fresh),
+        LeaveStraysTheirLocks => ("takeover", Fenced),
         RecordStrayValidity => ("strays", Fresh),
     }
 }

@@ -42,6 +42,15 @@ impl Steward {
             .any(|standing| self.is(writer, standing))
     }
 
+    /// Whether its mounts may take over `writer`'s locks, with a lease that they hold already.
+    pub(crate) fn disregards_locks_of(&self, env: &Environment, writer: MountId) -> bool {
+        let is_off_roster = self.peers[writer].is_none() || self.is(writer, Standing::Ended);
+        is_off_roster
+            && self.recovery.is_none()
+            && !self.is_deposed(env)
+            && (!self.has_strays || !env.obeys(Rule::LeaveStraysTheirLocks))
+    }
+
     /// A join gives up the leases that it does not declare, and accounts for its lane.
     pub(crate) fn attach(&mut self, env: &mut Environment, join: &Join) {
         let writer = join.writer;
