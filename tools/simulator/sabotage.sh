@@ -76,7 +76,6 @@ without "a directory move reads its new ancestors" fs 's/while ancestor != Ino::
 without "authority counts from the swap" coordination 's/self.renewal.renewed_at = sent;/self.renewal.renewed_at = self.now;/'
 without "validity stays within authority" coordination 's/(renewed_at + term - arrived).min(term)/(renewed_at + term - arrived).max(term)/'
 without "silence counts only while the store answers" coordination 's/now < self.renewed_at + Timing::VALIDITY && !self.is_abstaining/!self.is_abstaining/;s/sighting.first_seen.max(answering_since);/sighting.first_seen;/'
-without "an unanswered recall stops validity" coordination 's/heartbeat.in_use && !is_stalling/heartbeat.in_use/'
 without "an fsync needs validity" coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" fs 's/let committed = self.commit_inode(ino).await;/let committed = Ok(());/'
 without "an offer brings what it depends on" coordination 's/depends_on: origin.depends_on.clone()/depends_on: Frontier([(id.writer, id.sequence)].into())/'

@@ -25,6 +25,7 @@ pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
     filesystem: Filesystem,
     kernel: Kernel,
+    async_close: bool,
     /// The files that are being edited or read. One program at a time does either, because the
     /// history does not describe staged writes.
     claimed: Arc<Mutex<BTreeSet<Ino>>>,
@@ -52,9 +53,14 @@ pub(crate) struct File {
 }
 
 impl Client {
-    pub(crate) fn new(process: Arc<Process>, filesystem: Filesystem, kernel: Kernel) -> Self {
+    pub(crate) fn new(
+        process: Arc<Process>,
+        filesystem: Filesystem,
+        kernel: Kernel,
+        async_close: bool,
+    ) -> Self {
         let (claimed, directories, staging) = Default::default();
-        Self { process, filesystem, kernel, claimed, directories, staging }
+        Self { process, filesystem, kernel, async_close, claimed, directories, staging }
     }
 
     /// Whether an inode that has been looked up is a directory.
@@ -106,6 +112,7 @@ impl Client {
 
     /// The wait that ends a close, which answers for the mount's changes `before` a position.
     pub(crate) async fn settle(&self, file: File, before: usize) -> Result<()> {
+        let before = if self.async_close { 0 } else { before };
         let settle =
             async move |client: Self| client.filesystem.settle(file.handle).await.map(done);
         self.submit(Call::Settle(Cover { opened: file.opened, before }), settle).await.map(drop)

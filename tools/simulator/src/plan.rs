@@ -63,6 +63,8 @@ pub struct Plan {
     pub kernel_caches: bool,
     /// Whether a mount that has lapsed may write again.
     pub rejoins: bool,
+    /// Whether a close returns without waiting for the store.
+    pub async_close: bool,
     /// The size of each mount's cache of objects.
     pub cache_bytes: u64,
 }
@@ -103,6 +105,7 @@ impl Plan {
             network_delay_max_ms: 2,
             kernel_caches: true,
             rejoins: false,
+            async_close: false,
             cache_bytes: 96 << 20,
         }
     }
@@ -144,6 +147,7 @@ impl Plan {
             kernel_caches: dice.chance(0.6),
             rejoins: dice.chance(0.3),
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
+            async_close: dice.chance(0.1),
         };
         if mounts >= 2 && dice.chance(0.25) { plan.with_rush() } else { plan }
     }

@@ -122,7 +122,7 @@ impl World {
         };
         tracing::info!("process {} mounts at {} as a {:?}", process.id, node.address, node.role);
         let (rejoin, read_only) = (self.plan.rejoins, node.role == Role::Visitor);
-        let options = Options { rejoin, read_only, ..Options::default() };
+        let options = Options { rejoin, read_only, async_close: self.plan.async_close };
         let began = chronicle::position();
         let mounted = process.run(Filesystem::mount(setup, options)).await?;
         // Nobody can mount while the store is down.
@@ -131,7 +131,9 @@ impl World {
             let returned = Returned { call: Call::Mount, answer, began, batch: None };
             chronicle::record(process.id, Fact::Returned(returned));
         }
-        let client = mounted.map(|filesystem| Client::new(process.clone(), filesystem, kernel));
+        let client = mounted.map(|filesystem| {
+            Client::new(process.clone(), filesystem, kernel, options.async_close)
+        });
         *node.client.lock() = client.as_ref().ok().cloned();
         Some(client)
     }

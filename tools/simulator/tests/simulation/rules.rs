@@ -120,6 +120,7 @@ fn validity_counts_from_when_it_was_asked_for() {
 fn silence_counts_only_while_the_store_answers() {
     Scenario::new()
         .strike(2000, All, StoreDown(Outage::Silent), 10_000)
+        .never(&["sealing a mount's lane", DEPOSED])
         .reaches(&["cannot read the head"]);
 }
 

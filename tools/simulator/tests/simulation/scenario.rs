@@ -34,6 +34,16 @@ impl Scenario {
         self.with(|plan| plan.strikes.push(Strike { at, target, fault, duration }))
     }
 
+    /// No run may log any of `upsets`.
+    pub(crate) fn never(self, upsets: &[&str]) -> Self {
+        for seed in 0..SEEDS {
+            let outcome = run(&self.0, seed);
+            let upset = upsets.iter().find(|words| outcome.mentions(words) > 0);
+            assert_eq!(upset, None, "{}seed {seed}", outcome.transcript());
+        }
+        self
+    }
+
     /// Every run must keep every promise, and some run must log all of `evidence`.
     pub(crate) fn reaches(self, evidence: &[&str]) {
         let mut was_reached = false;
