@@ -113,7 +113,8 @@ impl Plan {
     /// The plan that `seed` stands for.
     pub fn from_seed(seed: u64) -> Self {
         let dice = Dice::new(!seed);
-        let mounts = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]);
+        let mounts =
+            if dice.chance(0.01) { 25 } else { dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
         let span_ms = dice.pick(&[500, 3000, 3000, 8000, 8000, 25_000]);
         let mut strikes = strikes(&dice, span_ms);
         if dice.chance(0.25) {

@@ -108,3 +108,22 @@ fn the_head_passes_on_validity_that_a_sealed_mount_may_still_have() {
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("this mount is now the steward epoch=3"), 1);
 }
+
+/// With nothing to store it would not meet its seal, so it must ask a steward.
+#[test]
+fn a_sealed_mounts_fsync_fails_even_on_a_clean_file() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (waiter, holder) = (mount(world).await, mount(world).await);
+        let ino = make_file(&holder, "file").await;
+        let file = holder.open(ino, true).await.unwrap();
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(&holder).await.unwrap();
+        chronicle::record(holder.process.id, Fact::Harmed);
+        world.switch.cut(Cut { process: holder.process.id, kind: CutKind::Both });
+        world.bucket.outages.lock().push((Some(holder.process.id), Outage::Silent));
+        waiter.call(Call::Lock(ino, 2)).await.unwrap();
+        assert!(!holder.has_lapsed());
+        holder.sync(file, 0).await.unwrap_err();
+    });
+    assert_sound(&outcome);
+}
