@@ -3,6 +3,7 @@
 mod audit;
 mod history;
 mod layout;
+mod machine;
 mod operations;
 mod plot;
 mod report;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
 use self::history::History;
+use self::machine::Meter;
 use self::schedule::Rates;
 use self::worker::Worker;
 use crate::crew::Meeting;
@@ -54,9 +56,15 @@ pub(crate) struct Options {
     /// Let it happen to the steward instead of the last mount.
     #[arg(long, requires = "event")]
     steward: bool,
-    /// For how many seconds a paused mount is stopped.
+    /// For how many seconds a mount is paused or cut off.
     #[arg(long, default_value_t = 10.0)]
     pause: f64,
+    /// The shell command that cuts a mount off. It runs on that mount's host.
+    #[arg(long, value_name = "COMMAND", required_if_eq("event", "cut"), requires = "mend_with")]
+    cut_with: Option<String>,
+    /// The shell command that ends the cut.
+    #[arg(long, value_name = "COMMAND", requires = "cut_with")]
+    mend_with: Option<String>,
     /// Draw the last run's latency over time in this SVG file.
     #[arg(long)]
     plot: Option<PathBuf>,
@@ -78,6 +86,8 @@ enum Event {
     Kill,
     /// SIGSTOP, and later SIGCONT.
     Pause,
+    /// --cut-with, and later --mend-with.
+    Cut,
     /// It finishes its operations and unmounts.
     Leave,
     /// It mounts only then.
@@ -95,7 +105,7 @@ impl Options {
 
     /// Whether the worker may fail, and lose what it had not yet made durable.
     fn is_victim(&self, worker: usize) -> bool {
-        matches!(self.event_of(worker), Some(Event::Kill | Event::Pause))
+        matches!(self.event_of(worker), Some(Event::Kill | Event::Pause | Event::Cut))
     }
 }
 
@@ -133,6 +143,7 @@ fn run_once(
     hosts.wait()?;
     let (timeline, round_trip) = (Timeline::start(), round_trip.now());
     let (traffic, cpu_before) = (testbed.traffic(&volume)?, own_and_store_cpu(testbed)?);
+    let meter = Meter::start()?;
     let histories = std::thread::scope(|scope| {
         if let Some(mut raw_put) = raw_put {
             let running = move || timeline.now() < options.seconds;
@@ -142,12 +153,14 @@ fn run_once(
         }
         parallel::all(&workers, |worker| worker.work(timeline, load))
     })?;
+    let usage = meter.stop()?;
     let (seconds, traffic) = (timeline.now(), testbed.traffic_since(&volume, traffic)?);
     let cpu = own_and_store_cpu(testbed)?.into_iter().zip(cpu_before);
     for (name, (now, before)) in ["generator", "store"].iter().zip(cpu) {
         column.add(&format!("processor of the {name}"), "cores", (now - before) / seconds);
     }
     let everything = hosts.gather(&(histories, round_trip))?;
+    let machines = hosts.gather(&usage)?;
     parallel::all(&workers, |worker| worker.detach())?;
     hosts.wait()?;
     if !leads {
@@ -160,6 +173,7 @@ fn run_once(
     let samples = report::survivors_samples(options, &histories);
     report::latencies(&column, options, &samples);
     report::costs(&column, options, &histories, traffic, seconds);
+    machine::report(&column, &machines);
     if let Some(path) = &options.plot {
         plot::draw(path, options, &samples)?;
     }

@@ -1,6 +1,7 @@
 //! One mount's part in the run: starting its operations on time, and meeting its event.
 
 use std::ops::Range;
+use std::process::Command;
 use std::sync::Arc;
 use std::thread;
 
@@ -11,6 +12,7 @@ use rustix::process::Signal;
 use super::history::History;
 use super::operations::Operator;
 use super::{Event, Options, layout, schedule};
+use crate::process::output;
 use crate::testbed::{Mount, Testbed, Volume};
 use crate::timeline::Timeline;
 
@@ -47,7 +49,7 @@ impl<'a> Worker<'a> {
                 active.start = timeline.now();
             }
             Some(Event::Kill | Event::Leave) => active.end = event_time,
-            Some(Event::Pause) | None => {}
+            Some(Event::Pause | Event::Cut) | None => {}
         }
         let cpu_before = self.cpu_seconds();
         let mut history = thread::scope(|scope| {
@@ -107,19 +109,26 @@ impl<'a> Worker<'a> {
     }
 
     fn suffer(&self, timeline: Timeline, event: Option<Event>) -> Result<()> {
-        let (start, pause) = (self.options.event_time(), self.options.pause);
-        let signals: &[_] = match event {
-            Some(Event::Kill) => &[(start, Signal::KILL)],
-            Some(Event::Pause) => &[(start, Signal::STOP), (start + pause, Signal::CONT)],
-            _ => &[],
-        };
-        for &(moment, signal) in signals {
+        let Options { pause, cut_with, mend_with, .. } = self.options;
+        let start = self.options.event_time();
+        let signal = |moment, signal| {
             timeline.sleep_until(moment);
             let mount = self.mount.lock();
             let daemon = mount.as_ref().and_then(|mount| mount.daemon.as_ref());
-            daemon.context("this target has no process to signal")?.signal(signal)?;
+            daemon.context("this target has no process to signal")?.signal(signal)
+        };
+        let run = |moment, command: &Option<String>| {
+            timeline.sleep_until(moment);
+            output(Command::new("sh").arg("-c").args(command)).map(drop)
+        };
+        match event {
+            Some(Event::Kill) => signal(start, Signal::KILL),
+            Some(Event::Pause) => {
+                signal(start, Signal::STOP).and(signal(start + pause, Signal::CONT))
+            }
+            Some(Event::Cut) => run(start, cut_with).and(run(start + pause, mend_with)),
+            Some(Event::Leave | Event::Join) | None => Ok(()),
         }
-        Ok(())
     }
 
     fn cpu_seconds(&self) -> Option<f64> {

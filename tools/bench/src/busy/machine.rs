@@ -1,0 +1,91 @@
+//! How hard each host worked as a whole, which tells a limit of the filesystem from one of the rig.
+
+use std::fs;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::figures::Column;
+
+const NAP: Duration = Duration::from_millis(10);
+
+/// What one host did during a run.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Usage {
+    busy_percent: f64,
+    /// On its busiest interface.
+    sent_mb_per_second: f64,
+    /// The most by which a thread that only sleeps woke late: the host itself stood still.
+    freeze_ms: f64,
+}
+
+pub(super) struct Meter {
+    started: Instant,
+    before: Counters,
+    sleeper: JoinHandle<Duration>,
+    running: mpsc::Sender<()>,
+}
+
+struct Counters {
+    ticks: f64,
+    idle_ticks: f64,
+    sent_bytes: Vec<f64>,
+}
+
+impl Meter {
+    pub(super) fn start() -> Result<Self> {
+        let (running, stopped) = mpsc::channel();
+        let sleeper = thread::spawn(move || {
+            let (mut longest, mut last) = (NAP, Instant::now());
+            while stopped.recv_timeout(NAP) == Err(RecvTimeoutError::Timeout) {
+                longest = longest.max(std::mem::replace(&mut last, Instant::now()).elapsed());
+            }
+            longest - NAP
+        });
+        Ok(Self { started: Instant::now(), before: Counters::read()?, sleeper, running })
+    }
+
+    pub(super) fn stop(self) -> Result<Usage> {
+        let (before, now) = (self.before, Counters::read()?);
+        let idle = (now.idle_ticks - before.idle_ticks) / (now.ticks - before.ticks);
+        let sent = now.sent_bytes.iter().zip(before.sent_bytes).map(|(now, before)| now - before);
+        drop(self.running);
+        Ok(Usage {
+            busy_percent: 100.0 * (1.0 - idle),
+            sent_mb_per_second: sent.fold(0.0, f64::max)
+                / 1e6
+                / self.started.elapsed().as_secs_f64(),
+            freeze_ms: self.sleeper.join().expect("a thread panicked").as_secs_f64() * 1e3,
+        })
+    }
+}
+
+impl Counters {
+    fn read() -> Result<Self> {
+        let numbers = |line: &str| -> Vec<f64> {
+            line.split_whitespace().skip(1).filter_map(|word| word.parse().ok()).collect()
+        };
+        let ticks = numbers(fs::read_to_string("/proc/stat")?.lines().next().unwrap_or_default());
+        // Later columns count guests' time again.
+        let ticks: &[f64; 8] = ticks.first_chunk().context("/proc/stat is unreadable")?;
+        let interfaces = fs::read_to_string("/proc/net/dev")?;
+        let sent_bytes = interfaces.lines().filter_map(|line| numbers(line).get(8).copied());
+        Ok(Self {
+            ticks: ticks.iter().sum(),
+            idle_ticks: ticks[3] + ticks[4],
+            sent_bytes: sent_bytes.collect(),
+        })
+    }
+}
+
+pub(super) fn report(column: &Column, hosts: &[Usage]) {
+    for (index, usage) in hosts.iter().enumerate() {
+        let host = if index == 0 { "the first host" } else { "each other host" };
+        column.add(&format!("processors busy on {host}"), "%", usage.busy_percent);
+        column.add(&format!("sent by {host}"), "MB/s", usage.sent_mb_per_second);
+        column.add(&format!("longest freeze of {host}"), "ms", usage.freeze_ms);
+    }
+}
