@@ -1,6 +1,7 @@
 //! What `tarn top` and the metrics show of reads.
 
 use serde::{Deserialize, Serialize};
+use tarn_format::Place;
 
 /// What a reader has done so far. Bytes are counted as stored, so compressed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,4 +26,11 @@ pub struct Counters {
     pub hinted: u64,
     /// Frames that failed their check and were fetched again.
     pub refetches: u64,
+}
+
+impl Counters {
+    pub(crate) fn note_read(&mut self, place: Place, was_in_memory: bool) {
+        self.bytes_used += u64::from(place.length);
+        *if was_in_memory { &mut self.hits } else { &mut self.misses } += 1;
+    }
 }

@@ -177,6 +177,12 @@ impl Fetcher {
         self.state.lock().memory.clear();
     }
 
+    /// Whether any of `stretch` is neither in memory nor on its way there.
+    pub(crate) fn lacks(&self, stretch: Stretch) -> bool {
+        let state = self.state.lock();
+        stretch.spans().any(|span| state.lacks(span))
+    }
+
     /// Says that `stretch` is unlikely to be read again.
     pub(crate) fn demote(&self, stretch: Stretch) {
         let mut state = self.state.lock();

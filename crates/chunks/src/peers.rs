@@ -55,7 +55,21 @@ impl Peers {
     /// The connection to the mount responsible for `stretch`, unless that is this one.
     pub(crate) fn responsible_for(&self, stretch: Stretch) -> Option<Arc<Connection>> {
         let mut roster = self.roster.lock();
-        let writer = roster.owner(stretch).filter(|&writer| writer != roster.me)?;
+        let writer = roster.owner(stretch)?;
+        self.connection_to(&mut roster, writer)
+    }
+
+    /// The connection to the other mount that stored `object`, if it has time for small requests.
+    pub(crate) fn author_of(&self, object: ObjectId) -> Option<Arc<Connection>> {
+        let mut roster = self.roster.lock();
+        let writer = roster.author(object)?;
+        self.connection_to(&mut roster, writer).filter(|author| author.is_at_ease())
+    }
+
+    fn connection_to(&self, roster: &mut Roster, writer: WriterId) -> Option<Arc<Connection>> {
+        if writer == roster.me {
+            return None;
+        }
         if roster.connections.get(&writer).is_none_or(|known| known.is_worth_replacing()) {
             let address = roster.addresses[&writer].clone();
             let connection = Connection::open(&self.host, self.network.clone(), address);
@@ -67,17 +81,19 @@ impl Peers {
 
 impl Roster {
     fn owner(&self, stretch: Stretch) -> Option<WriterId> {
-        // Whoever stored an object lately still has it. The steward needs the index anyway.
-        let author = match stretch.object {
+        // Rendezvous hashing: a mount that comes or goes moves only its own share.
+        let rank =
+            |writer: &WriterId| digest((stretch.object, stretch.start / STRIPE_SPANS, writer));
+        self.author(stretch.object).or_else(|| self.addresses.keys().copied().max_by_key(rank))
+    }
+
+    /// Whoever stored an object lately still has it. The steward needs the index anyway.
+    fn author(&self, object: ObjectId) -> Option<WriterId> {
+        let author = match object {
             ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. } => Some(writer),
             ObjectId::Repack { epoch, .. } => (self.epoch == Some(epoch)).then_some(self.steward),
             ObjectId::Run { .. } | ObjectId::Hint { .. } => Some(self.steward),
         };
-        // Otherwise rendezvous hashing: a mount that comes or goes moves only its own share.
-        let rank =
-            |writer: &WriterId| digest((stretch.object, stretch.start / STRIPE_SPANS, writer));
-        author
-            .filter(|writer| self.addresses.contains_key(writer))
-            .or_else(|| self.addresses.keys().copied().max_by_key(rank))
+        author.filter(|writer| self.addresses.contains_key(writer))
     }
 }

@@ -108,13 +108,26 @@ impl Reader {
 
     /// The checked content of a chunk.
     pub async fn chunk(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
+        // What lies beside it in a segment is whatever happened to be committed at the same time.
+        let has_kin = !matches!(place.object, ObjectId::Segment { .. });
+        self.content(id, place, has_kin).await
+    }
+
+    /// The same for a chunk that is only part of its file. If it is small, the file was written a
+    /// little at a time, as a log is, and a reader wants little of what was stored along with it.
+    pub async fn fragment(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
+        self.content(id, place, false).await
+    }
+
+    async fn content(&self, id: ChunkId, place: Place, has_kin: bool) -> Result<Bytes, ReadError> {
         if let Some(content) = self.shared.decoded.lock().get(&(id, place.length)) {
             return Ok(content);
         }
         self.shared.recorder.lock().record(id, place);
         let content = match self.read_copy(id, place).await? {
             Some(content) => content,
-            None => self.read_chunk(id, place).await?,
+            None if has_kin => self.read_chunk(id, place).await?,
+            None => self.read_alone(id, place).await?,
         };
         if is_large(place) {
             // What a stream has consumed must leave the cache before what was fetched ahead of it.
@@ -156,7 +169,7 @@ impl Reader {
     pub async fn block(&self, place: Place, urgency: Urgency) -> Result<Bytes, ReadError> {
         let advice = self.shared.read_ahead.lock().advise(place);
         let identity = Identity::Block(self.shared.volume, place.object, place.offset);
-        self.shared.decode(identity, place, advice, urgency).await
+        self.shared.decode(identity, place, advice, urgency, Route::Shared).await
     }
 
     /// Caches the whole body of an object that this mount has just stored or fetched.
@@ -187,9 +200,28 @@ impl Reader {
 
     async fn read_chunk(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
         let advice = self.shared.read_ahead.lock().advise(place);
-        self.shared
-            .decode(Identity::Chunk(self.shared.volume, id), place, advice, Urgency::Foreground)
-            .await
+        let identity = Identity::Chunk(self.shared.volume, id);
+        self.shared.decode(identity, place, advice, Urgency::Foreground, Route::Shared).await
+    }
+
+    /// A small chunk without its neighbours, if its author is there to ask. Guessing pays where a
+    /// miss costs a trip to the store, but here it would only load the author's network.
+    async fn read_alone(&self, id: ChunkId, place: Place) -> Result<Bytes, ReadError> {
+        let Shared { fetcher, volume, .. } = &*self.shared;
+        let stretch = Stretch::covering(place);
+        let is_worth_asking = u64::from(place.length) < SPAN_BYTES && fetcher.lacks(stretch);
+        let peers = fetcher.sources.peers.as_ref().filter(|_| is_worth_asking);
+        let Some(author) = peers.and_then(|peers| peers.author_of(place.object)) else {
+            return self.read_chunk(id, place).await;
+        };
+        let identity = Identity::Chunk(*volume, id);
+        let frame = fetcher.sources.read_excerpt(&author, place).await;
+        if let Some(content) = frame.and_then(|frame| frame::decode(identity, &frame).ok()) {
+            fetcher.counters.lock().note_read(place, false);
+            return Ok(content);
+        }
+        let advice = Advice::only(stretch);
+        self.shared.decode(identity, place, advice, Urgency::Foreground, Route::Direct).await
     }
 
     /// The chunk out of the hint, if that has it. A hint that fails is not tried again.
@@ -242,14 +274,11 @@ impl Shared {
         place: Place,
         advice: Advice,
         urgency: Urgency,
+        route: Route,
     ) -> Result<Bytes, ReadError> {
         let (fetcher, stretch) = (&self.fetcher, Stretch::covering(place));
-        let claim = fetcher.claim(stretch, &advice, urgency, Route::Shared);
-        {
-            let mut counters = fetcher.counters.lock();
-            counters.bytes_used += u64::from(place.length);
-            *if claim.is_ready() { &mut counters.hits } else { &mut counters.misses } += 1;
-        }
+        let claim = fetcher.claim(stretch, &advice, urgency, route);
+        fetcher.counters.lock().note_read(place, claim.is_ready());
         let frame = stretch.extract(&fetcher.wait(claim).await?, place);
         self.check(frame, place, urgency, |frame| frame::decode(identity, &frame)).await
     }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tarn_format::ObjectId;
+use tarn_format::{ObjectId, Place};
 use tarn_store::{Store, StoreError, Urgency};
 
-use crate::peers::Peers;
+use crate::peers::{Connection, Peers};
 use crate::span::Stretch;
 use crate::{Counters, ReadError};
 
@@ -30,7 +30,7 @@ impl Sources {
             return self.read_store(stretch, urgency).await;
         };
         let mut answer = pin!(async {
-            let body = peer.ask(stretch, urgency).await?;
+            let body = peer.ask(stretch, None, urgency).await?;
             self.counters.lock().bytes_from_peers += body.len() as u64;
             Some(body)
         });
@@ -48,6 +48,21 @@ impl Sources {
             Some(body) = answer, if may_yet_answer => Ok(body),
             outcome = self.read_store(stretch, urgency) => outcome,
         }
+    }
+
+    /// The frame at `place` and nothing around it, if `peer` gives it promptly.
+    pub(crate) async fn read_excerpt(&self, peer: &Connection, place: Place) -> Option<Bytes> {
+        let (stretch, urgency) = (Stretch::covering(place), Urgency::Foreground);
+        let frame = tokio::select! {
+            biased;
+            frame = peer.ask(stretch, Some(place.range()), urgency) => frame,
+            () = peer.overdue(stretch, urgency) => None,
+        };
+        match &frame {
+            Some(frame) => self.counters.lock().bytes_from_peers += frame.len() as u64,
+            None => self.counters.lock().peer_fallbacks += 1,
+        }
+        frame
     }
 
     pub(crate) async fn read_store(

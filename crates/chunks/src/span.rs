@@ -93,14 +93,22 @@ impl Stretch {
 
     /// The frame at `place`, out of this stretch's spans. It is cut short if they are.
     pub(crate) fn extract(self, spans: &[Bytes], place: Place) -> Bytes {
-        let (wanted, covering) = (place.range(), Self::covering(place));
         let mut frame = Vec::with_capacity(place.length as usize);
-        for index in covering.start..covering.end {
-            let span = &spans[(index - self.start) as usize];
-            let within = |at: u64| span.len().min(at.saturating_sub(index * SPAN_BYTES) as usize);
-            frame.extend_from_slice(&span[within(wanted.start)..within(wanted.end)]);
-        }
+        self.excerpt(spans, place.range()).for_each(|part| frame.extend_from_slice(&part));
         frame.into()
+    }
+
+    /// What each of this stretch's spans holds of the object's bytes `wanted`.
+    pub(crate) fn excerpt(
+        self,
+        spans: &[Bytes],
+        wanted: Range<u64>,
+    ) -> impl Iterator<Item = Bytes> {
+        (self.start..).zip(spans).filter_map(move |(index, span)| {
+            let within = |at: u64| at.saturating_sub(index * SPAN_BYTES).min(span.len() as u64);
+            let part = within(wanted.start) as usize..within(wanted.end) as usize;
+            (!part.is_empty()).then(|| span.slice(part))
+        })
     }
 }
 

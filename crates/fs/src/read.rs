@@ -25,6 +25,8 @@ const READ_AHEAD_EXTENTS_MAX: usize = 256;
 struct Plan {
     range: Range<u64>,
     fills: Vec<(u64, Fill)>,
+    /// Whether the read meets an extent that is not the whole file.
+    is_fragmented: bool,
 }
 
 enum Fill {
@@ -110,8 +112,9 @@ impl Filesystem {
         }
         let range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
         let committed = range.start..range.end.min(staged.kept(committed_size));
-        let (mut fills, mut found) = (Vec::new(), 0);
+        let (mut fills, mut found, mut is_fragmented) = (Vec::new(), 0, false);
         for located in extents::find(transaction, ino, committed.clone(), usize::MAX)? {
+            is_fragmented |= located.range() != (0..committed_size);
             let Located { start, extent } = located.clip(&committed);
             found += u64::from(extent.length);
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
@@ -128,12 +131,16 @@ impl Filesystem {
             let (from, to) = (start.max(range.start), (start + piece.length()).min(range.end));
             fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
         }
-        Ok(Plan { range, fills })
+        Ok(Plan { range, fills, is_fragmented })
     }
 
-    async fn assemble(&self, Plan { range, fills }: Plan) -> Result<Bytes, Failure> {
+    async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
+        let Plan { range, fills, is_fragmented } = plan;
         let fetch = async |(start, fill)| {
-            Ok::<_, Failure>(((start - range.start) as usize, self.fetch(fill).await?))
+            Ok::<_, Failure>((
+                (start - range.start) as usize,
+                self.fetch(fill, is_fragmented).await?,
+            ))
         };
         let parts = try_join_all(fills.into_iter().map(fetch)).await?;
         let length = (range.end - range.start) as usize;
@@ -147,7 +154,7 @@ impl Filesystem {
         Ok(whole.into())
     }
 
-    async fn fetch(&self, fill: Fill) -> Result<Bytes, Failure> {
+    async fn fetch(&self, fill: Fill, is_fragment: bool) -> Result<Bytes, Failure> {
         let reader = self.mount.reader();
         let (Extent { length, chunk, skip }, source) = match fill {
             Fill::Bytes(bytes) => return Ok(bytes),
@@ -155,6 +162,9 @@ impl Filesystem {
             Fill::Chunk(extent, source) => (extent, source),
         };
         let content = match source {
+            ChunkSource::Stored(place) if is_fragment => {
+                reader.fragment(chunk, place).await.map_err(Failure::Read)?
+            }
             ChunkSource::Stored(place) => {
                 reader.chunk(chunk, place).await.map_err(Failure::Read)?
             }

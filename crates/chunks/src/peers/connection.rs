@@ -1,6 +1,7 @@
 //! The asking side of a bulk link, and the decision to stop waiting for a peer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,8 +61,19 @@ impl Connection {
         self.state.lock().silent_since.is_some_and(|since| self.host.now() - since >= REDIAL_AFTER)
     }
 
+    /// Whether small requests would still leave room for large ones.
+    pub(super) fn is_at_ease(&self) -> bool {
+        let state = self.state.lock();
+        state.silent_since.is_none() && state.unanswered.len() < REQUESTS_MAX / 2
+    }
+
     /// What the peer says `stretch` holds. It may never answer: see [`Self::overdue`].
-    pub(crate) async fn ask(&self, stretch: Stretch, urgency: Urgency) -> Option<Bytes> {
+    pub(crate) async fn ask(
+        &self,
+        stretch: Stretch,
+        excerpt: Option<Range<u64>>,
+        urgency: Urgency,
+    ) -> Option<Bytes> {
         let (sender, answer) = oneshot::channel();
         {
             let mut state = self.state.lock();
@@ -70,7 +82,7 @@ impl Connection {
             }
             state.requests_sent += 1;
             let (number, is_urgent) = (state.requests_sent, urgency == Urgency::Foreground);
-            self.requests.send(Request { number, stretch, is_urgent }.encode()).ok()?;
+            self.requests.send(Request { number, stretch, is_urgent, excerpt }.encode()).ok()?;
             state.unanswered.insert(number, sender);
         }
         answer.await.ok()
@@ -101,19 +113,19 @@ async fn relay(
 ) -> Option<()> {
     loop {
         tokio::select! {
-                    biased;
-                    request = requests.recv() => link.outgoing.send(request?).ok()?,
-                    message = link.incoming.recv() => {
-                        let (reply, body) = Reply::decode(&message?)?;
-                        let mut state = state.lock();
-                        state.messages_heard += 1;
-        state.silent_since = None;
-                        match reply {
-                            Reply::Fetching => {}
-                            Reply::Found(number) => drop(state.unanswered.remove(&number)?.send(body)),
-                            Reply::Failed(number) => drop(state.unanswered.remove(&number)?),
-                        }
-                    }
+            biased;
+            request = requests.recv() => link.outgoing.send(request?).ok()?,
+            message = link.incoming.recv() => {
+                let (reply, body) = Reply::decode(&message?)?;
+                let mut state = state.lock();
+                state.messages_heard += 1;
+                state.silent_since = None;
+                match reply {
+                    Reply::Fetching => {}
+                    Reply::Found(number) => drop(state.unanswered.remove(&number)?.send(body)),
+                    Reply::Failed(number) => drop(state.unanswered.remove(&number)?),
                 }
+            }
+        }
     }
 }

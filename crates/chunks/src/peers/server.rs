@@ -78,7 +78,8 @@ impl Client {
         }
     }
 
-    async fn answer(&self, Request { number, stretch, is_urgent }: Request) -> Option<()> {
+    async fn answer(&self, request: Request) -> Option<()> {
+        let Request { number, stretch, is_urgent, excerpt } = request;
         let spans = stretch.len() as u32;
         let must_queue = [&self.own_spans, &self.all_spans]
             .iter()
@@ -95,9 +96,12 @@ impl Client {
         if !must_queue && !claim.is_ready() {
             self.send(&Reply::Fetching, &[], Vec::new())?;
         }
-        let Ok(spans) = self.fetcher.wait(claim).await else {
+        let Ok(mut spans) = self.fetcher.wait(claim).await else {
             return self.send(&Reply::Failed(number), &[], Vec::new());
         };
+        if let Some(wanted) = excerpt {
+            spans = stretch.excerpt(&spans, wanted).collect();
+        }
         let bytes: usize = spans.iter().map(Bytes::len).sum();
         self.fetcher.counters.lock().bytes_served += bytes as u64;
         self.send(&Reply::Found(number), &spans, room)

@@ -1,5 +1,7 @@
 //! The messages on a bulk link. The side that dialled asks, and the other replies in any order.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,8 @@ pub(super) struct Request {
     pub(super) stretch: Stretch,
     /// Whether a program is blocked on it.
     pub(super) is_urgent: bool,
+    /// Which of the object's bytes are wanted, if not all of `stretch`.
+    pub(super) excerpt: Option<Range<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::Reader;
 use crate::ReadError;
+use crate::fetcher::Route;
 use crate::hint::{self, Copies, Entry};
 use crate::read_ahead::Advice;
 use crate::span::Stretch;
@@ -89,7 +90,7 @@ impl super::Shared {
     async fn read_hint(&self, table: Place) -> Option<Vec<Entry>> {
         let identity = Identity::Block(self.volume, table.object, table.offset);
         let advice = Advice::only(Stretch::covering(table));
-        match self.decode(identity, table, advice, Urgency::Background).await {
+        match self.decode(identity, table, advice, Urgency::Background, Route::Shared).await {
             Ok(content) => Some(hint::decode(table.object, &content)),
             Err(ReadError::Missing(_) | ReadError::Damaged(..)) => Some(Vec::new()),
             Err(ReadError::Store(_)) => None,

@@ -80,7 +80,7 @@ pub(crate) fn fresh_chunks(volume: &Volume) -> Vec<Chunk> {
 
 /// A request as it is on the wire.
 fn request(number: u64, start: u64, end: u64) -> Bytes {
-    postcard::to_stdvec(&(number, repack(1), start, end, true)).unwrap().into()
+    postcard::to_stdvec(&(number, repack(1), start, end, true, None::<()>)).unwrap().into()
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,6 +107,24 @@ async fn fresh_bytes_come_from_their_writer() {
     (0..10).for_each(|slot| mounts[1].reader.remember(segment(slot), volume.body(segment(slot))));
     assert_eq!(mounts[3].read(&chunks).await, 0.0);
     assert!(mounts.iter().all(|mount| mount.gets() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_chunk_comes_from_its_author_without_the_strangers_around_it() {
+    let (volume, switch) = (Volume::new(), Switch::default());
+    let pack = ObjectId::Pack { writer: WriterId(2), number: 1 };
+    let [committed, packed] = [(segment(1), 0..500), (pack, 500..1000)]
+        .map(|(object, numbers)| volume.pack(object, numbers, 1000));
+    let (reader, author) = (switch.mount(&volume, 1, 2), switch.mount(&volume, 2, 2));
+    let served = || author.reader.counters().bytes_served;
+    // It lies across two spans.
+    reader.read(&committed[32..33]).await;
+    assert_eq!(served(), u64::from(committed[32].1.length));
+    reader.reader.fragment(packed[7].0, packed[7].1).await.unwrap();
+    assert_eq!(served(), 2 * u64::from(packed[7].1.length));
+    reader.read(&packed[8..9]).await;
+    assert!(served() > 500_000, "a whole file in a pack still brings its neighbours");
+    assert_eq!(reader.gets(), 0);
 }
 
 #[tokio::test(start_paused = true)]
