@@ -1,7 +1,8 @@
 //! The vocabulary of leases, shared by those who ask for them and the steward who grants them.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{Key, KeyRange, Part};
+use tarn_format::{Entry, Key, KeyRange, Kind, Part, Value};
 
 /// What a lease allows. An exclusive lease is also a shared one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +39,24 @@ impl Claim {
     /// Whether two mounts could not hold both at once.
     pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
         self.mode.max(other.mode) == Mode::Exclusive && overlap(&self.needed, &other.needed)
+    }
+
+    /// The name that is needed, if just one is.
+    pub(crate) fn name(&self) -> Option<&Key> {
+        let key = &self.needed.start;
+        (matches!(key.part(), Some(Part::Entry(_))) && self.needed.end == key.successor())
+            .then_some(key)
+    }
+
+    /// If this is for a name whose `value` is a file, the claim that its operation will make next.
+    pub(crate) fn sequel(&self, value: impl FnOnce(&Key) -> Option<Bytes>) -> Option<Self> {
+        let entry = Entry::decode(&value(self.name()?)?).ok()?;
+        let file = Key::first_of(entry.ino).alone();
+        (entry.kind == Kind::File).then(|| Self {
+            needed: file.clone(),
+            wanted: file,
+            mode: self.mode,
+        })
     }
 
     /// Shrinks what is wanted so that it avoids `obstacle`, except where that is needed.

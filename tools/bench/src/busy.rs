@@ -172,6 +172,7 @@ fn run_once(
     let histories: Vec<History> = everything.into_iter().flat_map(|(own, _)| own).collect();
     let samples = report::survivors_samples(options, &histories);
     report::latencies(&column, options, &samples);
+    report::each_mount(&column, options, &histories);
     report::costs(&column, options, &histories, traffic, seconds);
     machine::report(&column, &machines);
     if let Some(path) = &options.plot {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use tarn_format::Key;
 
 use super::Shared;
 use super::commit::OFFER_BYTES_MAX;
@@ -47,7 +48,15 @@ impl Shared {
     fn answer_recall(self: &Arc<Self>, state: &mut State, recall: u64, claims: Vec<Claim>) {
         let (Some(writer), Some(session)) = (&state.writer, &mut state.session) else { return };
         let mut release = Release { recall: Some(recall), ..Release::default() };
-        for mut claim in claims {
+        // Whoever wants a name that was only just set will want its file next, and the steward
+        // cannot know yet which that is.
+        let secret = |name: &Key| {
+            writer.outbox.has_secret_in(&name.alone()).then(|| state.view.get(name).ok()?)?
+        };
+        let sequels: Vec<_> = (claims.iter().filter_map(|claim| claim.sequel(secret)))
+            .filter(|sequel| !session.pinned(state.now).any(|pinned| pinned.conflicts_with(sequel)))
+            .collect();
+        for mut claim in claims.into_iter().chain(sequels) {
             session.holdings.spare_recent(state.now, &mut claim);
             session.pinned(state.now).for_each(|pinned| claim.stop_at(&pinned.needed));
             claim.stop_at(&writer.fresh_keys());

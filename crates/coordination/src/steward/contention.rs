@@ -9,9 +9,9 @@ use std::time::Duration;
 use tarn_format::{Ino, Key, Part, Seat};
 use tarn_host::Moment;
 
-use crate::lease::{Claim, Mode};
+use crate::lease::Claim;
 
-/// How long a directory is remembered after somebody last asked to write in it.
+/// How long a directory is remembered after somebody last wrote in it, or asked to.
 const MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
@@ -23,14 +23,15 @@ pub(super) struct Contention {
 }
 
 impl Contention {
-    pub(super) fn note(&mut self, now: Moment, seat: Seat, claim: &Claim) {
-        let key = &claim.needed.start;
-        if claim.mode == Mode::Exclusive && matches!(key.part(), Some(Part::Entry(_))) {
-            let previous = self.last_writers.insert(key.ino(), (seat, now));
-            if previous.is_some_and(|(other, _)| other != seat) {
-                self.contended.insert(key.ino(), now);
-            }
+    pub(super) fn note(&mut self, now: Moment, seat: Seat, directory: Ino) {
+        let previous = self.last_writers.insert(directory, (seat, now));
+        if previous.is_some_and(|(other, _)| other != seat) {
+            self.contended.insert(directory, now);
         }
+    }
+
+    pub(super) fn includes(&self, directory: Ino) -> bool {
+        self.contended.contains_key(&directory)
     }
 
     /// Keeps a claim from growing into, or within, the names of a contended directory.

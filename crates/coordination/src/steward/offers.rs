@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tarn_format::{BatchId, Key, KeyRange, LooseBatch, WriterId};
 
 use crate::lease::is_leased;
@@ -62,6 +63,12 @@ impl Offers {
                 self.last_writes.remove(key);
             }
         }
+    }
+
+    /// What the last offer to write `key` set it to.
+    pub(super) fn value_of(&self, key: &Key) -> Option<Bytes> {
+        let changes = &self.by_id[self.last_writes.get(key)?].loose.batch.changes;
+        changes[changes.binary_search_by(|(changed, _)| changed.cmp(key)).ok()?].1.clone()
     }
 
     /// What a mount must be sent, in order, before it may use `ranges`.

@@ -91,6 +91,7 @@ impl Steward {
             host.carry(offers);
         }
         let now = self.now;
+        self.table.anticipate(|name| self.offers.value_of(name));
         for decision in self.table.decide(now, self.may_write()) {
             match decision {
                 Decision::Recall { seat, recall, claims } => {

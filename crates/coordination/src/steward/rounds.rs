@@ -59,7 +59,9 @@ impl Steward {
         previews: Vec<Preview>,
     ) {
         self.rounds.announced.insert(writer, sequence);
+        let seat = self.peer(writer).record.seat;
         for preview in previews {
+            self.table.note_writer(self.now, seat, preview.key.ino());
             if !self.ledger.is_published(preview.batch) {
                 self.previews.insert(preview.clone());
             }

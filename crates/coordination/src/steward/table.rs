@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use rangemap::RangeMap;
-use tarn_format::{Key, KeyRange, Seat};
+use tarn_format::{Ino, Key, KeyRange, Part, Seat};
 use tarn_host::Moment;
 
 use super::contention::Contention;
@@ -49,6 +50,8 @@ struct Request {
     /// Ours, which its recalls carry.
     ticket: u64,
     claims: Vec<Claim>,
+    /// How many of those the mount made. The rest are anticipated.
+    asked: usize,
     /// The seats that have not yet answered a recall.
     recalled: u128,
 }
@@ -71,16 +74,36 @@ impl LeaseTable {
         claims: Vec<Claim>,
         continues: bool,
     ) {
-        for claim in &claims {
-            self.contention.note(now, seat, claim);
+        for claim in claims.iter().filter(|claim| claim.mode == Mode::Exclusive) {
+            if let Some(Part::Entry(_)) = claim.needed.start.part() {
+                self.note_writer(now, seat, claim.needed.start.ino());
+            }
         }
         self.tickets_issued += 1;
-        let request = Request { seat, id, ticket: self.tickets_issued, claims, recalled: 0 };
+        let (ticket, asked) = (self.tickets_issued, claims.len());
+        let request = Request { seat, id, ticket, claims, asked, recalled: 0 };
         if continues {
             self.active.insert(0, request);
         } else {
             self.queued.push(request);
             self.must_review = true;
+        }
+    }
+
+    /// `seat` is changing the names in `directory`.
+    pub(super) fn note_writer(&mut self, now: Moment, seat: Seat, directory: Ino) {
+        self.contention.note(now, seat, directory);
+    }
+
+    /// Adds to each request for a name the file that its newest `value` leads to. The mount would
+    /// learn of that file only with the grant, and keep the name from everybody while it asked.
+    pub(super) fn anticipate(&mut self, value: impl Fn(&Key) -> Option<Bytes>) {
+        for Request { claims, asked, .. } in self.active.iter_mut().chain(&mut self.queued) {
+            claims.truncate(*asked);
+            for position in 0..*asked {
+                let sequel = claims[position].sequel(&value);
+                claims.extend(sequel);
+            }
         }
     }
 
@@ -169,7 +192,10 @@ impl LeaseTable {
                 if must_wait || self.recall_for(position, &mut decisions) {
                     position += 1;
                 } else {
-                    let request = self.active.remove(position);
+                    let mut request = self.active.remove(position);
+                    if may_write {
+                        self.expect_writes(&mut request);
+                    }
                     decisions.push(self.grant(request));
                     self.must_review = true;
                 }
@@ -213,6 +239,25 @@ impl LeaseTable {
             decisions.push(Decision::Recall { seat, recall: request.ticket, claims });
         }
         request.recalled != 0
+    }
+
+    /// In a contended directory, a name that nobody else cares about is usually looked up in order
+    /// to be made. Granting the right to write with it saves that second request.
+    fn expect_writes(&self, request: &mut Request) {
+        for claim in &mut request.claims {
+            let is_sought = || {
+                let mut others = self.active.iter().chain(&self.queued).flat_map(|it| &it.claims);
+                others.any(|other| overlap(&other.needed, &claim.needed))
+            };
+            let is_free = |name| {
+                let holders = self.holders.get(name).copied().unwrap_or_default();
+                holders.blocking(request.seat, Mode::Exclusive) == 0
+            };
+            let is_likely = |name: &Key| self.contention.includes(name.ino());
+            if claim.name().is_some_and(|name| is_likely(name) && is_free(name)) && !is_sought() {
+                (claim.mode, claim.wanted) = (Mode::Exclusive, claim.needed.clone());
+            }
+        }
     }
 
     fn grant(&mut self, Request { seat, id, claims, .. }: Request) -> Decision {

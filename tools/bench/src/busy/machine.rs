@@ -16,6 +16,8 @@ const NAP: Duration = Duration::from_millis(10);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Usage {
     busy_percent: f64,
+    /// The share of the time for which a hypervisor kept its processors waiting.
+    stolen_percent: f64,
     /// On its busiest interface.
     sent_mb_per_second: f64,
     /// The most by which a thread that only sleeps woke late: the host itself stood still.
@@ -32,6 +34,7 @@ pub(super) struct Meter {
 struct Counters {
     ticks: f64,
     idle_ticks: f64,
+    stolen_ticks: f64,
     sent_bytes: Vec<f64>,
 }
 
@@ -51,10 +54,12 @@ impl Meter {
     pub(super) fn stop(self) -> Result<Usage> {
         let (before, now) = (self.before, Counters::read()?);
         let idle = (now.idle_ticks - before.idle_ticks) / (now.ticks - before.ticks);
+        let stolen = (now.stolen_ticks - before.stolen_ticks) / (now.ticks - before.ticks);
         let sent = now.sent_bytes.iter().zip(before.sent_bytes).map(|(now, before)| now - before);
         drop(self.running);
         Ok(Usage {
-            busy_percent: 100.0 * (1.0 - idle),
+            busy_percent: 100.0 * (1.0 - idle - stolen),
+            stolen_percent: 100.0 * stolen,
             sent_mb_per_second: sent.fold(0.0, f64::max)
                 / 1e6
                 / self.started.elapsed().as_secs_f64(),
@@ -76,6 +81,7 @@ impl Counters {
         Ok(Self {
             ticks: ticks.iter().sum(),
             idle_ticks: ticks[3] + ticks[4],
+            stolen_ticks: ticks[7],
             sent_bytes: sent_bytes.collect(),
         })
     }
@@ -85,6 +91,7 @@ pub(super) fn report(column: &Column, hosts: &[Usage]) {
     for (index, usage) in hosts.iter().enumerate() {
         let host = if index == 0 { "the first host" } else { "each other host" };
         column.add(&format!("processors busy on {host}"), "%", usage.busy_percent);
+        column.add(&format!("stolen from {host}"), "%", usage.stolen_percent);
         column.add(&format!("sent by {host}"), "MB/s", usage.sent_mb_per_second);
         column.add(&format!("longest freeze of {host}"), "ms", usage.freeze_ms);
     }

@@ -3,7 +3,7 @@
 use super::Options;
 use super::history::{History, Sample};
 use super::schedule::{CHANGES, Kind};
-use crate::figures::Column;
+use crate::figures::{Column, percentile};
 use crate::testbed::Traffic;
 
 /// An operation slower than this was caught in a backlog.
@@ -50,6 +50,17 @@ pub(super) fn latencies(column: &Column, options: &Options, samples: &[Sample]) 
         let caught = after().filter(|sample| sample.milliseconds() > BACKLOG_MS);
         let cleared = caught.map(|sample| sample.ended - event).fold(0.0, f64::max);
         column.add("from the event until the backlog was gone", "s", cleared);
+    }
+}
+
+/// One slow host can make the whole tail, and this shows when it has.
+pub(super) fn each_mount(column: &Column, options: &Options, histories: &[History]) {
+    for history in histories.iter().filter(|history| !options.is_victim(history.worker)) {
+        let steady = history.samples.iter().filter(|sample| sample.due >= options.warm_up);
+        let mut times: Vec<_> = steady.map(Sample::milliseconds).collect();
+        times.sort_by(f64::total_cmp);
+        let p99 = (!times.is_empty()).then(|| percentile(&times, 99));
+        column.extend("each mount's own p99", "ms", p99);
     }
 }
 

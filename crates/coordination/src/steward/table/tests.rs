@@ -1,4 +1,4 @@
-use tarn_format::{Ino, Part};
+use tarn_format::{Entry, Kind, Value};
 
 use super::*;
 
@@ -9,6 +9,10 @@ const C: Seat = Seat(127);
 
 fn inodes(range: std::ops::Range<u64>) -> KeyRange {
     Key::first_of(Ino(range.start))..Key::first_of(Ino(range.end))
+}
+
+fn name(name: &str) -> KeyRange {
+    Key::new(Ino(5), Part::Entry(name.as_bytes())).alone()
 }
 
 fn greedy(needed: KeyRange, mode: Mode) -> Vec<Claim> {
@@ -87,7 +91,6 @@ fn only_readers_are_served_until_old_validity_has_run_out() {
 
 #[test]
 fn a_directory_with_two_writers_is_leased_a_name_at_a_time() {
-    let name = |name: &str| Key::new(Ino(5), Part::Entry(name.as_bytes())).alone();
     let mut table = LeaseTable::default();
     ask(&mut table, A, exact(name("a"), Mode::Exclusive));
     assert_eq!(
@@ -118,4 +121,30 @@ fn an_operation_that_sits_on_a_key_gets_its_next_one_ahead_of_those_waiting_for_
     ask(&mut table, B, exact(inodes(1..3), Mode::Exclusive));
     table.request(NOW, A, 0, exact(inodes(2..3), Mode::Exclusive), true);
     assert_eq!(table.decide(NOW, true), grant(A, inodes(2..3), Mode::Exclusive));
+}
+
+#[test]
+fn a_lookup_in_a_contended_directory_may_go_on_to_write_unless_the_name_is_shared() {
+    let mut table = LeaseTable::default();
+    ask(&mut table, A, exact(name("read"), Mode::Shared));
+    [A, B].into_iter().for_each(|seat| table.note_writer(NOW, seat, Ino(5)));
+    for (text, mode) in [("new", Mode::Exclusive), ("read", Mode::Shared)] {
+        assert_eq!(
+            ask(&mut table, B, greedy(name(text), Mode::Shared)),
+            grant(B, name(text), mode)
+        );
+    }
+}
+
+#[test]
+fn a_name_brings_the_file_that_it_leads_to_by_the_time_it_is_granted() {
+    let file = |ino| Some(Entry { ino: Ino(ino), kind: Kind::File }.encode());
+    let mut table = LeaseTable::default();
+    table.request(NOW, A, 0, exact(name("hot"), Mode::Exclusive), false);
+    table.anticipate(|_| file(8));
+    table.anticipate(|_| file(9));
+    let leases = [name("hot"), Key::first_of(Ino(9)).alone()]
+        .map(|range| Lease { range, mode: Mode::Exclusive });
+    let expected = Decision::Grant { seat: A, request: 0, leases: leases.into() };
+    assert_eq!(table.decide(NOW, true), [expected]);
 }
