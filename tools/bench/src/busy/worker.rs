@@ -117,16 +117,20 @@ impl<'a> Worker<'a> {
             let daemon = mount.as_ref().and_then(|mount| mount.daemon.as_ref());
             daemon.context("this target has no process to signal")?.signal(signal)
         };
-        let run = |moment, command: &Option<String>| {
-            timeline.sleep_until(moment);
-            output(Command::new("sh").arg("-c").args(command)).map(drop)
-        };
         match event {
             Some(Event::Kill) => signal(start, Signal::KILL),
             Some(Event::Pause) => {
                 signal(start, Signal::STOP).and(signal(start + pause, Signal::CONT))
             }
-            Some(Event::Cut) => run(start, cut_with).and(run(start + pause, mend_with)),
+            Some(Event::Cut) => {
+                // One shell, started early: a new process closes its copies of our open files,
+                // which waits for as long as the mount is cut off.
+                let script = r#"sleep "$1" && sh -c "$2" && sleep "$3" && sh -c "$4""#;
+                let mut shell = Command::new("sh");
+                shell.args(["-c", script, "cut"]);
+                shell.arg((start - timeline.now()).max(0.0).to_string()).args(cut_with);
+                output(shell.arg(pause.to_string()).args(mend_with)).map(drop)
+            }
             Some(Event::Leave | Event::Join) | None => Ok(()),
         }
     }
