@@ -38,6 +38,15 @@ impl Previews {
         self.0.insert(preview.key.clone(), preview);
     }
 
+    /// Drops the previews of `batch`, whose own tallies now show.
+    pub(crate) fn fulfil(&mut self, batch: &Batch) {
+        for (key, _) in &batch.changes {
+            if self.0.get(key).is_some_and(|preview| preview.batch == batch.id) {
+                self.0.remove(key);
+            }
+        }
+    }
+
     pub(crate) fn retain(&mut self, mut keep: impl FnMut(BatchId) -> bool) {
         self.0.retain(|_, preview| keep(preview.batch));
     }

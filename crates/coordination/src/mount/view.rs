@@ -118,7 +118,7 @@ impl View {
     pub(super) fn note_applied(&mut self, batch: &Batch) {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
-        self.previews.retain(|previewed| !is_within(&self.applied, previewed));
+        self.previews.fulfil(batch);
     }
 
     pub(super) fn write(&mut self, batch: BatchId, changes: impl Iterator<Item = Change>) {
