@@ -116,6 +116,17 @@ impl Holdings {
         }
     }
 
+    /// Widens a writer's recall to all of the shared lease that it falls in. Readers are granted
+    /// whatever is free, so otherwise each file's first write would be a recall from every mount.
+    pub(super) fn volunteer(&self, claim: &mut Claim) {
+        if let (Mode::Exclusive, Some((stretch, Mode::Shared))) =
+            (claim.mode, self.held.get_key_value(&claim.needed.start))
+        {
+            let KeyRange { start, end } = &claim.wanted;
+            claim.wanted = start.min(&stretch.start).clone()..end.max(&stretch.end).clone();
+        }
+    }
+
     /// Narrows a recall to the gap between the keys that this mount is using.
     pub(super) fn spare_recent(&mut self, now: Moment, claim: &mut Claim) {
         self.age(now);

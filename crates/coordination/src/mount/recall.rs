@@ -57,6 +57,7 @@ impl Shared {
             .filter(|sequel| !session.pinned(state.now).any(|pinned| pinned.conflicts_with(sequel)))
             .collect();
         for mut claim in claims.into_iter().chain(sequels) {
+            session.holdings.volunteer(&mut claim);
             session.holdings.spare_recent(state.now, &mut claim);
             session.pinned(state.now).for_each(|pinned| claim.stop_at(&pinned.needed));
             claim.stop_at(&writer.fresh_keys());
