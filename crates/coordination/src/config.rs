@@ -27,6 +27,16 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// Frees `items` in the background, a few at a time. A fold lets go of tens of thousands, and
+    /// freeing those at once would hold up every operation for tens of milliseconds.
+    pub(crate) fn discard(&self, items: impl Iterator<Item: Send> + Send + 'static) {
+        self.host.spawn(Box::pin(async {
+            for _ in items {
+                tokio::task::coop::consume_budget().await;
+            }
+        }));
+    }
+
     /// Between half of `duration` and all of it, so that mounts do not move in step.
     pub(crate) fn jittered(&self, duration: Duration) -> Duration {
         duration / 2 + duration * (self.host.random() % 512) as u32 / 1024

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use tarn_chunks::ReadError;
 use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
 use tarn_index::Merge;
+use tokio::task::coop::consume_budget;
 
 use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness};
@@ -32,6 +33,8 @@ impl Upkeep {
             changes.extend(durable.batch.changes.iter().cloned().chain(durable.place_changes()));
             let freed_bytes = &mut manifest.totals.freed_bytes;
             *freed_bytes = freed_bytes.saturating_add(durable.batch.freed_bytes);
+            // Here and below nothing else may wait, and the leases' messages share the thread.
+            consume_budget().await;
         }
         if changes.is_empty() {
             return Ok(Revision { manifest, garbage: Vec::new() });
@@ -58,6 +61,7 @@ impl Upkeep {
         let mut writer = output.start_run();
         while let Some((key, value)) = merge.next_change().await? {
             writer.push(&key, value.as_deref());
+            consume_budget().await;
         }
         manifest.runs.extend(output.flush(writer).await?);
         output.keep();

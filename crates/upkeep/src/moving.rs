@@ -50,6 +50,7 @@ pub(crate) async fn pack(
     for (chunk, frame) in fetched {
         let place = output.push_frame(&frame).await?;
         changes.insert(Key::new(chunk.ino, Part::Chunk(chunk.id)), Some(place.encode()));
+        tokio::task::coop::consume_budget().await;
     }
     Ok(())
 }

@@ -91,7 +91,7 @@ impl Shared {
             writer.id, welcome.writer,
             "a steward welcomes a writer under its own id, or not at all"
         );
-        writer.note_folded(&welcome.marks);
+        writer.note_folded(&welcome.marks, &self.setup);
         writer.lane.note_welcome(state.now, welcome.epoch);
         writer
             .lane

@@ -65,8 +65,10 @@ impl OwnLane {
         }
     }
 
-    pub(super) fn note_folded(&mut self, slot: u64) {
-        self.unfolded.retain(|stored| stored.slot > slot);
+    /// Takes out the batches of the slots up to `slot`.
+    pub(super) fn take_folded(&mut self, slot: u64) -> impl Iterator<Item = DurableBatch> + use<> {
+        let later = self.unfolded.split_off(self.unfolded.partition_point(|it| it.slot <= slot));
+        std::mem::replace(&mut self.unfolded, later).into_iter().flat_map(|stored| stored.batches)
     }
 }
 

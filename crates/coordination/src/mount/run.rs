@@ -126,7 +126,7 @@ impl Mount {
             };
             shared.wait_for_steward(look, has_answered).await?;
             let generation = shared.with_state(|state| {
-                state.view.switch_index();
+                state.view.switch_index(&shared.setup);
                 state.view.generation
             });
             if generation != read_in {

@@ -19,6 +19,7 @@ use super::run::Request;
 use super::state::{State, Writer};
 use super::supervisor::Signal;
 use super::view::NextIndex;
+use crate::Setup;
 use crate::head::Versioned;
 use crate::lease::Claim;
 use crate::message::{Heartbeat, Mark, Receiver, Roster, Sender, ToMount, ToSteward};
@@ -136,7 +137,7 @@ impl Shared {
                 self.progress.notify_waiters();
             }
             ToMount::Folded { manifest, marks } => {
-                writer.note_folded(&marks);
+                writer.note_folded(&marks, &self.setup);
                 self.handle_folded(state, &manifest, marks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
@@ -220,7 +221,7 @@ impl Shared {
     }
 
     fn handle_folded(self: &Arc<Self>, state: &mut State, manifest: &Manifest, marks: Vec<Mark>) {
-        state.view.switch_index();
+        state.view.switch_index(&self.setup);
         let index = state.view.index.with_runs(&manifest.runs);
         // An idle mount fetches nothing until it is used.
         let (shared, to_warm) = (self.clone(), state.is_in_use().then(|| index.clone()));
@@ -228,7 +229,7 @@ impl Shared {
             if let Some(index) = to_warm {
                 let _ = tokio::time::timeout(WARMING, index.warm()).await;
             }
-            shared.with_state(|state| state.view.switch_index());
+            shared.with_state(|state| state.view.switch_index(&shared.setup));
         });
         state.view.next =
             Some(NextIndex { index, totals: manifest.totals, marks, _warming: warming });
@@ -252,9 +253,9 @@ impl Shared {
 }
 
 impl Writer {
-    pub(super) fn note_folded(&mut self, marks: &[Mark]) {
+    pub(super) fn note_folded(&mut self, marks: &[Mark], setup: &Setup) {
         if let Some(mark) = marks.iter().find(|mark| mark.writer == self.id) {
-            self.lane.note_folded(mark.slot);
+            setup.discard(self.lane.take_folded(mark.slot));
         }
     }
 }

@@ -14,6 +14,7 @@ use tarn_format::{
 use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
+use crate::Setup;
 use crate::message::Mark;
 use crate::previews::{Preview, Previews};
 
@@ -75,10 +76,13 @@ impl View {
     }
 
     /// Moves to the newer index, if there is one, and lets go of what it holds.
-    pub(super) fn switch_index(&mut self) {
+    pub(super) fn switch_index(&mut self, setup: &Setup) {
         if let Some(NextIndex { index, totals, marks, .. }) = self.next.take() {
             let folded = sequences(&marks);
-            self.overlay.retain(|_, (_, batch)| !is_within(&folded, *batch));
+            let unfolded =
+                self.overlay.iter().filter(|(_, (_, batch))| !is_within(&folded, *batch));
+            let unfolded = unfolded.map(|(key, value)| (key.clone(), value.clone())).collect();
+            setup.discard(std::mem::replace(&mut self.overlay, unfolded).into_iter());
             (self.index, self.totals, self.generation) =
                 (index, totals, Generation(self.generation.0 + 1));
         }

@@ -181,7 +181,7 @@ impl Steward {
             self.chores.staged.take_if(|staged| staged.revision <= head.revision)
         {
             self.index_revision = head.revision;
-            self.ledger.drop_folded(batches);
+            self.setup.discard(self.ledger.take_folded(batches).into_iter());
             self.broadcast(&ToMount::Folded { manifest: head.manifest.clone(), marks });
         }
     }

@@ -47,8 +47,9 @@ impl Ledger {
         &self.tail
     }
 
-    pub(super) fn drop_folded(&mut self, count: usize) {
-        self.tail.drain(..count);
+    pub(super) fn take_folded(&mut self, count: usize) -> Vec<DurableBatch> {
+        let unfolded = self.tail.split_off(count);
+        std::mem::replace(&mut self.tail, unfolded)
     }
 
     /// Notes slots of `writer`'s lane, and returns the batches of those that are news.
