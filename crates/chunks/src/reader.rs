@@ -20,7 +20,7 @@ use crate::lru::Lru;
 use crate::peers::{self, Peers};
 use crate::read_ahead::{Advice, ReadAhead, is_large};
 use crate::sources::Sources;
-use crate::span::Stretch;
+use crate::span::{SPAN_BYTES, Stretch};
 use crate::tasks::Tasks;
 use crate::{CacheConfig, Counters, Peer, ReadError};
 
