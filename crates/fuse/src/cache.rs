@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 
 use self::contended::Contended;
 use self::deadline::{Deadline, now};
-use self::receipts::{Look, Receipts};
+use self::receipts::Receipts;
 pub(crate) use self::settling::Settling;
 use crate::convert::file_attr;
 use crate::nodes::Nodes;
@@ -98,9 +98,13 @@ impl Cache {
         Self { registry: Arc::default(), nodes, notifier, has_answered: Arc::default(), is_enabled }
     }
 
-    /// There is none for a thread that cannot be seen to have taken its answer.
+    /// Nothing is cached for a thread that cannot be seen to have taken its answer.
+    pub(crate) fn serves(&self, thread: Thread) -> bool {
+        self.is_enabled && thread.is_visible()
+    }
+
     pub(crate) fn ticket(&self, thread: Thread) -> Option<Ticket> {
-        let registry = (self.is_enabled && thread.is_visible()).then(|| self.registry.lock())?;
+        let registry = self.serves(thread).then(|| self.registry.lock())?;
         Some(Ticket { withdrawals: registry.withdrawals, validity: registry.validity })
     }
 
@@ -160,11 +164,12 @@ impl Cache {
                 self.has_answered.notified().await;
             }
             tokio::time::sleep(RECEIPTS_INTERVAL).await;
-            let callers = self.registry.lock().receipts.callers();
-            let look = || callers.into_iter().map(Look::at).collect::<Vec<_>>();
-            let looks = tokio::task::spawn_blocking(look).await.unwrap_or_default();
+            let mut vigils = self.registry.lock().receipts.vigils();
+            let looks: Vec<_> = vigils.iter_mut().map(|(_, vigil)| vigil.has_run()).collect();
             let (now, mut registry) = (now(), self.registry.lock());
-            looks.into_iter().for_each(|look| registry.receipts.note(look, now));
+            for ((caller, vigil), is_taken) in vigils.into_iter().zip(looks) {
+                registry.receipts.note_look(caller, vigil, is_taken, now);
+            }
             if registry.validity < now + NAME_LIFE {
                 // Nobody will ask for these to be withdrawn, and they would outlive the validity.
                 let overdue = |answers: &BTreeMap<Key, Given>| {

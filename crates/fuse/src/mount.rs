@@ -1,6 +1,6 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
@@ -97,7 +97,8 @@ impl Mount {
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Filesystem) -> io::Result<Serving> {
         // A process serves one mount until it exits, so requests may borrow the adapter for good.
-        let own_calls = OwnCalls::new(self.entry.clone());
+        let devices = [self.session.as_fd(), self.notifier.device()].map(|it| it.as_raw_fd());
+        let own_calls = OwnCalls::new(self.entry.clone(), devices);
         let adapter = Adapter::new(filesystem, self.notifier.clone(), self.cache, own_calls);
         let adapter = *self.adapter.get_or_init(|| Box::leak(Box::new(adapter)));
         tokio::spawn(adapter.keep_watch());

@@ -122,11 +122,17 @@ impl Nodes {
         node.lookups == 0 && table.remove(&ino).is_some()
     }
 
-    /// Notes a new handle, which goes around the cache if it only reads a file that is changing.
-    pub(crate) fn open(&self, stat: &Stat, mut access: Access) -> (Access, Arc<WriteCalls>) {
+    /// Notes a new handle. It goes around the cache if it only reads a file that is changing, or
+    /// if it reads for a caller whom the cache does not serve.
+    pub(crate) fn open(
+        &self,
+        stat: &Stat,
+        mut access: Access,
+        is_served: bool,
+    ) -> (Access, Arc<WriteCalls>) {
         let write_calls = self.with(stat.ino, |node| {
-            access.is_direct |= !access.writes
-                && node.is_changing(&stat.attributes)
+            let reads_amid_change = !access.writes && node.is_changing(&stat.attributes);
+            access.is_direct |= (reads_amid_change || access.reads && !is_served)
                 && self.can_bypass.load(Ordering::Relaxed);
             let open = node.open.get_or_insert_default();
             open.handles.push(access);

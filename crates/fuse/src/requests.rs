@@ -136,14 +136,37 @@ impl Filesystem for Requests {
         self.adapter().linger();
     }
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
         let (adapter, caller) = (self.adapter(), caller(request));
         adapter.run(Operation::Stat, async move {
             match adapter.stat(caller.thread, Ino(ino.0)).await {
-                Ok((stat, ticket)) => adapter.cache.give_attributes((caller, reply), &stat, ticket),
+                Ok((stat, ticket)) => {
+                    if handle.is_some() {
+                        adapter.note_reader(stat.ino, caller.thread);
+                    }
+                    adapter.cache.give_attributes((caller, reply), &stat, ticket);
+                }
                 Err(error) => reply.send(Err(error)),
             }
         });
+    }
+
+    /// There is no birth time to add, so this sends the kernel back to `getattr` for good.
+    fn statx(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: Option<FileHandle>,
+        _: StatxMask,
+        reply: ReplyStatx,
+    ) {
+        reply.error(Errno::ENOSYS);
     }
 
     fn setattr(
@@ -266,20 +289,20 @@ impl Filesystem for Requests {
 
     fn open(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         flags: OpenFlags,
         drop_privileges: bool,
         reply: ReplyOpen,
     ) {
         self.answer(Operation::Open, reply, |adapter| {
-            adapter.open(Ino(ino.0), flags.0, drop_privileges)
+            adapter.open(Thread(request.pid()), Ino(ino.0), flags.0, drop_privileges)
         });
     }
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -291,14 +314,15 @@ impl Filesystem for Requests {
         reply: ReplyCreate,
     ) {
         let (name, node) = (owned(name), new_node(Kind::File, mode, owner));
+        let thread = Thread(request.pid());
         self.answer(Operation::Create, reply, |adapter| async move {
-            adapter.create(Ino(parent.0), &name, &node, flags.0, drop_privileges).await
+            adapter.create(thread, Ino(parent.0), &name, &node, flags.0, drop_privileges).await
         });
     }
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -307,11 +331,12 @@ impl Filesystem for Requests {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let thread = Thread(request.pid());
         // Only a read that goes straight to its caller says who that is.
         self.answer(Operation::Read, reply, |adapter| async move {
             match owner {
                 Some(_) => adapter.read(Handle(handle.0), offset, length).await,
-                None => adapter.read_pages(Handle(handle.0), offset, length).await,
+                None => adapter.read_pages(thread, Handle(handle.0), offset, length).await,
             }
         });
     }

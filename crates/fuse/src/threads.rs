@@ -7,6 +7,9 @@ use std::{fs, process};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
+/// Dealing with an answer costs a thread some microseconds.
+const PROCESSOR_TIME_ENOUGH: Duration = Duration::from_millis(10);
+
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -16,6 +19,14 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 /// The id that comes with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub(crate) u32);
+
+/// Successive looks at a thread that has been answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Vigil {
+    thread: Thread,
+    /// What it had used at the first look.
+    processor_time: Option<Duration>,
+}
 
 impl Thread {
     pub(crate) fn current() -> Self {
@@ -41,7 +52,7 @@ impl Thread {
         field(&self.read("status")?, "State:")?.chars().next()
     }
 
-    pub(crate) fn processor_time(self) -> Option<Duration> {
+    fn processor_time(self) -> Option<Duration> {
         self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
     }
 
@@ -61,6 +72,31 @@ impl Thread {
         let path = self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))?;
         // A thread's name may be any bytes.
         Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+    }
+}
+
+impl Vigil {
+    pub(crate) fn over(thread: Thread) -> Self {
+        Self { thread, processor_time: None }
+    }
+
+    /// Whether it has had a processor since the answer woke it.
+    pub(crate) fn has_run(&mut self) -> bool {
+        self.has_left(&['R'])
+    }
+
+    /// Whether it has also got past any wait for a page. It may as well be waiting for a lock whose
+    /// holder waits for us, so the wait for this needs a bound.
+    pub(crate) fn has_read(&mut self) -> bool {
+        self.has_left(&['R', 'D'])
+    }
+
+    fn has_left(&mut self, states: &[char]) -> bool {
+        let Some(state) = self.thread.state() else { return self.thread.is_gone() };
+        !states.contains(&state)
+            || self.thread.processor_time().is_some_and(|used| {
+                used >= *self.processor_time.get_or_insert(used) + PROCESSOR_TIME_ENOUGH
+            })
     }
 }
 

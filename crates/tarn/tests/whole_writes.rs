@@ -1,7 +1,8 @@
 //! A close by another thread commits every `write()` that had returned, and no part of any other.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::{io, ptr, slice, thread};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::mount::{UnmountFlags, unmount};
-use tarn_testbed::{Mount, Signal, Testbed, in_container, wait_until};
+use tarn_testbed::{Mount, Signal, Testbed, in_container, run_script, wait_until};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -158,6 +159,27 @@ fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
         }
     });
     assert!(committed.iter().all(|size| ends.contains(size)), "a call was split");
+}
+
+/// As when a container is stopped, which kills the sentinel too.
+#[test]
+fn a_daemon_can_be_killed_while_it_waits_for_a_call_of_its_own() {
+    let testbed = Testbed::with_volume(TARN);
+    let (elsewhere, here) = (testbed.mount(), testbed.mount_with(in_container));
+    let mut file = File::create(here.join("file")).unwrap();
+    file.write_all(b"x").unwrap();
+    fs::set_permissions(elsewhere.join("file"), Permissions::from_mode(0o600)).unwrap();
+    elsewhere.signal(Signal::STOP);
+    let closer = thread::spawn(|| drop(file));
+    let threads = format!("/proc/{}/task", here.pid());
+    wait_until("the call has begun", || {
+        let name = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("comm")).ok();
+        fs::read_dir(&threads).unwrap().flatten().filter_map(name).any(|it| it == "own-call\n")
+    });
+    let sentinel = fs::read_to_string(format!("{threads}/{}/children", here.pid())).unwrap();
+    run_script(testbed.scratch(), &format!("kill -KILL {sentinel}"));
+    here.crash();
+    closer.join().unwrap();
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tarn_fs::{AttributeChanges, Errno, Handle, NewNode, OpenMode, Position, Resu
 
 use super::Adapter;
 use crate::lock_owners::LastLocker;
-use crate::nodes::Access;
+use crate::nodes::{Access, Pages};
 use crate::own_calls::FileLock;
 use crate::threads::Thread;
 use crate::write_calls::{Piece, Progress, Proof, WriteCalls};
@@ -49,17 +49,19 @@ pub(crate) struct Write {
 impl Adapter {
     pub(crate) async fn open(
         &'static self,
+        thread: Thread,
         ino: Ino,
         flags: i32,
         drop_privileges: bool,
     ) -> Result<Opened> {
         let (handle, stat) =
             self.open_handle(ino, flags, drop_privileges, self.own_calls.lock(ino)).await?;
-        self.register(handle, stat, flags)
+        self.register(thread, handle, stat, flags)
     }
 
     pub(crate) async fn create(
         &self,
+        thread: Thread,
         parent: Ino,
         name: &[u8],
         node: &NewNode,
@@ -89,8 +91,10 @@ impl Adapter {
                 Err(error) => return Err(error),
             }
         };
-        self.nodes.introduce(&stat);
-        self.register(handle, stat, flags)
+        if self.nodes.introduce(&stat) == Pages::Behind {
+            self.catch_up(&stat).await;
+        }
+        self.register(thread, handle, stat, flags)
     }
 
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<()> {
@@ -241,14 +245,20 @@ impl Adapter {
         self.filesystem.open(ino, mode).await
     }
 
-    fn register(&self, handle: Handle, stat: Stat, open_flags: i32) -> Result<Opened> {
+    fn register(
+        &self,
+        thread: Thread,
+        handle: Handle,
+        stat: Stat,
+        open_flags: i32,
+    ) -> Result<Opened> {
         let wanted = Access {
             reads: is_readable(open_flags),
             writes: is_writable(open_flags),
             // The cache would put appended bytes where the kernel wrongly thinks the file ends.
             is_direct: open_flags & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND,
         };
-        let (access, write_calls) = self.nodes.open(&stat, wanted);
+        let (access, write_calls) = self.nodes.open(&stat, wanted, self.cache.serves(thread));
         let keep_pages = self.nodes.pages_are_current(&stat);
         let file = OpenFile {
             ino: stat.ino,
@@ -269,7 +279,8 @@ impl Adapter {
 
     async fn drop_privileges(&self, ino: Ino) -> Result<()> {
         let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
-        self.set_attributes(ino, None, changes).await?;
+        // Catching up would wait for the pages that this caller may be writing.
+        self.nodes.tell(&self.filesystem.set_attributes(ino, None, changes).await?);
         self.cache.changed_here(ino);
         Ok(())
     }

@@ -58,9 +58,8 @@ impl Adapter {
 
     pub(crate) async fn stat(&self, thread: Thread, ino: Ino) -> Result<(Stat, Option<Ticket>)> {
         if self.own_calls.file_of(thread) == Some(ino) {
-            // It is lowering the kernel's size for a READ, which catching up would wait for.
             let stat = self.filesystem.stat(ino).await?;
-            self.nodes.tell(&stat);
+            self.give_lower_size(thread, &stat);
             return Ok((stat, None));
         }
         self.sightings.note_stat(thread, ino).await;
@@ -94,9 +93,12 @@ impl Adapter {
         handle: Option<Handle>,
         changes: AttributeChanges,
     ) -> Result<Stat> {
-        let _holding = self.notifier.holding(ino);
+        let holding = self.notifier.holding(ino);
         let stat = self.filesystem.set_attributes(ino, handle, changes).await?;
-        self.nodes.tell(&stat);
+        drop(holding);
+        if self.nodes.tell(&stat) == Pages::Behind {
+            self.catch_up(&stat).await;
+        }
         Ok(stat)
     }
 
@@ -111,7 +113,9 @@ impl Adapter {
     pub(crate) async fn link(&self, ino: Ino, parent: Ino, name: &[u8]) -> Result<Stat> {
         let _holding = self.changing(parent);
         let stat = self.filesystem.link(ino, parent, name).await?;
-        self.nodes.introduce(&stat);
+        if self.nodes.introduce(&stat) == Pages::Behind {
+            self.catch_up(&stat).await;
+        }
         Ok(stat)
     }
 

@@ -11,10 +11,8 @@ use tarn_format::Key;
 use tarn_host::Moment;
 
 use super::{Caller, LIFE_MAX, NAME_LIFE};
-use crate::threads::Thread;
+use crate::threads::{Thread, Vigil};
 
-/// Taking an answer costs a thread some microseconds.
-const PROCESSOR_TIME_ENOUGH: Duration = Duration::from_millis(10);
 /// The kernel rounds a life up to its ticks.
 const LIFE_ONCE_TAKEN: Duration = NAME_LIFE.saturating_add(Duration::from_millis(20));
 
@@ -32,23 +30,15 @@ struct Answer {
     /// If it is taken by then, its registration outlasts it.
     due: Moment,
     is_sent: bool,
-    /// What its thread had used at the first look.
-    processor_time: Option<Duration>,
-}
-
-/// One look at a caller, some time after its answer was sent.
-pub(super) struct Look {
-    caller: Caller,
-    has_moved_on: bool,
-    processor_time: Option<Duration>,
+    vigil: Vigil,
 }
 
 impl Receipts {
     pub(super) fn expect(&mut self, caller: Caller, keys: Vec<Key>, now: Moment) {
         self.note_taken(caller.thread, now);
         let due = now + (LIFE_MAX - LIFE_ONCE_TAKEN);
-        let answer =
-            Answer { request: caller.request, keys, due, is_sent: false, processor_time: None };
+        let vigil = Vigil::over(caller.thread);
+        let answer = Answer { request: caller.request, keys, due, is_sent: false, vigil };
         self.awaited.insert(caller.thread, answer);
     }
 
@@ -72,18 +62,16 @@ impl Receipts {
         self.awaited.is_empty()
     }
 
-    pub(super) fn callers(&self) -> Vec<Caller> {
+    pub(super) fn vigils(&self) -> Vec<(Caller, Vigil)> {
         let sent = self.awaited.iter().filter(|(_, answer)| answer.is_sent);
-        sent.map(|(&thread, answer)| Caller { request: answer.request, thread }).collect()
+        sent.map(|(&thread, it)| (Caller { request: it.request, thread }, it.vigil)).collect()
     }
 
-    pub(super) fn note(&mut self, look: Look, now: Moment) {
-        let Some(answer) = self.answer_to(look.caller) else { return };
-        let has_run = look.processor_time.is_some_and(|used| {
-            used >= *answer.processor_time.get_or_insert(used) + PROCESSOR_TIME_ENOUGH
-        });
-        if look.has_moved_on || has_run {
-            self.note_taken(look.caller.thread, now);
+    pub(super) fn note_look(&mut self, caller: Caller, vigil: Vigil, is_taken: bool, now: Moment) {
+        match self.answer_to(caller) {
+            Some(_) if is_taken => self.note_taken(caller.thread, now),
+            Some(answer) => answer.vigil = vigil,
+            None => {}
         }
     }
 
@@ -104,17 +92,5 @@ impl Receipts {
 
     fn answer_to(&mut self, caller: Caller) -> Option<&mut Answer> {
         self.awaited.get_mut(&caller.thread).filter(|answer| answer.request == caller.request)
-    }
-}
-
-impl Look {
-    pub(super) fn at(caller: Caller) -> Self {
-        // The answer woke it, and it does not sleep lightly or stop again until it has taken that.
-        let has_moved_on = match caller.thread.state() {
-            Some(state) => !matches!(state, 'R' | 'D'),
-            None => caller.thread.is_gone(),
-        };
-        let processor_time = if has_moved_on { None } else { caller.thread.processor_time() };
-        Self { caller, has_moved_on, processor_time }
     }
 }

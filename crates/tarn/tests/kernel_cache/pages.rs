@@ -1,13 +1,15 @@
 //! Cached pages follow the file's version, even when its size and time stay as they were.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::param::page_size;
 use tarn_testbed::Testbed;
 
 use crate::{TARN, amid};
@@ -104,25 +106,55 @@ fn so_is_one_that_grows_under_an_open_descriptor() {
 
 /// The kernel fills a page that comes back short with zeros, and may still have the old size.
 #[test]
-fn a_file_that_shrinks_under_an_open_descriptor_never_reads_as_zeros() {
+fn a_file_that_shrinks_under_an_open_descriptor_does_not_read_as_zeros() {
     const BYTES: usize = 20_000;
+    const STEP: usize = 17;
     let testbed = Testbed::with_volume(TARN);
     let (here, elsewhere) = (testbed.mount(), testbed.mount());
     let written = File::create(elsewhere.join("file")).unwrap();
     let file = File::open(here.join("file")).unwrap();
+    // Odd while a change is under way.
+    let changes = AtomicUsize::new(0);
     let check = || {
-        let mut bytes = [0; BYTES];
+        let (before, mut bytes) = (changes.load(SeqCst), [0; BYTES]);
         let length = file.read_at(&mut bytes, 0).unwrap();
-        assert!(!bytes[..length].contains(&0), "zeros among {length} bytes");
+        let Some(first) = bytes[..length].iter().position(|byte| *byte == 0) else { return };
+        // As on a local disk, the kernel clears the rest of the last page under a reader's hands.
+        let overlaps_a_change = before % 2 == 1 || before != changes.load(SeqCst);
+        let rest = &bytes[first.next_multiple_of(page_size()).min(length)..length];
+        assert!(
+            overlaps_a_change && first % STEP == 0 && !rest.contains(&0),
+            "zeros from {first} among {length} bytes"
+        );
+    };
+    let change = |make: &dyn Fn() -> io::Result<()>| {
+        changes.fetch_add(1, SeqCst);
+        make().and_then(|()| written.sync_all()).unwrap();
+        changes.fetch_add(1, SeqCst);
+        check();
     };
     amid(check, || {
         amid(check, || {
             for round in 0..500 {
-                written.write_all_at(&[7; BYTES], 0).and_then(|()| written.sync_all()).unwrap();
-                check();
-                written.set_len(round * 17).and_then(|()| written.sync_all()).unwrap();
-                check();
+                change(&|| written.write_all_at(&[7; BYTES], 0));
+                change(&|| written.set_len((round * STEP) as u64));
             }
         });
     });
+}
+
+/// A reader may have the old last page in hand, zeros and all, when the size goes up.
+#[test]
+fn nor_does_one_that_grows() {
+    const APPENDS: usize = 1_000;
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    append(&elsewhere.join("file"));
+    let file = File::open(here.join("file")).unwrap();
+    let check = || {
+        let mut bytes = vec![0; 100 * (1 + APPENDS)];
+        let length = file.read_at(&mut bytes, 0).unwrap();
+        assert!(!bytes[..length].contains(&0), "zeros among {length} bytes");
+    };
+    amid(check, || amid(check, || (0..APPENDS).for_each(|_| append(&elsewhere.join("file")))));
 }
