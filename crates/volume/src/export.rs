@@ -3,30 +3,26 @@
 //! This is also the way to rescue a damaged volume, so it carries on past a file that it cannot
 //! read, leaves that file out, and says so.
 
+mod bytes;
 mod local;
+mod stash;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::{FutureExt, StreamExt, stream};
 use tarn_chunks::ReadError;
-use tarn_format::{Extent, Ino, Kind};
+use tarn_format::{Ino, Kind};
 use tarn_host::HostRef;
 use tarn_store::Store;
-use tokio::sync::Semaphore;
 
+use self::stash::Stash;
 use crate::error::At;
 use crate::inode::Inode;
 use crate::snapshot::{Attempts, Snapshot};
 use crate::{OnProgress, Problem, Progress, VolumeError};
-
-const FILES_AT_ONCE: usize = 64;
-const CHUNKS_AT_ONCE: usize = 64;
 
 /// What an export did. It is complete if both lists are empty.
 #[derive(Debug, Default)]
@@ -51,7 +47,7 @@ pub async fn export(
     if fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(VolumeError::NotEmpty(target.to_owned()));
     }
-    let mut attempts = Attempts::default();
+    let (mut attempts, mut stash) = (Attempts::default(), Stash::new(target, host.random()));
     loop {
         let snapshot = Snapshot::take(&host, &store).await?;
         let mut exported =
@@ -68,16 +64,13 @@ pub async fn export(
         };
         fs::create_dir_all(target).at(target)?;
         let target = fs::canonicalize(target).at(target)?;
-        let placed = lay_out(&inodes, &target, &mut exported)?;
-        fill(&snapshot, &placed, &mut exported, on_progress).await?;
+        let placed = lay_out(&inodes, &target, &mut stash, &mut exported)?;
+        stash.clear().at(&stash.directory)?;
+        bytes::fill(&snapshot, &placed, &mut exported, on_progress).await?;
         if !attempts.should_repeat(&store, &snapshot, &exported.problems).await? {
-            finish(&target, &placed, &exported.lost)?;
-            return Ok(exported);
+            return finish(&target, &placed, &exported.lost).map(|()| exported);
         }
-        let made = placed.iter().flat_map(|(_, paths)| paths);
-        for path in made.filter(|path| path.parent() == Some(&target)) {
-            local::remove(path).at(path)?;
-        }
+        retract(&target, &placed, &exported.lost, &mut stash)?;
     }
 }
 
@@ -95,13 +88,19 @@ async fn linked_inodes(
     Ok(linked)
 }
 
-/// An inode and its paths.
-type Placed<'a> = (&'a Inode, Vec<PathBuf>);
+/// An inode that has been made in the target.
+struct Placed<'a> {
+    inode: &'a Inode,
+    paths: Vec<PathBuf>,
+    /// Whether it has its bytes already, from an earlier attempt.
+    is_filled: bool,
+}
 
-/// Makes every name, parents first, with the files still empty.
+/// Makes every name, parents first, with the files that are not in `stash` still empty.
 fn lay_out<'a>(
     inodes: &'a BTreeMap<Ino, Inode>,
     target: &Path,
+    stash: &mut Stash,
     exported: &mut Exported,
 ) -> Result<Vec<Placed<'a>>, VolumeError> {
     let (mut placed, mut positions) = (Vec::<Placed>::new(), BTreeMap::new());
@@ -111,7 +110,11 @@ fn lay_out<'a>(
         let is_directory = found.is_some_and(|(_, attributes)| attributes.kind == Kind::Directory);
         match (found, positions.get(&ino)) {
             (Some((inode, attributes)), None) => {
-                if ino != Ino::ROOT && !local::make(&path, inode, attributes).at(&path)? {
+                let is_filled = stash.take(inode, &path).at(&path)?;
+                if !is_filled
+                    && ino != Ino::ROOT
+                    && !local::make(&path, inode, attributes).at(&path)?
+                {
                     continue;
                 }
                 let entries = inode.entries.iter().filter(|_| is_directory);
@@ -119,10 +122,10 @@ fn lay_out<'a>(
                     entries.map(|(name, entry)| (entry.ino, path.join(OsStr::from_bytes(name)))),
                 );
                 positions.insert(ino, placed.len());
-                placed.push((inode, vec![path]));
+                placed.push(Placed { inode, paths: vec![path], is_filled });
             }
             (Some(_), Some(&position)) if !is_directory => {
-                let (_, paths): &mut Placed = &mut placed[position];
+                let paths = &mut placed[position].paths;
                 fs::hard_link(&paths[0], &path).at(&path)?;
                 paths.push(path);
             }
@@ -135,104 +138,35 @@ fn lay_out<'a>(
     Ok(placed)
 }
 
-/// Writes the files' bytes in inode order, which is the order of the packs.
-async fn fill(
-    snapshot: &Snapshot,
-    placed: &[Placed<'_>],
-    exported: &mut Exported,
-    on_progress: OnProgress<'_>,
-) -> Result<(), VolumeError> {
-    let mut files: Vec<_> = placed.iter().filter(|(inode, _)| inode.is_file()).collect();
-    files.sort_by_key(|(inode, _)| inode.ino);
-    let extents = files.iter().flat_map(|(inode, _)| &inode.extents);
-    let bytes_total = extents.map(|(_, extent)| u64::from(extent.length)).sum();
-    let copier = Copier {
-        snapshot,
-        on_progress,
-        start: Progress { inodes: placed.len() as u64, bytes_done: 0, bytes_total },
-        bytes_done: AtomicU64::new(0),
-        chunks_in_memory: Semaphore::new(CHUNKS_AT_ONCE),
-    };
-    let copy = |position: usize| {
-        let (inode, paths) = files[position];
-        copier.file(inode, &paths[0]).map(move |outcome| (paths, outcome))
-    };
-    let mut outcomes = stream::iter(0..files.len()).map(copy).buffered(FILES_AT_ONCE);
-    while let Some((paths, outcome)) = outcomes.next().await {
-        if let Some(problem) = outcome? {
-            paths.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
-            exported.problems.push(problem);
-            exported.lost.extend_from_slice(paths);
-        }
-    }
-    exported.progress = copier.advance(0);
-    Ok(())
-}
-
 /// Sets every inode's attributes, and waits for the disk: the volume may be destroyed next.
 fn finish(target: &Path, placed: &[Placed<'_>], lost: &[PathBuf]) -> Result<(), VolumeError> {
-    let (root, lost) = (File::open(target).at(target)?, BTreeSet::from_iter(lost));
+    let root = File::open(target).at(target)?;
     // Children first: a finished directory may be closed to us.
-    for (inode, paths) in placed.iter().rev().filter(|(_, paths)| !lost.contains(&paths[0])) {
+    for Placed { inode, paths, .. } in present(placed, lost).rev() {
         local::finish(&paths[0], inode).at(&paths[0])?;
     }
     rustix::fs::syncfs(root).at(target)
 }
 
-struct Copier<'a> {
-    snapshot: &'a Snapshot,
-    on_progress: OnProgress<'a>,
-    start: Progress,
-    bytes_done: AtomicU64,
-    chunks_in_memory: Semaphore,
+/// Empties the target for another attempt, keeping the files that were copied.
+fn retract(
+    target: &Path,
+    placed: &[Placed<'_>],
+    lost: &[PathBuf],
+    stash: &mut Stash,
+) -> Result<(), VolumeError> {
+    for Placed { inode, paths, .. } in present(placed, lost).filter(|it| it.inode.is_file()) {
+        stash.put(inode, &paths[0]).at(&paths[0])?;
+    }
+    let made = placed.iter().flat_map(|placed| &placed.paths);
+    let mut outermost = made.filter(|path| path.parent() == Some(target));
+    outermost.try_for_each(|path| local::remove(path).at(path))
 }
 
-impl Copier<'_> {
-    /// Copies one file, or says what is wrong with it.
-    async fn file(&self, inode: &Inode, path: &Path) -> Result<Option<Problem>, VolumeError> {
-        let file = File::options().write(true).open(path).at(path)?;
-        let copy = |(end, extent)| self.extent(inode, end, extent, &file, path);
-        let mut copies =
-            stream::iter(inode.extents.clone()).map(copy).buffer_unordered(CHUNKS_AT_ONCE);
-        while let Some(outcome) = copies.next().await {
-            if let Some(problem) = outcome? {
-                return Ok(Some(problem));
-            }
-        }
-        Ok(None)
-    }
-
-    async fn extent(
-        &self,
-        inode: &Inode,
-        end: u64,
-        Extent { length, chunk, skip }: Extent,
-        file: &File,
-        path: &Path,
-    ) -> Result<Option<Problem>, VolumeError> {
-        let broken =
-            || Ok(Some(Problem::Inode(inode.ino, format!("has a broken extent at {end}"))));
-        let Some((&place, start)) = inode.chunks.get(&chunk).zip(end.checked_sub(length.into()))
-        else {
-            return broken();
-        };
-        let _permit = self.chunks_in_memory.acquire().await;
-        let content = match self.snapshot.chunk(chunk, place).await {
-            Ok(content) => content,
-            Err(error) => return Problem::of(error).map(Some),
-        };
-        let Some(bytes) = content.get(skip as usize..skip as usize + length as usize) else {
-            return broken();
-        };
-        file.write_all_at(bytes, start).at(path)?;
-        self.advance(length.into());
-        Ok(None)
-    }
-
-    fn advance(&self, bytes: u64) -> Progress {
-        let bytes_done = self.bytes_done.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let progress = Progress { bytes_done, ..self.start };
-        (self.on_progress)(progress);
-        progress
-    }
+fn present<'a>(
+    placed: &'a [Placed<'a>],
+    lost: &[PathBuf],
+) -> impl DoubleEndedIterator<Item = &'a Placed<'a>> {
+    let lost = BTreeSet::from_iter(lost);
+    placed.iter().filter(move |placed| !lost.contains(&placed.paths[0]))
 }

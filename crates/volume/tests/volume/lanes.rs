@@ -1,12 +1,15 @@
 //! Which unfolded batches count, and reading a volume that changes meanwhile.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use tarn_format::{DurableBatch, Epoch, LaneEnd, ObjectId, WriterId};
 use tarn_upkeep::Upkeep;
-use tarn_volume::Depth;
+use tarn_volume::{Depth, export};
+use tempfile::TempDir;
 
 use crate::fixture::Fixture;
 
@@ -96,5 +99,37 @@ async fn upkeep_in_the_middle_of_a_job_makes_it_start_again() {
         fixture.backend.reset(&before).await;
         assert!(fixture.backend.trap.lock().replace((moment.into(), after)).is_none());
         assert_eq!(fixture.problems(Depth::Data).await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn an_export_that_starts_again_keeps_just_the_files_that_are_still_right() {
+    for is_overwritten in [false, true] {
+        let (fixture, source) = (Fixture::empty(), TempDir::new().unwrap());
+        for name in ["file", "other"] {
+            fs::write(source.path().join(name), "imported").unwrap();
+        }
+        fixture.create(Some(source.path())).await.unwrap();
+        let writer = fixture.register();
+        let batches = fixture.append(writer, 1, &[fixture.overwrite(writer, 1, 1, b"synced  ")]);
+        let before = fixture.backend.memory.snapshot();
+        fixture.backend.reset(&after_upkeep(&fixture, &batches).await).await;
+        if is_overwritten {
+            fixture.append(writer, 2, &[fixture.overwrite(writer, 2, 2, b"changed ")]);
+        }
+        *fixture.backend.trap.lock() = Some(("repack/".into(), fixture.backend.memory.snapshot()));
+        fixture.backend.reset(&before).await;
+
+        let (target, first_copy) = (TempDir::new().unwrap(), OnceLock::new());
+        let path = target.path().join("file");
+        let hold = |_| _ = first_copy.get_or_init(|| File::open(&path).unwrap());
+        let exported = export(fixture.host.clone(), fixture.store.clone(), target.path(), &hold);
+        assert_eq!(exported.await.unwrap().progress.bytes_done, 16);
+        let expected = if is_overwritten { "changed " } else { "synced  " };
+        assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+        assert_eq!(fs::read_to_string(target.path().join("other")).unwrap(), "imported");
+        assert_eq!(fs::read_dir(target.path()).unwrap().count(), 2);
+        let links = first_copy.get().unwrap().metadata().unwrap().nlink();
+        assert_eq!(links, u64::from(!is_overwritten));
     }
 }
