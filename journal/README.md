@@ -48,6 +48,7 @@ Before any code, we read [what other systems did](prior-art.md).
 
 | The question | The answer |
 | --- | --- |
+| [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
 

@@ -27,7 +27,7 @@ the rest had pushed them out, and the steward had folded and deleted them, so it
 500 MB of 200 kB files, one writer, and a store that took 250 ms, it gave up after 132 s with `it keeps
 changing`. It now keeps those segments, and took 16 s. Our first tries, with 10 MB files, showed
 nothing, because large chunks leave the cache first. An export must still start again if a sweep
-repacks something that it has yet to read.
+repacks something that it has yet to read, so it now keeps the files whose extents have not changed.
 
 ## The daemon waited for itself, in two ways
 
@@ -46,6 +46,7 @@ directory would otherwise have let tenants write, `credential_process` included.
 - `AWS_CA_BUNDLE` was ignored, and so was a profile's region when the keys were in variables.
 - When a source of keys failed, its library swallowed the reason and tried the next.
 - Expired keys in variables were reported as a store that does not answer.
+- A close could wait 30 s for the store before the log named the object or the error.
 - The library for `.env` files expanded `$` in keys, and refused the unit's own example file.
 - The daemon inherited its caller's descriptors, so `flock LOCK tarn mount …` kept the lock for good.
 - `tarn fsck | head` panicked, and a minimal Debian has no `/etc/bash_completion.d`.

@@ -18,5 +18,5 @@ are, with no task started. Everything else goes through `reqsign`'s standard cha
 in a task that renews at half of the remaining life and keeps the old keys while renewal fails, so
 that a swap of `head` never waits for a token service. We chose it over the AWS SDK's chain because it
 brings few dependencies and can use our HTTP client. Profiles, `credential_process` and container
-roles have tests; SSO, assumed roles, web identity and instance roles are the library's, and we have
-not run them.
+roles have tests; web identity and instance roles were tried by hand, against a stand-in whose keys
+lasted 20 s; SSO and assumed roles are the library's, and have not been run.

@@ -22,6 +22,7 @@ const PUSHBACK_MAX: Duration = Duration::from_secs(12);
 /// successful requests, and only a few may be owed.
 const SUCCESSES_PER_HEDGE: u32 = 8;
 const HEDGES_OWED_MAX: u32 = 32;
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What has been asked of the store. Every attempt counts, since every attempt is billed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ pub(crate) struct Readings {
     pub(crate) writes: Latencies,
     pub(crate) races: Races,
     throttling_until: Moment,
+    quiet_until: Moment,
     /// For each [`Limit`]: doubled by a request that is throttled, and halved by one that is not.
     pushback: [Duration; 2],
     successes_owed: u32,
@@ -96,6 +98,16 @@ impl Meter {
     pub(crate) fn pushback(&self) -> Duration {
         let [reads, writes] = self.readings.lock().pushback;
         if self.is_throttling() { reads.max(writes) } else { Duration::ZERO }
+    }
+
+    /// Whether a stalled request may be logged now. In an outage every request is one.
+    pub(crate) fn allow_complaint(&self) -> bool {
+        let (now, mut readings) = (self.host.now(), self.readings.lock());
+        let is_allowed = now >= readings.quiet_until;
+        if is_allowed {
+            readings.quiet_until = now + COMPLAINT_INTERVAL;
+        }
+        is_allowed
     }
 
     /// Whether the store can spare a hedge now. If so, it is counted.

@@ -19,6 +19,8 @@ const DEADLINE: Duration = Duration::from_secs(2);
 const BACKOFF_FIRST: Duration = Duration::from_millis(20);
 /// Low, so that work resumes promptly after an outage.
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// After this long, the log says what a program is waiting for.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 /// How many background operations run at once.
 const BACKGROUND_SLOTS: usize = 64;
 /// While the store throttles, each takes this many slots.
@@ -71,6 +73,10 @@ impl Store {
         let mut copies = Vec::new();
 
         while !patience.is_zero() {
+            let is_stalled = self.patience.saturating_sub(patience) >= STALLED_AFTER;
+            if is_stalled && urgency == Urgency::Foreground && self.meter.allow_complaint() {
+                tracing::warn!(key, reason, "a request is still waiting for the store");
+            }
             if copies.len() == COPIES_MAX {
                 copies.remove(1);
             }

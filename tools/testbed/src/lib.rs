@@ -61,6 +61,13 @@ impl Testbed {
         &self.endpoint
     }
 
+    /// Changes the store's latency, limits or faults, given as JSON.
+    pub fn set_store(&self, changes: &str) {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--fail", "--noproxy", "*", "--data", changes]);
+        succeed(curl.arg(format!("{}/_tarn/settings", self.endpoint)));
+    }
+
     /// A local directory that goes when the testbed does.
     pub fn scratch(&self) -> &Path {
         self.scratch.path()

@@ -85,17 +85,7 @@ fn bash_completes_a_flag() {
 #[test]
 fn keys_that_may_not_write_cannot_wake_a_volume() {
     let testbed = Testbed::with_volume(TARN);
-    let settings = format!("{}/_tarn/settings", testbed.endpoint());
-    let change = r#"{"refuse_writes": true}"#;
-    succeed(Command::new("curl").args([
-        "--silent",
-        "--fail",
-        "--noproxy",
-        "*",
-        "-d",
-        change,
-        &settings,
-    ]));
+    testbed.set_store(r#"{"refuse_writes": true}"#);
     fs::create_dir(testbed.scratch().join("tree")).unwrap();
     let mut mount = testbed.tarn();
     mount.args(["mount", VOLUME, "tree", "--cache-size", "0", "--log-file", "log"]);

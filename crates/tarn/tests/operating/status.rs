@@ -77,3 +77,19 @@ fn a_directory_needs_no_keys() {
         "{text}"
     );
 }
+
+#[test]
+fn the_log_says_what_a_stalled_request_is_waiting_for() {
+    let testbed = Testbed::with_volume(TARN);
+    testbed.set_store(r#"{"conflict_rate": 1}"#);
+    let log = testbed.scratch().join("log");
+    let mut create = testbed.tarn();
+    create.args(["create", "s3://bucket/other"]).env("RUST_LOG", "warn");
+    let mut create = create.stderr(File::create(&log).unwrap()).spawn().unwrap();
+    wait_until("the log gives the store's answer", || {
+        let is_it = |line: &str| line.contains("still waiting") && line.contains("409");
+        fs::read_to_string(&log).unwrap().lines().any(is_it)
+    });
+    testbed.set_store(r#"{"conflict_rate": 0}"#);
+    assert!(create.wait().unwrap().success());
+}
