@@ -196,7 +196,7 @@ fn workload(dice: &Dice, mounts: u64, length: Duration) -> Workload {
 fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
     let outage = || {
         use Outage::*;
-        let usual = [Silent, Failing, Unanswered, Storm, Stalled];
+        let usual = [Silent, Failing, Unanswered, Storm, Stalled, Headless];
         dice.pick(if dice.chance(0.85) { &usual } else { &[Forbidden, Misdated] })
     };
     let cut = || {

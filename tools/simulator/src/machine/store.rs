@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tarn_format::ObjectId;
+use tarn_format::{Head, ObjectId};
 use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Version};
 use tokio::time::{Instant, sleep};
 
@@ -51,6 +51,8 @@ pub enum Outage {
     Storm,
     /// They are held up, and all arrive when it ends, even those that their sender has given up.
     Stalled,
+    /// Those for the head vanish, and the others work.
+    Headless,
     /// They are refused, as when keys have expired.
     Forbidden,
     /// They work, but the store's clock has jumped, so that the head looks long abandoned.
@@ -132,6 +134,7 @@ impl Wire {
     /// Sends a request, which takes its course even if the sender is paused or killed.
     async fn exchange<T: Send + 'static, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
+        is_for_head: bool,
         serve: impl FnOnce(Arc<Bucket>) -> F + Send + 'static,
     ) -> Result<T, RequestError> {
         let (bucket, process) = (self.bucket.clone(), self.process);
@@ -141,7 +144,7 @@ impl Wire {
             while has(Outage::Stalled) {
                 sleep(STALL_POLL).await;
             }
-            if has(Outage::Silent) {
+            if has(Outage::Silent) || (is_for_head && has(Outage::Headless)) {
                 return None;
             } else if has(Outage::Failing) {
                 return Some(Err(RequestError::Unknown("connection refused".into())));
@@ -168,6 +171,7 @@ impl Wire {
             chronicle::violation(format!("visitors: process {} tried to write", self.process));
             return Err(forbidden());
         }
+        let is_for_head = matches!(&write, Write::Put(key, ..) if key == Head::KEY);
         let serve = async move |bucket: Arc<Bucket>| {
             if bucket.happens(|it| it.late) {
                 bucket.apply_late(write);
@@ -177,7 +181,7 @@ impl Wire {
             }
             bucket.apply(write).await
         };
-        self.exchange(serve).await
+        self.exchange(is_for_head, serve).await
     }
 }
 
@@ -196,14 +200,14 @@ fn reset() -> RequestError {
 #[async_trait]
 impl Backend for Wire {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        let (key, process) = (key.to_owned(), self.process);
+        let (is_for_head, key, process) = (key == Head::KEY, key.to_owned(), self.process);
         let serve = async move |bucket: Arc<Bucket>| {
             let object = bucket.objects.get(&key, range).await?;
             let age = Duration::from_secs(bucket.written_at.lock()[&key].elapsed().as_secs());
             let jump = bucket.has_outage(process, Outage::Misdated).then_some(CLOCK_JUMP);
             Ok(Object { age: Some(age + jump.unwrap_or_default()), ..object })
         };
-        self.exchange(serve).await
+        self.exchange(is_for_head, serve).await
     }
 
     async fn put(
@@ -234,7 +238,7 @@ impl Backend for Wire {
             listing.extend(bucket.objects.list(&prefix, reached.as_deref()).await?);
             Ok(listing)
         };
-        self.exchange(serve).await
+        self.exchange(false, serve).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

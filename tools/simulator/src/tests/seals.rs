@@ -37,6 +37,8 @@ fn interrupt_sealer(seed: u64, cue: &'static str, stall: Duration) -> (Outcome, 
             chronicle::next_mention(cue).await;
             world.switch.cut(Cut { process: steward.process.id, kind: CutKind::Both });
             world.switch.mend(cut);
+            // Or it might learn that it has been replaced before it got any further.
+            world.bucket.outages.lock().push((Some(steward.process.id), Outage::Headless));
             world.outage((Some(steward.process.id), Outage::Stalled), stall).await;
         };
         join(interruption, bystander.call(Call::Stat(ino))).await.1.unwrap();
