@@ -99,4 +99,5 @@ without "fix for previews under a carried change" coordination 's/sequence_throu
 without "fix for kept names" coordination 's/_ => Holders::default().raised(seat, \*mode)/_ => holders.raised(seat, *mode)/'
 without "fix for impatient visitors" coordination 's/> LEASE_AGE_HIGH + takeover/> LEASE_AGE_HIGH * 0/'
 without "fix for the locks of strays" coordination 's/!is_member && self.roster.has_strays/false/'
+without "fix for wars of succession" coordination 's/age.min(now - followed)/age.max(now - followed)/'
 exit $missed

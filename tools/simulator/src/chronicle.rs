@@ -83,7 +83,7 @@ pub(crate) fn violation(text: String) {
 
 /// Counts a poll of some process's task. False once the run has had more than any should need.
 pub(crate) fn may_poll() -> bool {
-    const POLLS_MAX: u64 = 10_000_000;
+    const POLLS_MAX: u64 = 3_000_000;
     CURRENT.with_borrow_mut(|chronicle| {
         chronicle.polls += 1;
         chronicle.polls <= POLLS_MAX

@@ -27,6 +27,8 @@ pub(super) struct Sighting {
     /// The earliest that this mount knew of it, whether from the store or the steward.
     pub(super) first_seen: Moment,
     first_read: Moment,
+    /// When this mount last had news of the head before, which bounds what `age` can truly be.
+    followed: Option<Moment>,
 }
 
 /// What a mount has observed since it stopped being served.
@@ -44,7 +46,13 @@ pub(super) struct Trouble {
 
 impl Sighting {
     pub(super) fn new(current: Versioned, age: Option<Duration>, now: Moment) -> Self {
-        Self { current, age, first_seen: now, first_read: now }
+        Self { current, age, first_seen: now, first_read: now, followed: None }
+    }
+
+    /// If a store whose clocks disagree were believed, mounts would depose each other for ever.
+    fn age(&self, now: Moment) -> Duration {
+        let age = self.age.unwrap_or_default().saturating_sub(AGE_ERROR);
+        self.followed.map_or(age, |followed| age.min(now - followed))
     }
 }
 
@@ -61,6 +69,8 @@ impl Trouble {
     }
 
     pub(super) fn note(&mut self, mut sighting: Sighting, state: &State) {
+        let last_read = self.sighting.as_ref().map(|old| old.first_read);
+        sighting.followed = last_read.max(state.revision.map(|(_, heard_at)| heard_at));
         let head = &sighting.current.head;
         match self.sighting.take() {
             Some(old) if old.current.version == sighting.current.version => {
@@ -100,7 +110,7 @@ impl Trouble {
     pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
         let takeover = Timing::PATIENCE + Timing::RENEWAL;
         let has_stood = |seen: &Sighting| {
-            (now - seen.first_seen).max(seen.age.unwrap_or_default()) > LEASE_AGE_HIGH + takeover
+            (now - seen.first_seen).max(seen.age(now)) > LEASE_AGE_HIGH + takeover
         };
         self.sighting.as_ref().is_some_and(has_stood)
             && self.store_failed_at.is_none_or(|failed_at| now - failed_at > takeover)
@@ -117,7 +127,7 @@ pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Op
     let sighting = trouble.sighting.as_ref()?;
     let head = &sighting.current.head;
     let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
-    let age = sighting.age.unwrap_or_default().saturating_sub(AGE_ERROR);
+    let age = sighting.age(state.now);
     let awaits_successor = state.epoch > head.epoch;
     if age > Timing::LEASE {
         return Some(Succession::Abandonment);

@@ -124,3 +124,13 @@ fn visitors_come_and_go_while_idle_writers_have_yet_to_notice_a_dead_steward() {
         .strike(6000, Visitor, Leave, 0)
         .reaches(&["could not say goodbye", "joined the volume epoch=2"]);
 }
+
+#[test]
+fn a_store_whose_clock_has_jumped_starts_no_war_of_succession() {
+    Scenario::new()
+        .with(|plan| plan.mounts = 5)
+        .strike(0, All, StoreDown(Outage::Misdated), 5000)
+        .strike(1000, Member, Kill, 0)
+        .never(&["this mount is now the steward epoch=12"])
+        .reaches(&["its lease ran out long ago"]);
+}
