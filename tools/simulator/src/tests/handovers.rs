@@ -8,7 +8,7 @@ use tarn_fs::RenameMode;
 use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
-use crate::history::{Call, Fact};
+use crate::history::{Answer, Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
@@ -74,4 +74,72 @@ fn a_sealed_mounts_lock_is_not_taken_under_a_lease_that_was_kept() {
     });
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("sealing a mount's lane: it is gone"), 1);
+}
+
+/// A mount's keys are freed as soon as it asks to leave. It never hears that, and the steward dies
+/// before the head says so.
+#[test]
+fn a_mount_that_has_asked_to_leave_brings_no_leases() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, leaver) = (mount(world).await, mount(world).await);
+        let (writer, reader) = (mount(world).await, mount(world).await);
+        let ino = make_file(&leaver, "file").await;
+        writer.call(Call::Stat(Ino::ROOT)).await.unwrap();
+        let cut = Cut { process: leaver.process.id, kind: CutKind::Deaf };
+        world.switch.cut(cut);
+        for client in [&steward, &leaver] {
+            world.bucket.outages.lock().push((Some(client.process.id), Outage::Headless));
+            chronicle::record(client.process.id, Fact::Harmed);
+        }
+        let takeover = async {
+            writer.call(Call::SetMode(ino, 1)).await.unwrap();
+            world.switch.break_connections(leaver.process.id, 1.0);
+            world.kill(&world.node(steward.process.id).unwrap());
+            chronicle::next_mention("this mount is now the steward").await;
+            sleep(Duration::from_millis(500)).await;
+            world.switch.mend(cut);
+        };
+        join(world.leave(&world.node(leaver.process.id).unwrap()), takeover).await;
+        reader.call(Call::Stat(ino)).await.unwrap();
+        writer.call(Call::SetMode(ino, 2)).await.unwrap();
+        reader.call(Call::Stat(ino)).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.lines_of(2, "asking to leave"), 2, "{}", outcome.transcript());
+}
+
+/// The second steward seals a writer and lets another mount read its file, but never records the
+/// seal. So the third takes that writer back.
+#[test]
+fn a_mount_that_missed_an_epoch_brings_no_leases() {
+    let mut seen = None;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (first, writer) = (mount(world).await, mount(world).await);
+        let (reader, second) = (mount(world).await, mount(world).await);
+        let ino = make_file(&writer, "file").await;
+        let cut = Cut { process: writer.process.id, kind: CutKind::Refusing };
+        world.switch.cut(cut);
+        world.bucket.outages.lock().push((Some(writer.process.id), Outage::Headless));
+        for client in [&writer, &second] {
+            chronicle::record(client.process.id, Fact::Harmed);
+        }
+        let silencing = async {
+            chronicle::next_mention("sealing a mount's lane").await;
+            world.bucket.outages.lock().push((Some(second.process.id), Outage::Headless));
+        };
+        join(world.leave(&world.node(first.process.id).unwrap()), silencing).await;
+        reader.call(Call::Stat(ino)).await.unwrap();
+        world.kill(&world.node(second.process.id).unwrap());
+        chronicle::next_mention("this mount is now the steward").await;
+        sleep(Duration::from_millis(200)).await;
+        world.switch.mend(cut);
+        world.bucket.outages.lock().clear();
+        writer.call(Call::SetMode(ino, 0)).await.unwrap();
+        seen = reader.call(Call::Stat(ino)).await.ok();
+        sleep(Duration::from_secs(10)).await;
+    });
+    assert_sound(&outcome);
+    assert!(matches!(seen, Some(Answer::Stat { mode: 0, .. })), "{}", outcome.transcript());
+    assert_eq!(outcome.lines_of(2, "joined the volume epoch=3 writer=2"), 1);
 }

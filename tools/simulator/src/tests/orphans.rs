@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
+use tarn_fs::{Errno, RenameMode};
 use tokio::time::sleep;
 
-use super::{assert_sound, mount};
+use super::{assert_sound, make_file, mount};
 use crate::client::Finish;
 use crate::history::{Call, Data, Edit, Fact};
 use crate::run::simulate;
@@ -57,4 +58,22 @@ fn a_half_swept_orphan_never_reads_as_zeros() {
     });
     assert_sound(&outcome);
     assert!(outcome.transcript().contains(&format!("Err(Errno({:x}))", libc::ESTALE)));
+}
+
+/// Nothing keeps a file between its lookup and its open but the time until the next sweep. After
+/// that the open gives ESTALE, on which a kernel looks the name up again.
+#[test]
+fn a_file_that_is_replaced_between_lookup_and_open_is_opened_or_stale() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (writer, reader) = (mount(world).await, mount(world).await);
+        let [name, new] = ["file", "new"].map(|name| (Ino::ROOT, name.to_owned()));
+        let (old, _) = (make_file(&writer, "file").await, make_file(&writer, "new").await);
+        assert_eq!(reader.find(Call::Lookup(name.clone())).await, Ok(old));
+        writer.call(Call::Rename(new, name, RenameMode::Replace)).await.unwrap();
+        workload::sync(&writer).await.unwrap();
+        assert_eq!(workload::read(&reader, old).await, Ok(()));
+        writer.call(Call::CollectGarbage).await.unwrap();
+        assert_eq!(workload::read(&reader, old).await, Err(Errno(libc::ESTALE)));
+    });
+    assert_sound(&outcome);
 }
