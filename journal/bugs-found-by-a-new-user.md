@@ -43,6 +43,7 @@ directory would otherwise have let tenants write, `credential_process` included.
 
 ## Smaller things
 
+- An import copied a file that was being written without a word, half old and half new. It now fails.
 - `AWS_CA_BUNDLE` was ignored, and so was a profile's region when the keys were in variables.
 - When a source of keys failed, its library swallowed the reason and tried the next.
 - Expired keys in variables were reported as a store that does not answer.

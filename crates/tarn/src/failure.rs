@@ -115,6 +115,7 @@ impl From<VolumeError> for Failure {
                 "Unmount it everywhere. If its mounts have died, wait a minute or run `tarn gc`."
             }
             VolumeError::Busy => "Try again when its mounts are quieter.",
+            VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",
             VolumeError::NotEmpty(_) => "Choose an empty directory, or one that does not exist.",
             VolumeError::Probe(_) => {
                 "Tarn needs atomic If-None-Match and If-Match. Check that the endpoint supports both."

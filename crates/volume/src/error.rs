@@ -44,6 +44,9 @@ pub enum VolumeError {
     /// Packs or an index could not be written.
     #[error(transparent)]
     Upkeep(UpkeepError),
+    /// A file of the tree being imported was written to or replaced, so its copy could be torn.
+    #[error("{0} changed while it was being copied")]
+    SourceChanged(PathBuf),
     /// A local file could not be read or written.
     #[error("{0}: {1}")]
     Local(PathBuf, io::Error),

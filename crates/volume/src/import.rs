@@ -10,14 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_format::{
-    CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Ino, Key, Manifest, Part, Place, Totals, Value,
-    VolumeId, WriterId, frame,
+    CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Ino, Key, Manifest, Part, Place, Time, Totals,
+    Value, VolumeId, WriterId, frame,
 };
 use tarn_index::RunWriter;
 use tarn_upkeep::{Destination, Output};
 
 use crate::error::At;
-use crate::source::{Content, Node, Source};
+use crate::source::{Content, Node, Source, changed};
 use crate::{OnProgress, Progress, VolumeError};
 
 /// With packs of 8 MiB and jobs of up to 2 MiB, these keep file bytes in memory under 200 MiB.
@@ -32,6 +32,8 @@ struct Piece {
     ino: Ino,
     id: ChunkId,
     path: PathBuf,
+    /// The file's change time when the tree was walked.
+    changed: Time,
     range: Range<u64>,
 }
 
@@ -92,7 +94,13 @@ fn cut(source: &Source) -> Vec<Piece> {
             for start in range.clone().step_by(CHUNK_BYTES_MAX) {
                 let id = ChunkId { writer: WriterId(0), number: pieces.len() as u64 + 1 };
                 let range = start..range.end.min(start + CHUNK_BYTES_MAX as u64);
-                pieces.push(Piece { ino, id, path: path.clone(), range });
+                pieces.push(Piece {
+                    ino,
+                    id,
+                    path: path.clone(),
+                    changed: node.attributes.changed,
+                    range,
+                });
             }
         }
     }
@@ -117,7 +125,11 @@ fn encode(volume: VolumeId, job: &[Piece]) -> Result<Vec<Bytes>, VolumeError> {
     let encode_piece = |piece: &Piece| {
         let mut content = vec![0; piece.length() as usize];
         let file = File::open(&piece.path).at(&piece.path)?;
-        file.read_exact_at(&mut content, piece.range.start).at(&piece.path)?;
+        let read = file.read_exact_at(&mut content, piece.range.start);
+        if changed(&file.metadata().at(&piece.path)?) != piece.changed {
+            return Err(VolumeError::SourceChanged(piece.path.clone()));
+        }
+        read.at(&piece.path)?;
         Ok(frame::encode(Identity::Chunk(volume, piece.id), &content))
     };
     job.iter().map(encode_piece).collect()

@@ -159,8 +159,6 @@ impl Node {
             Kind::Directory => (Content::Directory(BTreeMap::new()), 0, 0),
             _ => (Content::Special, 0, 0),
         };
-        let time =
-            |seconds, nanoseconds| Time::from(seconds) * 1_000_000_000 + Time::from(nanoseconds);
         let attributes = Attributes {
             kind,
             mode: (metadata.mode() & 0o7777) as u16,
@@ -171,7 +169,7 @@ impl Node {
             allocated,
             accessed: time(metadata.atime(), metadata.atime_nsec()),
             modified: time(metadata.mtime(), metadata.mtime_nsec()),
-            changed: time(metadata.ctime(), metadata.ctime_nsec()),
+            changed: changed(metadata),
             // Linux has 12 bits of major and 20 of minor, which FUSE packs as the C library does.
             device: metadata.rdev() as u32,
             parent: Ino(0),
@@ -179,6 +177,14 @@ impl Node {
         };
         Ok(Self { attributes, xattrs: read_xattrs(path)?, content })
     }
+}
+
+pub(crate) fn changed(metadata: &Metadata) -> Time {
+    time(metadata.ctime(), metadata.ctime_nsec())
+}
+
+fn time(seconds: i64, nanoseconds: i64) -> Time {
+    Time::from(seconds) * 1_000_000_000 + Time::from(nanoseconds)
 }
 
 fn kind_of(metadata: &Metadata) -> io::Result<Kind> {

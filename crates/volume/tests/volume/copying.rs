@@ -119,3 +119,21 @@ async fn an_export_leaves_out_what_is_lost_and_says_so() {
     assert_eq!(exported.lost, [copy.path().join("file")]);
     assert!(!copy.path().join("file").exists() && copy.path().join("outer/inner").exists());
 }
+
+#[tokio::test]
+async fn a_file_that_changes_during_an_import_is_not_copied_torn() {
+    let (fixture, tree) = (Fixture::empty(), TempDir::new().unwrap());
+    let path = tree.path().join("file");
+    fs::write(&path, "short").unwrap();
+    let changed = || fs::metadata(&path).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let rewrite = |_| {
+        let before = changed();
+        while changed() == before {
+            fs::write(&path, "much longer").unwrap();
+        }
+    };
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    let created = tarn_volume::create(host, store, Some(tree.path()), OWNER, &rewrite).await;
+    assert!(matches!(created, Err(VolumeError::SourceChanged(_))));
+    assert!(!fixture.keys().contains(&Head::KEY.to_owned()));
+}
