@@ -73,6 +73,7 @@ impl Disk {
     }
 
     /// Waits until what has been queued is written.
+    #[cfg(feature = "testing")]
     pub(crate) async fn settle(&self) {
         let _ = self.backlog.acquire_many(BACKLOG_SPANS_MAX as u32).await;
     }

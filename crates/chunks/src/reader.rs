@@ -191,7 +191,8 @@ impl Reader {
         self.shared.fetcher.shed_memory();
     }
 
-    /// Waits until the disk cache has caught up, so that the next mount finds all of it.
+    /// Waits until the disk cache has caught up, so that a test knows what it holds.
+    #[cfg(feature = "testing")]
     pub async fn settle(&self) {
         if let Some(disk) = &self.shared.fetcher.disk {
             disk.settle().await;

@@ -79,6 +79,11 @@ impl Batch {
 }
 
 impl DurableBatch {
+    /// All that it does to the index.
+    pub fn changes(&self) -> impl Iterator<Item = Change> {
+        self.batch.changes.iter().cloned().chain(self.place_changes())
+    }
+
     /// Where each of its chunks lies.
     pub fn places(&self) -> impl Iterator<Item = (InlineChunk, Place)> {
         self.batch.chunks.iter().scan(self.payload_offset, |offset, &chunk| {

@@ -11,6 +11,7 @@ mod mount_helper;
 mod mount_point;
 mod observer;
 mod output;
+mod pid_file;
 mod progress;
 mod runtime;
 mod volume;

@@ -30,7 +30,7 @@ impl Upkeep {
         let mut manifest = manifest.clone();
         let mut changes = Changes::new();
         for durable in batches {
-            changes.extend(durable.batch.changes.iter().cloned().chain(durable.place_changes()));
+            changes.extend(durable.changes());
             let freed_bytes = &mut manifest.totals.freed_bytes;
             *freed_bytes = freed_bytes.saturating_add(durable.batch.freed_bytes);
             // Here and below nothing else may wait, and the leases' messages share the thread.

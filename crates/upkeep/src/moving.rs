@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Key, Part, Value};
 use tarn_store::Urgency;
+use tokio::task::coop::consume_budget;
 
 use crate::chunk::LiveChunk;
 use crate::policy::PACK_BYTES;
@@ -50,7 +51,7 @@ pub(crate) async fn pack(
     for (chunk, frame) in fetched {
         let place = output.push_frame(&frame).await?;
         changes.insert(Key::new(chunk.ino, Part::Chunk(chunk.id)), Some(place.encode()));
-        tokio::task::coop::consume_budget().await;
+        consume_budget().await;
     }
     Ok(())
 }

@@ -57,7 +57,7 @@ impl Snapshot {
     pub(crate) async fn inodes(&self) -> Result<Inodes, ReadError> {
         let mut changes = BTreeMap::new();
         for durable in &self.tails.batches {
-            changes.extend(durable.batch.changes.iter().cloned().chain(durable.place_changes()));
+            changes.extend(durable.changes());
         }
         Inodes::new(Merge::open(&self.reader, &self.head.manifest.runs, changes).await?).await
     }

@@ -1,9 +1,9 @@
 //! `tarn mount`
 
+use std::env;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
-use std::{env, fs, process};
 
 use bytesize::ByteSize;
 use sd_notify::NotifyState;
@@ -18,6 +18,7 @@ use crate::daemon::{self, Parent};
 use crate::failure::Failure;
 use crate::mount_point::{self, outside};
 use crate::observer::Observer;
+use crate::pid_file::PidFile;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{idle, metrics, runtime};
 
@@ -98,7 +99,7 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         if let Some(listener) = metrics {
             tokio::spawn(metrics::serve(listener, args.url.clone(), observer));
         }
-        pid_file.as_deref().map(write_pid).transpose()?;
+        pid_file.as_ref().map(PidFile::write).transpose()?;
         tracing::info!(volume = %args.url, ?directory, "mounted");
         parent.report_ready();
         tell_systemd(NotifyState::Ready);
@@ -123,8 +124,8 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         throttled = usage.throttled,
         "unmounted"
     );
-    if let Some(path) = pid_file.filter(|path| fs::read(path).is_ok_and(|it| it == pid_line())) {
-        let _ = fs::remove_file(path);
+    if let Some(pid_file) = pid_file {
+        pid_file.remove();
     }
     control.announce_exit(&saved).await;
     served.and(saved)
@@ -135,7 +136,7 @@ struct Started {
     filesystem: Filesystem,
     control: Control,
     metrics: Option<TcpListener>,
-    pid_file: Option<PathBuf>,
+    pid_file: Option<PidFile>,
 }
 
 /// Whatever can go wrong on this machine does so before the volume is touched.
@@ -155,11 +156,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         _ => None,
     };
     let pid_file = args.pid_file.as_ref().map(|path| outside(&directory, path)).transpose()?;
-    if let Some(folder) = pid_file.as_ref().and_then(|path| path.parent()) {
-        rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).map_err(|error| {
-            Failure::at(folder, error.into()).hint("Choose another --pid-file.")
-        })?;
-    }
+    let pid_file = pid_file.map(PidFile::at).transpose()?;
     let metrics = match args.metrics_listen {
         Some(address) => Some(metrics::listen(address).await?),
         None => None,
@@ -214,15 +211,4 @@ fn default_cache_dir() -> Option<PathBuf> {
         true => Some("/var/cache/tarn".into()),
         false => Some(env::home_dir()?.join(".cache/tarn")),
     }
-}
-
-/// By renaming, so that a script which polls for the file never reads half of it.
-fn write_pid(path: &Path) -> Result<(), Failure> {
-    let draft = path.with_added_extension(process::id().to_string());
-    let written = fs::write(&draft, pid_line()).and_then(|()| fs::rename(&draft, path));
-    written.map_err(|error| Failure::at(path, error))
-}
-
-fn pid_line() -> Vec<u8> {
-    format!("{}\n", process::id()).into_bytes()
 }
