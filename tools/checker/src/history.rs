@@ -37,7 +37,7 @@ pub(crate) fn now() -> Time {
 }
 
 /// One mount of one node, from `tarn mount` until its daemon ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SessionId {
     pub node: u32,
     pub number: u32,
@@ -149,6 +149,14 @@ pub(crate) struct Inspection {
     pub detail: String,
 }
 
+/// A path that `tarn watch` reported. `ready` and `rescan` are recorded as the root.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub session: SessionId,
+    pub at: Time,
+    pub path: String,
+}
+
 /// One line of a history file.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Event {
@@ -156,6 +164,7 @@ pub(crate) enum Event {
     Ended { id: OperationId, at: Time, outcome: Outcome },
     Fault(Fault),
     Inspection(Inspection),
+    Notice(Notice),
 }
 
 /// A `Began` joined with its `Ended`.

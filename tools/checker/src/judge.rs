@@ -10,6 +10,7 @@ mod links;
 mod liveness;
 mod names;
 mod nests;
+mod notices;
 mod register;
 mod rewrites;
 #[cfg(test)]
@@ -45,6 +46,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     names::check(&case, &mut verdict);
     links::check(&case, &mut verdict);
     nests::check(&case, &mut verdict);
+    notices::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
     liveness::check(&case, &mut verdict);
     verdict

@@ -17,6 +17,7 @@ mod standalone;
 mod suite;
 mod survey;
 mod volume;
+mod watcher;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

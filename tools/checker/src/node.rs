@@ -69,7 +69,11 @@ impl Node {
         let mut client = session.spawn_client(&verb)?;
         *self.processes.lock() =
             Some(Processes { daemon: session.daemon_id(), client: client.id() });
+        // Each watcher follows the whole tree, so only a few mounts have one.
+        let is_watched = self.load.varied && self.machine.node.is_multiple_of(3);
+        let watcher = is_watched.then(|| session.watch()).transpose()?;
         let order = await_order(&mut session, &mut client, orders);
+        drop(watcher);
         *self.processes.lock() = None;
         match order {
             Order::Kill { label, then } => {

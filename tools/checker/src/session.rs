@@ -15,6 +15,7 @@ use crate::history::{
 };
 use crate::process;
 use crate::volume::Volume;
+use crate::watcher::Watcher;
 
 /// Far longer than any wait that Tarn documents. Beyond it, a process counts as hung.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
@@ -133,6 +134,13 @@ impl<'a> Session<'a> {
         ]);
         client.args(self.machine.mode().rejoin.then_some("--rejoins"));
         Ok(client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?)
+    }
+
+    pub(crate) fn watch(&self) -> Result<Watcher> {
+        let mut watch = Command::new(&self.machine.volume.tarn);
+        watch.arg("watch").arg(self.machine.mount_point());
+        let recorder = Recorder::for_notes(&self.machine.evidence_file(self.number, "jsonl"))?;
+        Watcher::start(watch, SessionId { node: self.machine.node, number: self.number }, recorder)
     }
 
     /// Asks the client to stop, and records whether it did within `limit`.

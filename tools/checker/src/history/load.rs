@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    Action, Event, Fault, FaultKind, Inspection, Manner, Mode, Operation, OperationId, Outcome,
-    SECOND, SURVEYOR, SessionId, Time,
+    Action, Event, Fault, FaultKind, Inspection, Manner, Mode, Notice, Operation, OperationId,
+    Outcome, SECOND, SURVEYOR, SessionId, Time,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,7 @@ pub(crate) struct History {
     pub operations: Vec<Operation>,
     pub faults: Vec<Fault>,
     pub inspections: Vec<Inspection>,
+    pub notices: Vec<Notice>,
     pub sessions: BTreeMap<SessionId, Lifetime>,
 }
 
@@ -75,6 +76,7 @@ impl History {
                     ended: fault.ended - margin,
                     ..fault
                 }),
+                Event::Notice(notice) => history.notices.push(notice),
                 Event::Inspection(inspection) => history.inspections.push(inspection),
             }
         }

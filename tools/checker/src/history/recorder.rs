@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 
-use super::{Action, Event, Fault, Inspection, OperationId, Outcome, Subject, now};
+use super::{Action, Event, Fault, Inspection, Notice, OperationId, Outcome, Subject, now};
 
 /// Writes each event with one unbuffered call, so that SIGKILL loses none, and threads and
 /// processes can share a file.
@@ -23,7 +23,7 @@ impl Recorder {
         Ok(Self { file, next_id: AtomicU64::new(first_id.0) })
     }
 
-    /// For faults and inspections only.
+    /// For anything but operations.
     pub(crate) fn for_notes(path: &Path) -> Result<Self> {
         Self::open(path, OperationId(0))
     }
@@ -48,6 +48,10 @@ impl Recorder {
 
     pub(crate) fn inspection(&self, subject: Subject, passed: bool, detail: String) {
         self.write(&Event::Inspection(Inspection { subject, passed, detail }));
+    }
+
+    pub(crate) fn notice(&self, notice: Notice) {
+        self.write(&Event::Notice(notice));
     }
 
     fn write(&self, event: &Event) {

@@ -24,12 +24,13 @@ pub(crate) enum Promise {
     Links,
     Rejoins,
     Imports,
+    Watched,
     Undisturbed,
     Sound,
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 15] = [
+const PROMISES: [(Promise, &str); 16] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -42,6 +43,7 @@ const PROMISES: [(Promise, &str); 15] = [
     (Promise::Links, "Link counts are right"),
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
     (Promise::Imports, "An import is whole or absent"),
+    (Promise::Watched, "tarn watch reports every confirmed change"),
     (Promise::Undisturbed, "Unaffected mounts see no errors; nothing hangs"),
     (Promise::Sound, "fsck passes"),
     (Promise::DamageReported, "Damaged objects give errors, and are named"),

@@ -1,7 +1,7 @@
 //! The rules for the rarer calls.
 
 use super::*;
-use crate::history::{Manner, Shrink};
+use crate::history::{Manner, Notice, Shrink};
 
 fn rewrite(size: u64, hole: u64) -> Action {
     Action::Rewrite { size, hole, shrink: Shrink::Truncate, commit: Commit::Close }
@@ -76,6 +76,24 @@ fn moves_lose_no_directory() {
         story.rewind(if wrong { 0 } else { 2 });
         story.add(2, "nest/left/marker", Action::STAT, Outcome::Absent);
     });
+}
+
+#[test]
+fn a_watcher_reports_a_change_or_asks_for_a_rescan() {
+    for right in ["claims/f", "claims", ""] {
+        assert_breaks(&[Watched], |story, wrong| {
+            story.done(0, "claims/f", Action::Claim { size: SIZE });
+            let reported = if wrong { "claims/g" } else { right };
+            for (seconds, path) in [(0, ""), (story.seconds, reported), (40, "claims/h")] {
+                let session = SessionId { node: 1, number: 0 };
+                story.events.push(Event::Notice(Notice {
+                    session,
+                    at: seconds * SECOND,
+                    path: path.into(),
+                }));
+            }
+        });
+    }
 }
 
 #[test]
