@@ -29,8 +29,9 @@ pub(crate) enum Order {
     Terminate {
         label: String,
     },
-    /// Lets the programs finish, so that a hang shows, and then kills the daemon.
-    FinishAndKill,
+    /// Lets the programs finish, so that a hang shows, and then kills the daemon. The sender is
+    /// dropped once that is done.
+    FinishAndKill(Sender<()>),
 }
 
 #[derive(Clone, Copy)]
@@ -86,7 +87,7 @@ impl Node {
                 session.unmount();
             }
             Order::Unmount(_) => session.kill(Some(client), Some("kill of a hung mount")),
-            Order::FinishAndKill => {
+            Order::FinishAndKill(_done) => {
                 session.finish_client(&mut client, PATIENCE);
                 session.kill(Some(client), Some("kill at the end"));
             }

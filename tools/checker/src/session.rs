@@ -48,7 +48,7 @@ impl Machine {
         self.scratch.join(format!("cache{}", self.node))
     }
 
-    fn mode(&self) -> Mode {
+    pub(crate) fn mode(&self) -> Mode {
         let has = |flag| self.mount_flags.iter().any(|given| given == flag);
         Mode {
             async_close: has("--async-close"),

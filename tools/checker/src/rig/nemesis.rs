@@ -4,7 +4,7 @@ mod handover;
 mod intrusion;
 
 use std::process::Stdio;
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{self, Sender};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -97,7 +97,11 @@ impl Nemesis<'_> {
             tracks.into_iter().try_for_each(|track| track.join().expect("a track panicked"))
         })?;
         sleep(Duration::from_millis(calm_ms));
-        self.victims.iter().for_each(|victim| victim.order(Order::FinishAndKill));
+        // Visitors go first, since their calls fail once every writer is dead.
+        let (visitors, others) =
+            self.victims.into_iter().partition(|it| it.node.machine.mode().visitor);
+        finish(visitors);
+        finish(others);
         Ok(())
     }
 
@@ -267,6 +271,12 @@ impl Nemesis<'_> {
         }
         steward
     }
+}
+
+fn finish(victims: Vec<Victim>) {
+    let (done, finished) = mpsc::channel();
+    victims.into_iter().for_each(move |victim| victim.order(Order::FinishAndKill(done.clone())));
+    finished.recv().ok();
 }
 
 fn freeze(ids: &[u32], on: bool) -> Result<()> {
