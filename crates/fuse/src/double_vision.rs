@@ -4,6 +4,7 @@
 //! finds the same inode twice, takes the names for hard links and reports success without telling
 //! us. Two mounts would both win one rename. So a lookup fails with ESTALE, and its call starts
 //! again, if the caller may be holding that inode under another name which is not a hard link.
+//! A call starts again only once, so one that is known to be a rename gets a decoy instead.
 //!
 //! `trails` has what each thread has just found, and `common` what any thread might have.
 
@@ -11,6 +12,7 @@ mod common;
 mod trails;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,8 +49,25 @@ const HARMLESS_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_symlink,
 ];
+const RENAMING_CALLS: &[libc::c_long] = &[
+    libc::SYS_renameat2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_renameat,
+];
+
+/// What to do with a lookup whose caller may be holding the same inode under another name.
+pub(crate) enum Verdict {
+    Answer,
+    Refuse,
+    /// Give the inode this number, which nothing has. The kernel then sends the RENAME, which
+    /// goes by names alone.
+    Disguise(Ino),
+}
 
 pub(crate) struct Sightings {
+    decoys: AtomicU64,
     trails: Mutex<Trails>,
     common: Common,
     cache: Cache,
@@ -56,7 +75,12 @@ pub(crate) struct Sightings {
 
 impl Sightings {
     pub(crate) fn new(notifier: Arc<Notifier>, cache: Cache) -> Self {
-        Self { trails: Mutex::default(), common: Common::new(notifier, cache.clone()), cache }
+        Self {
+            decoys: AtomicU64::new(u64::MAX),
+            trails: Mutex::default(),
+            common: Common::new(notifier, cache.clone()),
+            cache,
+        }
     }
 
     /// The other names under which `thread` may be holding what it has just found at `place`.
@@ -77,28 +101,39 @@ impl Sightings {
         common.chain(trails.other_name(thread, place, found.ino)).collect()
     }
 
-    /// Whether to refuse a lookup that found `ino` in `directory`, and no longer at `stale`.
-    pub(crate) async fn refuses(
+    /// Judges a lookup that has `found` something in `directory` which is no longer at `stale`.
+    pub(crate) async fn judge(
         &'static self,
         thread: Thread,
-        (directory, ino): (Ino, Ino),
+        (directory, found): (Ino, &Stat),
         stale: &[Place],
-    ) -> bool {
-        let numbers = stale.iter().filter_map(|place| self.common.number_of(place, ino)).collect();
-        if !thread.is_anonymous() {
-            let is_refused = !is_in_harmless_call(thread).await;
-            if is_refused {
+    ) -> Verdict {
+        let numbers = || stale.iter().filter_map(|place| self.common.number_of(place, found.ino));
+        if stale.is_empty() {
+            return Verdict::Answer;
+        }
+        if thread.is_anonymous() {
+            stale.iter().for_each(|place| self.common.retire(place, found.ino));
+            // In the same directory, this very caller holds the lock that retiring waits for.
+            for (other, _) in stale.iter().filter(|(other, _)| *other != directory) {
+                self.common.give_way_in(*other).await;
+            }
+            return if numbers().count() == 0 { Verdict::Answer } else { Verdict::Refuse };
+        }
+        let (numbers, is_directory) =
+            (numbers().collect(), found.attributes.kind == Kind::Directory);
+        match timeout(LOOK_PATIENCE, spawn_blocking(move || thread.system_call())).await {
+            Ok(Ok(Some(call))) if HARMLESS_CALLS.contains(&call) => Verdict::Answer,
+            // A directory may only be on the way to the names, and would then be asked about.
+            Ok(Ok(Some(call))) if RENAMING_CALLS.contains(&call) && !is_directory => {
+                Verdict::Disguise(Ino(self.decoys.fetch_sub(1, Ordering::Relaxed)))
+            }
+            _ => {
                 self.trails.lock().note_refusal(thread, directory, numbers);
                 self.cache.changed_here(directory);
+                Verdict::Refuse
             }
-            return is_refused;
         }
-        stale.iter().for_each(|place| self.common.retire(place, ino));
-        // In the same directory, this very caller holds the lock that retiring waits for.
-        for (other, _) in stale.iter().filter(|(other, _)| *other != directory) {
-            self.common.give_way_in(*other).await;
-        }
-        stale.iter().any(|place| self.common.number_of(place, ino).is_some())
     }
 
     /// Notes the answer to a lookup, which may be that there is no such name.
@@ -161,12 +196,4 @@ impl Sightings {
     pub(crate) async fn sweep(&'static self) {
         self.common.sweep().await;
     }
-}
-
-async fn is_in_harmless_call(thread: Thread) -> bool {
-    if !thread.is_visible() {
-        return false;
-    }
-    let call = timeout(LOOK_PATIENCE, spawn_blocking(move || thread.system_call())).await;
-    matches!(call, Ok(Ok(Some(call))) if HARMLESS_CALLS.contains(&call))
 }

@@ -5,6 +5,7 @@ use tarn_fs::{AttributeChanges, Errno, Handle, NewNode, RenameMode, Result, Stat
 
 use super::Adapter;
 use crate::cache::Ticket;
+use crate::double_vision::Verdict;
 use crate::moves::Place;
 use crate::nodes::Pages;
 use crate::notifier::Holding;
@@ -35,10 +36,17 @@ impl Adapter {
                 stale.push(other);
             }
         }
-        if !stale.is_empty() && self.sightings.refuses(thread, (parent, stat.ino), &stale).await {
-            // The call starts again only once, so this must not wait for that second attempt.
-            self.moves.name(parent, name, &stat).await;
-            return Err(Errno(libc::ESTALE));
+        match self.sightings.judge(thread, (parent, &stat), &stale).await {
+            Verdict::Answer => {}
+            Verdict::Disguise(ino) => {
+                self.sightings.note(thread, place, None);
+                return Ok((Stat { ino, ..stat }, None));
+            }
+            Verdict::Refuse => {
+                // The call starts again only once, so this must not wait for that second attempt.
+                self.moves.name(parent, name, &stat).await;
+                return Err(Errno(libc::ESTALE));
+            }
         }
         self.sightings.note(thread, place, Some(stat.ino));
         let pages = self.nodes.introduce(&stat);

@@ -216,10 +216,7 @@ fn exchanges_from_several_mounts_never_leave_a_name_empty() {
     side_by_side(&mounts, |_, mount| {
         for _ in 0..101 {
             let [left, right] = ["left/name", "right/name"].map(|path| mount.join(path));
-            // One that is overtaken twice between its two lookups does nothing, and says so.
-            while let Err(error) = rename(left.clone(), right.clone(), RenameFlags::EXCHANGE) {
-                assert_eq!(error, Errno::STALE);
-            }
+            rename(left, right, RenameFlags::EXCHANGE).unwrap();
             let text = fs::read_to_string(mount.join("left/name")).unwrap();
             assert!(["one\n", "two\n"].contains(&&*text));
         }
