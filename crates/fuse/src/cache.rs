@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 
 use self::contended::Contended;
 use self::deadline::{Deadline, now};
-use self::receipts::Receipts;
+use self::receipts::{LIFE_IF_PROMPT, Receipts};
 pub(crate) use self::settling::Settling;
 use crate::convert::file_attr;
 use crate::nodes::Nodes;
@@ -38,10 +38,9 @@ use crate::threads::Thread;
 const NAME_LIFE: Duration = Duration::from_millis(300);
 /// The same for attributes. It is short because some withdrawals wait it out.
 const ATTRIBUTES_LIFE: Duration = Duration::from_millis(4);
-/// How long that thread may wait for a processor before its answer needs watching.
-const MARGIN: Duration = Duration::from_millis(700);
-/// How long after it was sent an answer has expired, if it was taken in time.
-const LIFE_MAX: Duration = NAME_LIFE.saturating_add(MARGIN);
+/// How much validity an answer needs: its life, and time to withdraw it if it is taken late.
+const VALIDITY_NEEDED: Duration = Duration::from_secs(1);
+const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 const RECEIPTS_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -137,13 +136,14 @@ impl Cache {
         let is_directory = stat.attributes.kind == Kind::Directory;
         let name = Key::new(parent, Part::Entry(name));
         let ticket = ticket.filter(|_| !self.is_contended(stat, Some(&name)));
-        let Some(deadline) = self.register(caller, ticket, stat.ino, is_directory.then_some(name))
+        let keeps_name = is_directory && !self.registry.lock().contended.is_crowded(parent, now());
+        let Some(deadline) = self.register(caller, ticket, stat.ino, keeps_name.then_some(name))
         else {
             return reply.entry(&Duration::ZERO, &attr, Generation(0));
         };
         let attributes_life = self.attributes_life(caller, stat);
-        is_directory.then(if_name_is_cached);
-        let name_life = if is_directory { NAME_LIFE } else { Duration::ZERO };
+        keeps_name.then(if_name_is_cached);
+        let name_life = if keeps_name { NAME_LIFE } else { Duration::ZERO };
         deadline.send(self.notifier.device(), &twin::entry(caller.request, stat), || {
             reply.entry_with_ttls(&attributes_life, &name_life, &attr, Generation(0));
         });
@@ -228,7 +228,7 @@ impl Cache {
     ) -> Option<Deadline> {
         let ticket = ticket?;
         let now = now();
-        let last_chance = Moment(ticket.validity.0.checked_sub(LIFE_MAX)?);
+        let last_chance = Moment(ticket.validity.0.checked_sub(VALIDITY_NEEDED)?);
         let deadline = Deadline::within(now, last_chance)?;
         let mut registry = self.registry.lock();
         let is_moving = name.as_ref().is_some_and(|name| registry.moving.contains(name));
@@ -236,7 +236,7 @@ impl Cache {
             return None;
         }
         registry.purge_if_due(now);
-        let expires = deadline.moment() + LIFE_MAX;
+        let expires = deadline.moment() + LIFE_IF_PROMPT;
         let given = Given { expires, withdrawals: ticket.withdrawals };
         let mut keys = vec![Key::new(ino, Part::Attributes)];
         note(&mut registry.attributes, keys[0].clone(), given);
@@ -343,7 +343,9 @@ impl KernelCache for Cache {
         let range = before.map_or(wanted.start, |(key, _)| key.successor())
             ..after.map_or(wanted.end, |(key, _)| key);
         let attributes = live(&registry.attributes, range.clone(), now).collect();
-        (range, self.clone().withdraw(attributes, names(needed.clone()).collect()).boxed())
+        let names: Vec<_> = names(needed.clone()).collect();
+        names.iter().for_each(|(name, _)| registry.contended.note_crowded(name.ino(), now));
+        (range, self.clone().withdraw(attributes, names).boxed())
     }
 
     fn forget_most(&self) -> (Vec<Key>, BoxFuture<'static, ()>) {
@@ -373,7 +375,7 @@ impl Registry {
 
     fn purge_if_due(&mut self, now: Moment) {
         if self.next_purge <= now {
-            self.next_purge = now + LIFE_MAX;
+            self.next_purge = now + PURGE_INTERVAL;
             self.prolong_overdue(now);
             self.attributes.retain(|_, given| now < given.expires);
             self.names.retain(|_, given| now < given.expires);

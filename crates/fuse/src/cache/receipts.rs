@@ -10,11 +10,15 @@ use std::time::Duration;
 use tarn_format::Key;
 use tarn_host::Moment;
 
-use super::{Caller, LIFE_MAX, NAME_LIFE};
+use super::{Caller, NAME_LIFE};
 use crate::threads::{Thread, Vigil};
 
 /// The kernel rounds a life up to its ticks.
 const LIFE_ONCE_TAKEN: Duration = NAME_LIFE.saturating_add(Duration::from_millis(20));
+/// Nearly every answer is known to have been taken within this.
+const PROMPTLY: Duration = Duration::from_millis(120);
+/// How long after it was sent such an answer has expired.
+pub(super) const LIFE_IF_PROMPT: Duration = PROMPTLY.saturating_add(LIFE_ONCE_TAKEN);
 
 #[derive(Default)]
 pub(super) struct Receipts {
@@ -36,7 +40,7 @@ struct Answer {
 impl Receipts {
     pub(super) fn expect(&mut self, caller: Caller, keys: Vec<Key>, now: Moment) {
         self.note_taken(caller.thread, now);
-        let due = now + (LIFE_MAX - LIFE_ONCE_TAKEN);
+        let due = now + PROMPTLY;
         let vigil = Vigil::over(caller.thread);
         let answer = Answer { request: caller.request, keys, due, is_sent: false, vigil };
         self.awaited.insert(caller.thread, answer);

@@ -32,7 +32,7 @@ fn an_answer_that_a_withdrawal_overtook_is_not_cached() {
 
 #[test]
 fn nor_is_one_that_could_outlive_the_validity_it_was_computed_under() {
-    let cache = cache_valid_for(LIFE_MAX);
+    let cache = cache_valid_for(VALIDITY_NEEDED);
     let ticket = cache.ticket(caller().thread);
     cache.set_validity(now() + AGES);
     assert!(cache.register(caller(), ticket, Ino(2), None).is_none());
