@@ -2,6 +2,11 @@
 //!
 //! Permissions are the kernel's business. Every future here must be run to its end, unless its
 //! documentation says that it may be dropped. Most finish on their first poll.
+//!
+//! Names and attributes change in one transaction each (`names`, `rename`, `attributes`, `xattr`,
+//! `locks`). Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
+//! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read` lays
+//! the staged bytes over the committed ones.
 
 mod attributes;
 mod commit;
@@ -22,7 +27,6 @@ mod watch;
 mod write;
 mod xattr;
 
-use std::ops::Deref;
 use std::sync::Arc;
 
 pub use tarn_coordination::{
@@ -37,12 +41,8 @@ pub use errno::{Errno, Result};
 pub use types::*;
 pub use watch::{PathChange, PathEvent, Watcher};
 
-/// One mount of a volume. Cheap to clone. Dropping the last clone without unmounting is a crash.
-#[derive(Clone)]
-pub struct Filesystem(Arc<Parts>);
-
-#[doc(hidden)]
-pub struct Parts {
+/// One mount of a volume. Dropping it without unmounting is a crash.
+pub struct Filesystem {
     host: HostRef,
     options: Options,
     mount: Mount,
@@ -52,24 +52,16 @@ pub struct Parts {
     locks: locks::HeldLocks,
 }
 
-impl Deref for Filesystem {
-    type Target = Parts;
-
-    fn deref(&self) -> &Parts {
-        &self.0
-    }
-}
-
 impl Filesystem {
     /// Returns once the volume can be used.
-    pub async fn mount(setup: Setup, options: Options) -> Result<Self, MountError> {
+    pub async fn mount(setup: Setup, options: Options) -> Result<Arc<Self>, MountError> {
         let (host, store) = (setup.host.clone(), setup.store.clone());
         let mount = Mount::start(setup).await?;
         if options.rejoin {
             mount.allow_revival();
         }
         let spiller = spill::Spiller::new(host.clone(), store, mount.reader().clone());
-        Ok(Self(Arc::new(Parts {
+        Ok(Arc::new(Self {
             host,
             options,
             mount,
@@ -77,7 +69,7 @@ impl Filesystem {
             streams: Default::default(),
             spiller,
             locks: Default::default(),
-        })))
+        }))
     }
 
     /// Commits everything, gives back the leases and stops. EIO if something could not be saved.

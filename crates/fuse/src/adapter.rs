@@ -32,7 +32,7 @@ use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 
 pub(crate) struct Adapter {
-    pub(crate) filesystem: Filesystem,
+    pub(crate) filesystem: Arc<Filesystem>,
     pub(crate) cache: Cache,
     pub(crate) meter: Meter,
     pub(crate) own_calls: OwnCalls,
@@ -52,7 +52,7 @@ pub(crate) struct Adapter {
 
 impl Adapter {
     pub(crate) fn new(
-        filesystem: Filesystem,
+        filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
         cache: Cache,
         own_calls: OwnCalls,

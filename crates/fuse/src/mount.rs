@@ -95,7 +95,7 @@ impl Mount {
     }
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
-    pub fn serve(self, filesystem: Filesystem) -> io::Result<Serving> {
+    pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
         // A process serves one mount until it exits, so requests may borrow the adapter for good.
         let devices = [self.session.as_fd(), self.notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = OwnCalls::new(self.entry.clone(), devices);

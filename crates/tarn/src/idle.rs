@@ -1,5 +1,6 @@
 //! Giving memory back while a mount is not being used, since a machine may hold hundreds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_fs::Filesystem;
@@ -11,7 +12,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
 const CHECKS_TO_SHED: u32 = 12;
 
-pub(crate) async fn give_back_memory(filesystem: Filesystem, observer: Observer) {
+pub(crate) async fn give_back_memory(filesystem: Arc<Filesystem>, observer: Observer) {
     let (mut seen, mut quiet_checks) = (0, 0_u32);
     loop {
         sleep(CHECK_INTERVAL).await;

@@ -56,14 +56,14 @@ pub(crate) struct Subject {
 
 #[derive(Clone)]
 pub(crate) struct Observer {
-    filesystem: Filesystem,
+    filesystem: Arc<Filesystem>,
     timings: Arc<dyn Fn() -> Vec<Timings> + Send + Sync>,
     started: Instant,
 }
 
 impl Observer {
     pub(crate) fn new(
-        filesystem: Filesystem,
+        filesystem: Arc<Filesystem>,
         timings: impl Fn() -> Vec<Timings> + Send + Sync + 'static,
     ) -> Self {
         Self { filesystem, timings: Arc::new(timings), started: Instant::now() }

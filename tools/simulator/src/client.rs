@@ -23,7 +23,7 @@ const DEAD: Errno = Errno(libc::ENOTCONN);
 #[derive(Clone)]
 pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
-    filesystem: Filesystem,
+    filesystem: Arc<Filesystem>,
     kernel: Kernel,
     async_close: bool,
     /// The files that are being edited or read. One program at a time does either, because the
@@ -55,7 +55,7 @@ pub(crate) struct File {
 impl Client {
     pub(crate) fn new(
         process: Arc<Process>,
-        filesystem: Filesystem,
+        filesystem: Arc<Filesystem>,
         kernel: Kernel,
         async_close: bool,
     ) -> Self {

@@ -3,6 +3,7 @@
 use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -133,7 +134,7 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
 
 struct Started {
     mount: Mount,
-    filesystem: Filesystem,
+    filesystem: Arc<Filesystem>,
     control: Control,
     metrics: Option<TcpListener>,
     pid_file: Option<PidFile>,
