@@ -18,11 +18,10 @@ pub(crate) async fn give_back_memory(filesystem: Arc<Filesystem>, observer: Obse
         sleep(CHECK_INTERVAL).await;
         let before = std::mem::replace(&mut seen, work_done(&observer.sample()));
         quiet_checks = if seen == before { quiet_checks.saturating_add(1) } else { 0 };
-        if quiet_checks == CHECKS_TO_SHED {
-            filesystem.shed_caches();
-        }
-        if matches!(quiet_checks, 1 | CHECKS_TO_SHED) {
-            trim_heap();
+        match quiet_checks {
+            1 => return_freed_pages(|| {}),
+            CHECKS_TO_SHED => return_freed_pages(|| filesystem.shed_caches()),
+            _ => {}
         }
     }
 }
@@ -33,11 +32,26 @@ fn work_done(Sample { vitals, timings, .. }: &Sample) -> u64 {
     requests + vitals.reads.bytes_used + vitals.reads.bytes_served + vitals.reads.bytes_from_store
 }
 
-/// Glibc keeps freed pages in the middle of its heaps until it is asked for them.
-fn trim_heap() {
-    // SAFETY: it takes no pointer, and locks each heap while it works on it.
-    #[cfg(target_env = "gnu")]
+/// Calls `free`, and gives every free page back to the kernel.
+///
+/// Glibc returns those in the middle of a heap when it is asked to, but those at the end of a
+/// thread's heap only as something there is freed, and only beyond a threshold.
+#[cfg(target_env = "gnu")]
+fn return_freed_pages(free: impl FnOnce()) {
+    /// Where glibc's own tuning of its thresholds ends, which setting one turns off.
+    const MAPPED_BYTES_MIN: libc::c_int = 32 << 20;
+    // SAFETY: these take no pointer, and lock what they change.
+    unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 0) };
+    free();
+    // SAFETY: as above.
     unsafe {
         libc::malloc_trim(0);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES_MIN);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * MAPPED_BYTES_MIN);
     }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn return_freed_pages(free: impl FnOnce()) {
+    free();
 }
