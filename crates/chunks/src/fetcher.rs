@@ -26,6 +26,8 @@ const BRIDGED_SPANS_MAX: u64 = 32;
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(150);
 /// More than this means that the store is turning away more than a stray request.
 const GUESSING_PUSHBACK_MAX: Duration = Duration::from_millis(50);
+/// More than this is a queue, and not just a distant store.
+const GUESSING_SLOWNESS_MAX: Duration = Duration::from_millis(300);
 
 type Outcome = Result<Bytes, ReadError>;
 
@@ -105,7 +107,8 @@ impl Fetcher {
         let joined = flights.map(|flight| flight.urgency).max_by_key(|u| *u == Urgency::Background);
         let mut launches = Vec::new();
         if stretch.spans().chain(advice.trigger).any(|span| state.lacks(span)) {
-            let has_room = state.flights.len() + advice.window.len() as usize <= self.flights_max;
+            let has_room = state.flights.len() + advice.window.len() as usize <= self.flights_max
+                && !self.is_congested();
             for part in state.plan(if has_room { advice.window } else { stretch }) {
                 let is_needed = part.start < stretch.end && stretch.start < part.end;
                 if !is_needed && !self.may_guess() {
@@ -169,8 +172,13 @@ impl Fetcher {
     }
 
     /// Whether the store can spare a request that no program is waiting for.
-    fn may_guess(&self) -> bool {
-        self.sources.store.pushback() <= GUESSING_PUSHBACK_MAX
+    pub(crate) fn may_guess(&self) -> bool {
+        self.sources.store.pushback() <= GUESSING_PUSHBACK_MAX && !self.is_congested()
+    }
+
+    /// Whether it is bytes that are short, so that even a larger request is too much to ask.
+    fn is_congested(&self) -> bool {
+        self.sources.store.slowness() > GUESSING_SLOWNESS_MAX
     }
 
     pub(crate) fn shed_memory(&self) {

@@ -2,15 +2,19 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{ObjectId, Place};
 use tarn_store::{Store, StoreError, Urgency};
+use tokio::time::sleep;
 
 use crate::peers::{Connection, Peers};
 use crate::span::Stretch;
 use crate::{Counters, ReadError};
+
+const SLOW_STORE_ALLOWANCE_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Sources {
     pub(crate) store: Store,
@@ -34,13 +38,21 @@ impl Sources {
             self.counters.lock().bytes_from_peers += body.len() as u64;
             Some(body)
         });
+        let overdue = async {
+            peer.overdue(stretch, urgency).await;
+            // The peer is probably waiting for the same slow store.
+            let allowance = (self.store.slowness() * 8).min(SLOW_STORE_ALLOWANCE_MAX);
+            if !allowance.is_zero() {
+                sleep(allowance).await;
+            }
+        };
         let may_yet_answer = tokio::select! {
             biased;
             body = &mut answer => match body {
                 Some(body) => return Ok(body),
                 None => false,
             },
-            () = peer.overdue(stretch, urgency) => true,
+            () = overdue => true,
         };
         self.counters.lock().peer_fallbacks += 1;
         tokio::select! {

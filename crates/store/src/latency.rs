@@ -11,6 +11,9 @@ const SAMPLES_MIN: usize = 8;
 const HEDGE_DELAY_FIRST: Duration = Duration::from_millis(120);
 /// A request that is later than this is more likely waiting for a processor than for the store.
 const HEDGE_DELAY_MIN: Duration = Duration::from_millis(25);
+/// A store that is well answers at least one of a few requests in this time.
+const BRISK: Duration = Duration::from_millis(100);
+const SLOWNESS_SAMPLES: usize = 3;
 
 /// How long recent requests of one kind took, less the time to move their bytes.
 #[derive(Debug, Default)]
@@ -27,6 +30,12 @@ impl Latencies {
             self.recent.pop_front();
         }
         self.recent.push_back(took.saturating_sub(transfer_time(size)));
+    }
+
+    /// How far even the quickest of the last few was from brisk.
+    pub(crate) fn slowness(&self) -> Duration {
+        let quickest = self.recent.iter().rev().take(SLOWNESS_SAMPLES).min();
+        quickest.map_or(Duration::ZERO, |took| took.saturating_sub(BRISK))
     }
 
     /// How long a request of `size` bytes may take before a second copy is worth its price.

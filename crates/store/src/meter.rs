@@ -23,6 +23,8 @@ const PUSHBACK_MAX: Duration = Duration::from_secs(12);
 const SUCCESSES_PER_HEDGE: u32 = 8;
 const HEDGES_OWED_MAX: u32 = 32;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+/// A request counts as one more for every so many bytes, since what is short may be bandwidth.
+const BYTES_PER_REQUEST: u64 = 72 << 10;
 
 /// What has been asked of the store. Every attempt counts, since every attempt is billed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ pub(crate) struct Readings {
     /// Their size is not known in advance, so it counts as part of their latency.
     pub(crate) whole_reads: Latencies,
     pub(crate) writes: Latencies,
+    pub(crate) all: Latencies,
     pub(crate) races: Races,
     throttling_until: Moment,
     quiet_until: Moment,
@@ -111,12 +114,12 @@ impl Meter {
     }
 
     /// Whether the store can spare a hedge now. If so, it is counted.
-    pub(crate) fn allow_hedge(&self) -> bool {
+    pub(crate) fn allow_hedge(&self, size: u64) -> bool {
         if self.is_throttling() {
             return false;
         }
         let mut readings = self.readings.lock();
-        let owed = readings.successes_owed + SUCCESSES_PER_HEDGE;
+        let owed = readings.successes_owed + SUCCESSES_PER_HEDGE * weight(size);
         if owed > HEDGES_OWED_MAX * SUCCESSES_PER_HEDGE {
             return false;
         }
@@ -126,10 +129,11 @@ impl Meter {
     }
 
     /// Gives the time that the request took.
-    fn note_success(&self, sent_at: Moment) -> Duration {
-        let mut readings = self.readings.lock();
-        readings.successes_owed = readings.successes_owed.saturating_sub(1);
-        self.host.now() - sent_at
+    fn note_success(&self, sent_at: Moment, size: u64) -> Duration {
+        let (took, mut readings) = (self.host.now() - sent_at, self.readings.lock());
+        readings.successes_owed = readings.successes_owed.saturating_sub(weight(size));
+        readings.all.record(took, size);
+        took
     }
 
     fn note<T>(&self, limit: Limit, outcome: Result<T, RequestError>) -> Result<T, RequestError> {
@@ -148,6 +152,10 @@ impl Meter {
     }
 }
 
+fn weight(size: u64) -> u32 {
+    1 + (size / BYTES_PER_REQUEST) as u32
+}
+
 #[async_trait]
 impl Backend for Meter {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
@@ -155,7 +163,8 @@ impl Backend for Meter {
         let sent_at = self.host.now();
         let is_ranged = range.is_some();
         let object = self.note(Limit::Reads, self.backend.get(key, range).await)?;
-        let (took, size) = (self.note_success(sent_at), object.bytes.len() as u64);
+        let size = object.bytes.len() as u64;
+        let took = self.note_success(sent_at, size);
         let mut readings = self.readings.lock();
         readings.usage.bytes_read += size;
         match is_ranged {
@@ -179,7 +188,7 @@ impl Backend for Meter {
         }
         let sent_at = self.host.now();
         let version = self.note(Limit::Writes, self.backend.put(key, body, condition).await)?;
-        let took = self.note_success(sent_at);
+        let took = self.note_success(sent_at, size);
         self.readings.lock().writes.record(took, size);
         Ok(version)
     }

@@ -16,6 +16,8 @@ use crate::{RequestError, Store, StoreError, Urgency};
 const COPIES_MAX: usize = 3;
 /// A copy that takes this long, plus a second a megabyte, is presumed lost.
 const DEADLINE: Duration = Duration::from_secs(2);
+/// When every request is slow, a slow one is no straggler, and a copy would only join the queue.
+const SLOWNESS_MARGIN: u32 = 4;
 const BACKOFF_FIRST: Duration = Duration::from_millis(20);
 /// Low, so that work resumes promptly after an outage.
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
@@ -66,7 +68,9 @@ impl Store {
         let _slots = self.wait_for_turn(urgency).await;
         let transfer = Duration::from_micros(size.min(64 << 20));
         let deadline = DEADLINE + transfer;
-        let mut hedge_delay = hedge_delay.filter(|_| urgency == Urgency::Foreground);
+        let mut hedge_delay = hedge_delay
+            .filter(|_| urgency == Urgency::Foreground)
+            .map(|delay| delay + self.slowness() * SLOWNESS_MARGIN);
         let mut patience = self.patience + transfer;
         let mut backoff = BACKOFF_FIRST;
         let mut reason = "no reply".to_owned();
@@ -106,7 +110,7 @@ impl Store {
                     }
                     Err(_) => match hedge.take().filter(|&delay| delay < deadline) {
                         None => break,
-                        Some(delay) if self.meter.allow_hedge() => {
+                        Some(delay) if self.meter.allow_hedge(size) => {
                             hedge_delay = Some(delay * 2);
                             break;
                         }

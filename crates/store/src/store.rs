@@ -88,6 +88,12 @@ impl Store {
         self.meter.pushback()
     }
 
+    /// How much slower than a healthy store this one has lately been, at its quickest. A straggler
+    /// does not show here: a queue at the store, or on the way to it, does.
+    pub fn slowness(&self) -> Duration {
+        self.meter.readings.lock().all.slowness()
+    }
+
     /// The requests made so far, through this handle and all its clones.
     pub fn usage(&self) -> Usage {
         self.meter.readings.lock().usage

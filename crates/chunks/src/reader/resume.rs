@@ -37,13 +37,13 @@ impl Reader {
     }
 
     /// On the steward: stores the hint for the next resume as `object`, unless `previous` is
-    /// about as good or the store is failing or throttling.
+    /// about as good or the store is failing or overloaded.
     pub async fn save_hint(&self, object: ObjectId, previous: Option<Place>) -> Option<Place> {
         if let Some(own) = self.take_reads() {
             self.note_reads(own);
         }
         let store = &self.shared.fetcher.sources.store;
-        if !self.shared.collector.lock().has_heard_enough() || store.is_throttling() {
+        if !self.shared.collector.lock().has_heard_enough() || !self.shared.fetcher.may_guess() {
             return None;
         }
         let previous = match previous {

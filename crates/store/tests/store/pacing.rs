@@ -115,3 +115,21 @@ async fn pushback_grows_with_throttling_and_reads_do_not_ease_that_of_writes() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(store.pushback(), Duration::ZERO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_process_does_not_hedge_at_a_store_that_is_slow_for_everybody() {
+    let (store, backend) = scripted([]);
+    backend.objects.overwrite("key", "bytes".into());
+    *backend.otherwise.lock() = Answered(400);
+    store.direct().get("key", None).await.unwrap();
+    read(&store, Foreground).await.unwrap();
+    assert_eq!(store.usage().hedges, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_large_reads_is_answered_with_few_bytes() {
+    let (store, backend) = scripted([]);
+    *backend.otherwise.lock() = Answered(1500);
+    join_all((0..10).map(|_| store.read("key", Some(0..1 << 20), Foreground))).await;
+    assert_eq!(store.usage().hedges, 2);
+}
