@@ -1,11 +1,13 @@
 # Bugs found by simulation
 
-The simulator (`tools/simulator`) was written after the protocol, and after a review of it. In some
-250,000 runs it found no lost acknowledgement and no stale file. It found one way to read
-wrong bytes, one way to miss a change to a directory, and nine ways for a healthy mount to fail or
-stall, of which one can still happen. Seeds below are as they were when each bug was found: any change to the code gives a seed
-another meaning, so the bugs are kept as plans in `tests/simulation/regressions.rs` or `src/tests.rs`,
-and `sabotage.sh` takes each fix out again to show that its plan then fails.
+The simulator (`tools/simulator`) was written after the protocol, and after a review of it. It has
+found no lost acknowledgement and no stale file. It found one way to read wrong bytes, one way to
+miss a change to a directory, and a dozen ways for a healthy mount to fail or stall. Some more were
+[found by reading](#found-by-reading-and-then-scripted), and it confirmed them.
+
+Seeds below are as they were when each bug was found: any change to the code gives a seed another
+meaning. So the bugs are kept as plans in `tests/simulation/regressions.rs` or scripts in
+`src/tests/`, and `sabotage.sh` takes fixes out again to show that their tests then fail.
 
 ## Wrong answers
 
@@ -62,8 +64,21 @@ back (seed 146916). It now applies only during recovery.
 **A deposed steward sealed its successor** (1 in 40,000; seed 28943). It decided to seal a mount just
 as it lost the store. That mount took over, and was working when the seal landed. No data was lost,
 but it lapsed. A steward now sends no seal unless its last renewal is so recent that nobody has
-grounds to have replaced it. A seal that is already on its way can still do this. This is the one fix
-with no test of its own: the plan that we wrote for it passed without the fix, so we dropped it.
+grounds to have replaced it. Our first two tests for this passed without the fix, because the sealer
+learnt that it was deposed before it got as far as the seal. The third keeps it from the head while
+its other requests go through.
+
+**A seal lay in wait** (3 in 4,000). The judge had excused a fault's victim for the rest of the run.
+When we required instead that it end up either lapsed or able to write, this appeared at once. A
+steward seals a lane and is replaced before the head records that, or its seal is still on the way.
+The successor takes the writer back, and all seems well until its next commit, perhaps hours later,
+which fails and lapses it. No data was lost and no other mount gave errors, but a mount with nothing
+to lose should have registered again unnoticed. Now each writer stores an empty segment three seconds
+into a new epoch. A seal that has landed is found then, and one that is later finds its slot taken.
+We considered probing at once, but a steward that is deposed early may send seals for two more
+seconds. It stays possible to be rude: a seal that lands within those three seconds lapses a mount
+that has a lock or a file open for writing, as it would have if its steward had lived. And the probe
+takes only one slot, so a whole window of seals that is held up for longer could still lie in wait.
 
 **Mounts waited for the wrong successor** (1 in 40,000; seed 47847). A leaving steward named one that
 had lost the store, and another mount won that epoch. The others took their link to the named one
@@ -73,8 +88,49 @@ for a link to that epoch, ignored the winner's summons, and were sealed.
 waited 8 s for a steward that might be idle, then stood aside for peers that were dead too: 13 s, and
 over 15 with one lost reply. And a leaving steward named the same successor again, even though that
 one had just failed to take over, so its unmount took 10 s. cd076d3 addresses both, and those seeds
-pass. **Still open** (1 in 100,000; seed 182815): if faults strike two successors in a row, an
-unmount takes 10.5 s.
+pass. One more took 10.5 s when faults struck two successors in a row (seed 182815), so a successor
+must now [show that it can write](handover.md#asking-before-naming).
+
+**A war of succession** (1 in 8,000). One seed ran for ten minutes and never ended, so runs now have
+a budget of polls. Its store's clock had jumped, which made every head look an hour old. Each mount
+took the others' fresh heads for abandoned: 1,024 takeovers in ten seconds. A mount now believes no
+age beyond the time since it last had news of the head. A newcomer to such a store still takes over
+once, and seals everybody.
+
+## Visitors
+
+[Visitors](visitors.md) went into the random plans within minutes of being written.
+
+- **A close or fsync failed on a healthy visitor** (19 in 4,000) whenever its link ended while it
+  carried a batch, as at any handover. It could not tell whether what it had shown would survive. Now
+  it shows nothing until that is durable, and so its close and fsync have nothing to wait for.
+- **It then showed names that were lost** (1 in 8,000). It noted only the last batch that it dropped,
+  so a wait for a later batch, which was durable already, passed over the dropped ones.
+- **Its mount failed as if the volume had crashed** (2 in 4,000), after the same two seconds that the
+  writers need to replace a steward. Idle writers take twelve, so it now waits thirteen. For the same
+  reason an unmount took 10 s (1 in 12,000).
+- **It gave up on an outage of ten seconds** (1 in 8,000), having no lease to tell it to hold on.
+
+## Found by reading, and then scripted
+
+These need several things at once. The first two came with [leases that outlast a link](handover.md),
+and 12,000 random seeds on that code met neither. Each failed a judge once it was scripted.
+
+**A sealed mount's lock was taken too soon.** A successor waits out the old validity before it grants
+an exclusive lease, and that had also been what protected locks. But a waiter usually holds the lease
+on the file's locks already. Once it could keep that, it had the lock 0.2 s after a hasty takeover,
+while the old holder's fsync still succeeded. The roster now says when there may be such a mount, and
+an operation that would disregard its locks waits. The model had missed this because it only asked
+that such a mount never *join* again; it now asks that it have no validity. A sweep could drop the
+same locks, and no longer does.
+
+**A name stayed absent after another mount had made it.** A join also lists the names that its kernel
+may have cached, and those include the target of a rename that is still waiting for its lease. If the
+real holder joined second, the table had two holders of an exclusive lease, and when the first went
+it counted the other's as shared. The simulator's kernel had not imitated that part of the real one.
+
+**A close returned before its directory's time was shown**, if another mount had changed the new file
+in the meantime. The close waited for the announcement of the file's last batch only if that was its own.
 
 ## Mistakes in the simulator itself
 
@@ -88,3 +144,5 @@ unmount takes 10.5 s.
 - Tokio's `watch` wakes its waiters in a random order. The test that a seed replays caught it.
 - Taking out "a sealed mount is waited out" went unnoticed until a connection could be half open,
   with one side told of its end and the other not.
+- It never closed a file that it had only read, though a kernel does, and any cut between peers
+  excused every mount from making progress.

@@ -14,3 +14,5 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | `posix/renames.rs` accepts or retries `ESTALE` | **As strict as `semantics.md`, which is looser than POSIX.** The trees must still agree, and the 303 exchanges must come out odd, so an `ESTALE` that had swapped the names is caught half the time. The races for one winner accept no `ESTALE`. |
 | `rejoin.rs` looks for a lost write in the page cache | **Could not fail.** All four tests passed with the fix removed, since a file that has a writer is now read around the cache. `the_page_cache_keeps_no_lost_write` reads once the file is quiet again, and fails without the fix. |
 | The simulator's random plans gained visitors, handovers and new outages (e61a706) | **Stricter.** Every old fault is still drawn, and readers' closes and victims' recovery are now judged. Its new excuses apply only to the new roles and faults. A visitor's answer may be as of any moment within its call, which is what promise 2 asks. Old seed numbers now mean other plans, so the one that was failing, 182815, is kept as a scripted plan; it had passed on the fix first. |
+| `destroy.rs` expects one empty object to be left where it expected none | **As strict.** It names that one key exactly, and only for a volume that still lists a mount. A volume that was unmounted in good order must still leave nothing. |
+| The test of a store that turns away 70% of requests leaves out the progress judge | **A new test, and no judge was loosened.** Newcomers may rightly wait longer than 15 s there. It fails on any lapse, seal or takeover, and on every other judge. |

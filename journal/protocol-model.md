@@ -56,7 +56,25 @@ and a copy applied twice are then all one check.
 
 So most links deliver at once, and a scenario names the ones that do not.
 
+**What a grant brings.** At first a grant in the model followed every earlier offer, while the code
+sends only those that it depends on. The model now keeps the steward's reckoning of dependencies as
+the code does, apart from the truth that the checks use. Leaving out a writer's own earlier offers
+breaks a promise in 6 steps, and leaving out those that came with its grants in 7.
+
+**Modelling a change before it is made.** [Leases that outlast a link](handover.md) and
+[visitors](visitors.md) were modelled from their descriptions, while the code was being written. Two
+conditions that the descriptions lacked came from writing that down, and the search confirmed them: a
+mount that has asked to leave may declare no leases, and nor may a visitor.
+
 ## What went wrong
+
+**Two new rules seemed needless.** With two mounts, one of them leaving, nobody is left to read
+anything stale. But the steward's table had two holders for one key, which a third mount would suffer
+from. So that became a promise of its own, *Exclusive*. It then broke first for several old rules, and
+hid what they are really for, so each rule is now tried against one named promise.
+
+**A promise was too weak.** *Fenced* let a sealed mount keep its validity while its locks were given
+away, so the model passed a design with [that very bug](bugs-found-by-simulation.md#found-by-reading-and-then-scripted).
 
 **The first bounds were too generous, and too small.** Two scenarios did not finish in 25 s on six
 threads. Yet four rules gave no counterexample in the 12 s that we allowed each, in scenarios full

@@ -27,7 +27,8 @@ cannot hold: 412 means that it may write, and 403 that it is a visitor.
 **Beside a steward** it is an ordinary member, with three exceptions. It takes no locks. When its
 link ends it drops the batches that it carries, which is safe because it has made nothing that
 depends on them; it must then drop its leases too, or it would hold keys whose last write it has
-forgotten. And it cannot succeed the steward. We planned a message that dismisses visitors,
+forgotten. So that it never shows what is then lost, each answer waits until what it carries is
+durable, and is [worked out again](bugs-found-by-simulation.md#visitors) otherwise. And it cannot succeed the steward. We planned a message that dismisses visitors,
 then saw that none is needed: the steward stops renewing them, waits out their three seconds and
 closes the volume.
 
