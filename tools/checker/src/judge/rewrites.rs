@@ -9,6 +9,8 @@ use super::{Case, Promise, Verdict};
 use crate::content::{Origin, Piece};
 use crate::history::{Action, Operation, Time};
 
+const PAGE: u64 = 4_096;
+
 pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
     let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
     let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
@@ -34,6 +36,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
 }
 
 /// Zeros come from the hole of a version that the reader could have met, not from past its end.
+/// As on a local disk, the kernel may clear the rest of the last page under a reader's hands.
 fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writes: &[&Operation]) {
     let owed = writes.iter().rfind(|write| write.saved && write.end < reader.start);
     let since = owed.map_or(Time::MIN, |write| write.start);
@@ -42,7 +45,7 @@ fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writ
             let Action::Rewrite { size, hole, .. } = write.action else { return false };
             write.start <= reader.end
                 && write.settled() >= since
-                && (size..size + hole).contains(&position)
+                && (size..(size + hole).next_multiple_of(PAGE)).contains(&position)
         })
     };
     let mut end = 0;

@@ -28,12 +28,15 @@ fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
 #[test]
 fn a_read_that_races_a_shortening_finds_no_zeros() {
     assert_breaks(&[Intact], |story, wrong| {
-        let old = story.done(0, "f", rewrite(SIZE, 0));
-        let new = story.done(1, "f", rewrite(32, 0));
+        let old = story.done(0, "f", rewrite(8_192, 0));
+        let new = story.done(1, "f", rewrite(4_096, 0));
         story.rewind(2);
-        let tail =
-            if wrong { Piece { origin: Origin::Zeros, length: 32 } } else { part(old, 32, SIZE) };
-        story.read(2, "f", &[part(new, 0, 32), tail]);
+        let tail = if wrong {
+            Piece { origin: Origin::Zeros, length: 4_096 }
+        } else {
+            part(old, 4_096, 8_192)
+        };
+        story.read(2, "f", &[part(new, 0, 4_096), tail]);
     });
 }
 
