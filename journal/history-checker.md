@@ -27,6 +27,19 @@ namespaces, so the kernel clears away its mounts and daemons however it ends.
 **A node's daemon is killed before its programs.** A caller that dies inside `write` leaves part of
 it on any filesystem, and its exit would then commit that part.
 
+**A later close answers for earlier changes.** At first a bare rename was owed to nobody once any
+fault had come near it, so under constant faults most changes to names went unjudged. But a close or
+fsync is documented to save all that its mount did before. The judge now works that out for each
+change, which also checks the order of changes to different files, and gives `--async-close` its rule.
+
+**Load by a schedule, not by more threads.** Threads that wait for a durable close made 490 changes
+a second on 25 mounts. Eight more on each mount make bare changes when they are due, and catch up
+after a stall: 2,358 a second over a 14-minute soak, faults included.
+
+**The kernel touches our mappings for us.** A page that a dead mount cannot supply is a SIGBUS, which
+would kill the client's other threads inside their writes and so tear them. `process_vm_readv` on
+ourselves makes it an `EFAULT`.
+
 ## Checking the checker
 
 Each rule has a hand-made history that passes, and a twin with one wrong answer that must not. Then
@@ -59,6 +72,24 @@ every call blocks before it gets as far as a close.
    with an explicit `LOCK_UN` they lost none of 550. That points to the kernel's RELEASE, which
    arrives after close has returned, and whose lock owner the next open can reuse. Fixed by f43014d.
 
+5. **A visitor's fsync and close failed** with `EIO` when the steward changed, although it had
+   nothing to save: 8 times in the first run of `read-only`. The simulator found it at the same time.
+6. **A healthy mount was sealed**, and lost changes that it had answered for. It showed once in
+   460,000 operations on separate machines, with no fault in force: four calls in one directory stood
+   still for 3 s while the mount's other threads ran on. A recall was waiting for a thread that slept
+   on the directory's lock, whose holder waited for the lease. On the steward's own mount, which
+   nobody seals, it stopped five mounts for 35 s. `crowds` was written to aim at it: three seals in
+   100 s, and none on the build before 62fcab9, which had brought it in. Fixed by a06ebe2.
+
+## Where it was wrong
+
+- After SIGTERM a mount is detached, and clients that used its path went on working on the local
+  disk: hundreds of false accusations. They now work from inside the mount.
+- The survey took a hard link's bytes for another file's.
+- Once in 3.3 million operations a rename's `ENOENT` was called stale. The mount had lapsed and lost
+  its own `mkdir` of the target's directory, so the answer was right, and was not about the source.
+- The last kills could leave a visitor with no writer, and its documented `EIO` was counted.
+
 ## What it missed at first
 
 - Every client kept a file open for writing, so every sealed mount lapsed, and the path by which a
@@ -67,3 +98,5 @@ every call blocks before it gets as far as a close.
 - The benchmark found a read that ended short of the size in `fstat`. The checker had not compared
   the two. Now it does.
 - Any pause used to excuse later errors on its mount. A pause of 1 s no longer does.
+- On a starved machine `kills` missed the first sabotage: closes were so slow that their PUTs had
+  landed anyway. `blackouts` kills mounts while the store is silent, which leaves nothing to timing.
