@@ -21,3 +21,4 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | The control in `kernel_cache/pauses.rs` asks whether the kernel took the late reply (62fcab9) | **The test is stricter, its control weaker.** The test now requires both that the reply is refused and that nothing stale is seen. The control shows that the first can fail; nothing shows any more that the second can. |
 | The races in `whole_writes.rs` and `renames.rs` also run across process-id namespaces (62fcab9) | **Stricter.** The old runs are unchanged. |
 | A shrinking file may read as zeros in the rest of one page (a06ebe2) | **Looser than the test it replaced, and stricter than a local disk.** Only a read that overlaps a change is excused, from the cut to the end of that page. We ran the same race on ext4: 30 of 775,000 reads had zeros, 18 of them beyond that page. |
+| `destroy` may leave one empty seal | **As strict.** The test names the one key that may stay, and a new one shows why it must. |
