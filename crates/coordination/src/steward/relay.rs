@@ -52,7 +52,7 @@ impl Steward {
             ToSteward::Announce { sequence, previews } => {
                 self.handle_announcement(writer, sequence, previews)
             }
-            ToSteward::Previewed { round } => self.rounds.answered(writer, round),
+            ToSteward::Previewed { round } => self.rounds.answered(now, writer, round),
             ToSteward::Spare(orphans) => self.handle_spared(writer, &orphans),
             ToSteward::Suspect(other) => {
                 if let Some(other) = self.peers.get_mut(&other) {

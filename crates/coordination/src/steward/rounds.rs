@@ -14,6 +14,9 @@ use crate::message::{Message, ToMount};
 use crate::previews::Preview;
 
 pub(super) const SPACING: Duration = Duration::from_millis(16);
+/// An answer that takes longer than this has outlasted any usual PUT.
+const TARDY: Duration = Duration::from_millis(250);
+const COMPLAINT_SPACING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -23,10 +26,13 @@ pub(super) struct Rounds {
     open: VecDeque<Round>,
     begun: u64,
     begun_at: Moment,
+    /// Until when no further slow answer is logged.
+    quiet_until: Moment,
 }
 
 struct Round {
     number: u64,
+    begun_at: Moment,
     announced: BTreeMap<WriterId, u64>,
     /// Who has not answered, and when that stops mattering: later validity follows the preview.
     awaited: BTreeMap<WriterId, Moment>,
@@ -37,9 +43,14 @@ impl Rounds {
         !self.announced.is_empty()
     }
 
-    pub(super) fn answered(&mut self, writer: WriterId, number: u64) {
+    pub(super) fn answered(&mut self, now: Moment, writer: WriterId, number: u64) {
         if let Some(round) = self.open.iter_mut().find(|round| round.number == number) {
             round.awaited.remove(&writer);
+            let delay = now - round.begun_at;
+            if delay > TARDY && now >= self.quiet_until {
+                self.quiet_until = now + COMPLAINT_SPACING;
+                tracing::warn!(%writer, ?delay, "a slow mount is holding up the others' closes");
+            }
         }
     }
 
@@ -108,6 +119,6 @@ impl Steward {
                 awaited.insert(*writer, peer.valid_until);
             }
         }
-        rounds.open.push_back(Round { number: rounds.begun, announced, awaited });
+        rounds.open.push_back(Round { number: rounds.begun, begun_at: self.now, announced, awaited });
     }
 }
