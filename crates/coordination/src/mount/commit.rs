@@ -176,7 +176,7 @@ impl Shared {
         let (now, writer) = (state.now, state.writer.as_mut()?);
         let steward_stores_offers =
             state.session.as_ref().is_some_and(|session| !session.hosts_steward);
-        let role = match state.session.as_ref().is_some_and(|session| session.shares_lane) {
+        let role = match state.session.is_some() && state.shares_lane {
             false => Role::Private,
             true if steward_stores_offers => Role::Overflow,
             true => Role::Shared,
@@ -228,9 +228,8 @@ impl State {
         let mut secret = writer.outbox.closed().filter(|pending| !pending.offered);
         let bytes: usize = secret.clone().map(|pending| pending.bytes).sum();
         let is_slow = secret.clone().any(|pending| self.now - pending.since > SLOW);
-        let can_ride = session.shares_lane
-            && bytes <= OFFER_BYTES_MAX
-            && secret.any(|pending| !pending.in_lane);
+        let can_ride =
+            self.shares_lane && bytes <= OFFER_BYTES_MAX && secret.any(|pending| !pending.in_lane);
         !session.hosts_steward && (can_ride || (is_slow && bytes <= SLOW_OFFER_BYTES_MAX))
     }
 }

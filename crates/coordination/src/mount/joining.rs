@@ -106,11 +106,11 @@ impl Shared {
         if !state.collections.is_empty() {
             sender.send(&ToSteward::CollectGarbage);
         }
+        state.shares_lane = welcome.share_lane;
         state.session = Some(Session {
             sender,
             epoch: welcome.epoch,
             hosts_steward: joining.hosts_steward,
-            shares_lane: welcome.share_lane,
             has_asked_to_leave: false,
             holdings: writer.retained.take().map(|(_, holdings)| holdings).unwrap_or_default(),
             requests: BTreeMap::new(),

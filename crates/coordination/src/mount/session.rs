@@ -36,7 +36,6 @@ pub(super) struct Session {
     pub(super) epoch: Epoch,
     /// Whether the steward is in this process, so that this mount's lane is the shared one.
     pub(super) hosts_steward: bool,
-    pub(super) shares_lane: bool,
     pub(super) has_asked_to_leave: bool,
 
     pub(super) holdings: Holdings,
@@ -141,7 +140,7 @@ impl Shared {
                 self.handle_folded(state, &manifest, marks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
-            ToMount::ShareLane(share) => session.shares_lane = share,
+            ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }

@@ -48,6 +48,8 @@ pub(super) struct State {
     /// The latest revision of the head that a steward has spoken of, and when it first did.
     pub(super) revision: Option<(u64, Moment)>,
     pub(super) roster: Roster,
+    /// Whether the last steward to say had small batches ride in its lane.
+    pub(super) shares_lane: bool,
 
     /// `None` until the first renewal.
     pub(super) lease_until: Option<Moment>,
@@ -120,6 +122,7 @@ impl State {
             epoch: head.epoch,
             revision: None,
             roster: Roster::default(),
+            shares_lane: false,
             lease_until: None,
             lapse: None,
             lost: BTreeSet::new(),

@@ -62,6 +62,8 @@ pub(crate) struct Term {
     pub(crate) succession: Succession,
     /// The hosting mount's id, if it has one yet.
     pub(crate) host_writer: Option<WriterId>,
+    /// Whether its predecessor was sharing its lane.
+    pub(crate) shares_lane: bool,
 }
 
 /// A running steward. Dropping this stops it dead, which to the others is a crash.
@@ -226,7 +228,7 @@ impl Steward {
             offers: Offers::default(),
             previews: Previews::default(),
             rounds: Rounds::default(),
-            traffic: Traffic::default(),
+            traffic: Traffic::new(now, term.shares_lane),
             chores: Chores::new(now),
             retirement: None,
             evictions: VecDeque::new(),

@@ -119,6 +119,11 @@ impl Steward {
                 awaited.insert(*writer, peer.valid_until);
             }
         }
-        rounds.open.push_back(Round { number: rounds.begun, begun_at: self.now, announced, awaited });
+        rounds.open.push_back(Round {
+            number: rounds.begun,
+            begun_at: self.now,
+            announced,
+            awaited,
+        });
     }
 }

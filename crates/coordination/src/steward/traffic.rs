@@ -13,15 +13,20 @@ use crate::message::ToMount;
 
 /// One commit leaks away in this time: about the rate that the shared lane itself would cost.
 const LEAK_INTERVAL: Duration = Duration::from_millis(11);
-const BUCKET_COMMITS: u32 = 250;
+/// How long a full bucket takes to empty.
+const CAPACITY: Duration = LEAK_INTERVAL.saturating_mul(250);
 
-#[derive(Default)]
 pub(super) struct Traffic {
     empty_at: Moment,
     shares_lane: bool,
 }
 
 impl Traffic {
+    /// A load outlasts a change of steward, and then comes with a backlog: no time for a burst.
+    pub(super) fn new(now: Moment, shares_lane: bool) -> Self {
+        Self { empty_at: if shares_lane { now + CAPACITY } else { now }, shares_lane }
+    }
+
     pub(super) fn shares_lane(&self) -> bool {
         self.shares_lane
     }
@@ -30,7 +35,7 @@ impl Traffic {
 impl Steward {
     pub(super) fn count_commit(&mut self, writer: WriterId) {
         if Some(writer) != self.host_writer {
-            let full = self.now + LEAK_INTERVAL * BUCKET_COMMITS;
+            let full = self.now + CAPACITY;
             self.traffic.empty_at = (self.traffic.empty_at.max(self.now) + LEAK_INTERVAL).min(full);
             if self.traffic.empty_at == full {
                 self.share_lane(true);

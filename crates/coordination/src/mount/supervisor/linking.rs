@@ -78,7 +78,8 @@ impl Supervisor {
     ) {
         let shared = self.shared.clone();
         let network = &shared.setup.network;
-        let writer = shared.with_state(|state| state.writer_id());
+        let (writer, shares_lane) =
+            shared.with_state(|state| (state.writer_id(), state.shares_lane));
         let (next, host_writer) = takeover::claim(current.head, writer, network.address());
         let (current, sent) = match timeout(
             TAKEOVER_DEADLINE,
@@ -97,7 +98,7 @@ impl Supervisor {
         let epoch = current.head.epoch;
         // The swap succeeded, so no renewal followed the one that we saw.
         let inherited_validity = first_seen + Timing::VALIDITY + Timing::DRIFT;
-        let term = Term { current, sent, inherited_validity, succession, host_writer };
+        let term = Term { current, sent, inherited_validity, succession, host_writer, shares_lane };
         let signals = shared.signals.clone();
         let ended = move || _ = signals.send(Signal::StewardEnded(epoch));
         let steward =
