@@ -40,3 +40,9 @@ bound to one epoch, and [the model](protocol-model.md) reproduces both.
 must join its successor, and was spending 0.7 s asking a kernel that had already unmounted to forget
 its cache; the same race could stop the daemon with a failed assertion. With both mended it took
 0.9 to 1.2 s at full load. [The rest](handover.md) came later.
+
+**A steward cannot seal its own mount.** A bug in the FUSE layer once left a recall unanswered. On
+other mounts that cost three seconds and a seal. On the steward's own it cost everybody 35 s and
+EIO, since the steward carried on renewing. The bug was fixed, but the next one would do the same.
+So a steward whose mount has not answered, or joined, for five seconds now stands aside just as if it
+were cut off, and its successor seals it. The simulator's `Jam` fault fails without that.

@@ -24,7 +24,7 @@ const DEAD: Errno = Errno(libc::ENOTCONN);
 pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
     filesystem: Arc<Filesystem>,
-    kernel: Kernel,
+    pub(crate) kernel: Kernel,
     async_close: bool,
     /// The files that are being edited or read. One program at a time does either, because the
     /// history does not describe staged writes.

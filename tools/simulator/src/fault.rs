@@ -66,6 +66,8 @@ pub enum Fault {
     Leave,
     /// SIGSTOP, then SIGCONT.
     Pause,
+    /// Its kernel does not finish forgetting, as when a caller gets no processor.
+    Jam,
     /// Its connections are reset.
     Reset,
     /// It is cut off from its peers.
@@ -157,6 +159,7 @@ impl World {
                 }
                 node.process.resume();
             }
+            Fault::Jam => node.client().iter().for_each(|client| client.kernel.jam(duration)),
             Fault::Reset => self.switch.break_connections(process, 0.7),
             Fault::Cut(kind) => {
                 let _excuse = (!self.cut_has_a_wrong_side(kind)).then(|| Disaster::new(self));

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tarn_format::{Head, WriterId};
 use tarn_host::{Moment, Task};
 
-use super::peer::{Demand, Standing};
+use super::peer::{Demand, Peer, Standing};
 use super::{End, Event, Steward, Succession};
 use crate::Timing;
 use crate::head::{self, Precedence, Swap};
@@ -17,6 +17,8 @@ use crate::message::ToMount;
 const RECALL_PATIENCE: Duration = Duration::from_millis(600);
 /// How long a steward that hears few of its peers gives them to replace it.
 const ABSTENTION: Duration = Duration::from_millis(3500);
+/// More than another mount gets, since replacing the steward stalls everybody.
+const HOST_GRACE: Duration = Duration::from_secs(5);
 
 pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
@@ -30,8 +32,8 @@ pub(super) struct Renewal {
     /// Whether somebody is waiting for that.
     is_wanted: bool,
     in_flight: Option<Task>,
-    /// Since when most of the other mounts have been silent.
-    isolated_since: Option<Moment>,
+    /// Since when most of the other mounts have been silent, or its own has been stuck.
+    unfit_since: Option<Moment>,
 }
 
 impl Renewal {
@@ -43,7 +45,7 @@ impl Renewal {
             head_has_changed: false,
             is_wanted: false,
             in_flight: None,
-            isolated_since: None,
+            unfit_since: None,
         }
     }
 
@@ -58,7 +60,7 @@ impl Renewal {
 
     /// If the silent majority is alive, it is better off with one of its own as steward.
     fn is_abstaining(&self, now: Moment) -> bool {
-        self.isolated_since.is_some_and(|since| now - since < ABSTENTION)
+        self.unfit_since.is_some_and(|since| now - since < ABSTENTION)
     }
 }
 
@@ -88,21 +90,12 @@ impl Steward {
     }
 
     pub(super) fn advance_renewal(&mut self) {
-        let others = self
-            .peers
-            .values()
-            .filter(|peer| peer.is_live() && Some(peer.record.writer) != self.host_writer);
-        let silent = others.clone().filter(|peer| peer.is_silent(self.now)).count();
-        // A successor stands aside only if it hears nobody, or the survivors of a disaster would
-        // pass the office round for ever.
-        let is_isolated = silent >= 2
-            && if self.recovery.is_some() {
-                silent == others.count() && self.succession != Succession::Desertion
-            } else {
-                silent * 2 > others.count()
-            };
-        self.renewal.isolated_since =
-            is_isolated.then(|| self.renewal.isolated_since.unwrap_or(self.now));
+        let holds_others_up = self.host_is_stuck() && self.live_others().any(|peer| peer.may_store);
+        if holds_others_up && self.renewal.unfit_since.is_none() {
+            tracing::warn!("the steward stands aside, since its own mount is stuck");
+        }
+        self.renewal.unfit_since = (self.is_isolated() || holds_others_up)
+            .then(|| self.renewal.unfit_since.unwrap_or(self.now));
 
         let interval = if self.wants_authority() { Timing::RENEWAL } else { Timing::IDLE_RENEWAL };
         let is_due = self.renewal.is_wanted || self.now - self.renewal.renewed_at >= interval;
@@ -113,6 +106,33 @@ impl Steward {
         {
             self.swap(self.next_head());
         }
+    }
+
+    fn live_others(&self) -> impl Iterator<Item = &Peer> {
+        self.others().filter(|peer| peer.is_live())
+    }
+
+    fn is_isolated(&self) -> bool {
+        let count = self.live_others().count();
+        let silent = self.live_others().filter(|peer| peer.is_silent(self.now)).count();
+        // A successor stands aside only if it hears nobody, or the survivors of a disaster would
+        // pass the office round for ever.
+        silent >= 2
+            && match self.recovery {
+                Some(_) => silent == count && self.succession != Succession::Desertion,
+                None => silent * 2 > count,
+            }
+    }
+
+    /// A steward cannot seal its own mount, so it must let a successor do that.
+    fn host_is_stuck(&self) -> bool {
+        let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
+            return false;
+        };
+        let unjoined_since = (host.standing == Standing::Absent).then_some(&host.heard_at);
+        let since = host.demands.values().chain(unjoined_since).min();
+        since.is_some_and(|since| self.now - self.renewal.steady_since.max(*since) > HOST_GRACE)
+            && !self.setup.store.is_throttling()
     }
 
     pub(super) fn next_head(&self) -> Head {
@@ -149,7 +169,7 @@ impl Steward {
         };
         // A gap that a successor chose is no reason to give the silent their time all over again.
         let stood_aside = self.recovery.is_some()
-            && self.renewal.isolated_since.is_some()
+            && self.renewal.unfit_since.is_some()
             && self.now - sent < Timing::RENEWAL;
         if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;

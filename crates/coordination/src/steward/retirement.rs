@@ -57,7 +57,8 @@ impl Steward {
         self.retirement.is_some() && self.others().all(|peer| !peer.may_store)
     }
 
-    fn others(&self) -> impl Iterator<Item = &Peer> {
+    /// The mounts besides its own that have not ended.
+    pub(super) fn others(&self) -> impl Iterator<Item = &Peer> {
         self.peers.values().filter(|peer| {
             Some(peer.record.writer) != self.host_writer && peer.standing != Standing::Ended
         })

@@ -33,6 +33,8 @@ struct State {
     answers: BTreeMap<Key, (Call, Answer, Moment)>,
     /// The names of renames under way, to either of which the kernel may carry a cached entry.
     moving: Vec<Key>,
+    /// No withdrawal ends before then.
+    jammed_until: Moment,
 }
 
 impl Kernel {
@@ -91,6 +93,10 @@ impl Kernel {
         answers.retain(|key, _| is_name(key));
     }
 
+    pub(crate) fn jam(&self, duration: Duration) {
+        self.state.lock().jammed_until = self.host.now() + duration;
+    }
+
     pub(crate) fn clear(&self) {
         self.state.lock().answers.clear();
     }
@@ -106,6 +112,7 @@ impl Kernel {
         // Dropping a name can block until it expires.
         let is_blocked = keys.iter().any(is_name) && self.dice.chance(0.1);
         let delay = self.dice.millis(0, if is_blocked { 1000 } else { keys.len().min(3) as u64 });
+        let delay = delay.max(self.state.lock().jammed_until - self.host.now());
         let state = self.state.clone();
         let withdrawal = async move {
             if !delay.is_zero() {

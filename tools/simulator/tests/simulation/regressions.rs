@@ -134,3 +134,14 @@ fn a_store_whose_clock_has_jumped_starts_no_war_of_succession() {
         .never(&["this mount is now the steward epoch=12"])
         .reaches(&["its lease ran out long ago"]);
 }
+
+#[test]
+fn a_steward_whose_own_mount_cannot_answer_gives_way() {
+    let jammed = |target| Scenario::new().strike(1000, target, Jam, 40_000);
+    jammed(Steward).reaches(&["its own mount is stuck", "sealing a mount's lane"]);
+    // Here it is a successor, whose mount cannot even join.
+    jammed(Member)
+        .with(|plan| plan.mounts = 3)
+        .strike(1010, Steward, Kill, 0)
+        .reaches(&["its own mount is stuck"]);
+}
