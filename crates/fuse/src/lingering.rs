@@ -21,8 +21,11 @@ const PATIENCE: Duration = Duration::from_micros(150);
 const STREAK: u32 = 16;
 /// How often the thread that stands by checks that the other is keeping up.
 const NAP: Duration = Duration::from_millis(1);
-/// After polling in vain time and again, it is tried after one reply in two to this power.
-const MISSES_MAX: u32 = 7;
+/// Polling in vain costs what this many catches save: it also holds up whatever wanted our processor.
+const MISS_COST: u32 = 8;
+const CREDIT_MAX: u32 = 8 * MISS_COST;
+/// Once polling has run out of credit, this many replies go by before it is tried again.
+const SKIPS: u32 = 64;
 /// How long a count of the machine's running threads is believed.
 const CENSUS_LIFE: Duration = Duration::from_millis(5);
 
@@ -35,11 +38,11 @@ pub(crate) struct Lingering {
     polls: AtomicU64,
 }
 
-/// How polling has fared. Each miss in a row skips more replies, but the one that ends a burst none.
+/// How polling has fared.
 #[derive(Default)]
 struct Record {
-    hits: u32,
-    misses: u32,
+    streak: u32,
+    credit: u32,
     skips_left: u32,
 }
 
@@ -65,7 +68,7 @@ impl Lingering {
         if record.skips() || !processors.has_spare(began) || has_request(device) {
             return;
         }
-        if record.hits >= STREAK
+        if record.streak >= STREAK
             && let Some(_standby) = self.standby.try_lock()
         {
             drop(poller);
@@ -86,7 +89,7 @@ impl Lingering {
             let polls = self.polls.load(Ordering::Relaxed);
             thread::sleep(NAP);
             if polls == self.polls.load(Ordering::Relaxed) {
-                return self.poller.lock().0.hits = 0;
+                return self.poller.lock().0.streak = 0;
             }
         }
     }
@@ -98,12 +101,15 @@ impl Record {
     }
 
     fn note_hit(&mut self) {
-        *self = Self { hits: self.hits.saturating_add(1), ..Self::default() };
+        self.streak = STREAK.min(self.streak + 1);
+        self.credit = CREDIT_MAX.min(self.credit + 1);
     }
 
     fn note_miss(&mut self) {
-        let skips_left = (1 << self.misses) - 1;
-        *self = Self { hits: 0, misses: MISSES_MAX.min(self.misses + 1), skips_left };
+        *self = match self.credit.checked_sub(MISS_COST) {
+            Some(credit) => Self { credit, ..Self::default() },
+            None => Self { skips_left: SKIPS, ..Self::default() },
+        };
     }
 }
 
@@ -135,16 +141,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn polling_in_vain_becomes_rare_and_one_hit_restores_it() {
+    fn long_bursts_are_polled_for_and_short_ones_seldom() {
         let mut record = Record::default();
-        let mut polls_in = |replies, outcome: fn(&mut Record)| {
-            (0..replies)
-                .filter(|_| (!record.skips()).then(|| outcome(&mut record)).is_some())
-                .count()
+        let mut polls_in_bursts_of = |length: u32| {
+            let mut polls = 0;
+            for reply in 1..=10_000 {
+                if !record.skips() {
+                    polls += 1;
+                    if reply % length == 0 { record.note_miss() } else { record.note_hit() }
+                }
+            }
+            polls
         };
-        assert_eq!(polls_in(2, Record::note_miss), 2);
-        assert!(polls_in(10_000, Record::note_miss) < 100);
-        assert!(polls_in(10_000, Record::note_hit) > 9_800);
+        assert!(polls_in_bursts_of(1) < 200);
+        assert!(polls_in_bursts_of(5) < 1_000);
+        assert!(polls_in_bursts_of(20) > 9_800);
+        assert!(polls_in_bursts_of(5) < 1_000);
     }
 
     #[test]
