@@ -54,7 +54,7 @@ the fix for moved directories opened one of 50 ms, which also gave a way to hit 
 Giving the notifying thread a cloned descriptor and a file table of its own would fail the requests
 in flight, but the next caller could take the lock and hang in turn, so that was not built. Each
 daemon now has a shell as its child, 1.7 MB resident, which the kernel signals when the daemon's
-main thread ends, and which then aborts the connection (`fuse/src/sentinel.rs`).
+main thread ends, and which then aborts the connection (`fuse/src/mount/sentinel.rs`).
 
 ## A close waited for ever on a dying writer
 

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use fuser::{FileAttr, FileType, INodeNo};
 use tarn_format::{Kind, Time};
-use tarn_fs::{AttributeChanges, SetTime, Stat};
+use tarn_fs::Stat;
 
 /// The size of write that programs are advised to make. Each one is a round trip.
 const BLOCK_BYTES_PREFERRED: u32 = 128 << 10;
@@ -27,24 +27,6 @@ pub(crate) fn file_attr(Stat { ino, attributes }: &Stat) -> FileAttr {
         rdev: attributes.device,
         blksize: BLOCK_BYTES_PREFERRED,
         flags: 0,
-    }
-}
-
-pub(crate) fn attribute_changes(changes: SetAttr, drop_privileges: bool) -> AttributeChanges {
-    // Before `fallocate` or `copy_file_range`, the kernel asks for that by changing nothing.
-    let is_empty = changes.mode.is_none()
-        && [changes.uid, changes.gid] == [None; 2]
-        && changes.size.is_none()
-        && changes.atime.is_none()
-        && changes.mtime.is_none();
-    AttributeChanges {
-        mode: changes.mode.map(|mode| mode.bits()),
-        uid: changes.uid,
-        gid: changes.gid,
-        size: changes.size,
-        accessed: changes.atime.map(set_time),
-        modified: changes.mtime.map(set_time),
-        drop_privileges: drop_privileges || is_empty,
     }
 }
 
@@ -81,10 +63,9 @@ fn system_time(time: Time) -> SystemTime {
     if time < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
 }
 
-fn set_time(time: TimeOrNow) -> SetTime {
-    let TimeOrNow::SpecificTime(time) = time else { return SetTime::Now };
-    SetTime::To(match time.duration_since(UNIX_EPOCH) {
+pub(crate) fn time(time: SystemTime) -> Time {
+    match time.duration_since(UNIX_EPOCH) {
         Ok(after) => after.as_nanos() as Time,
         Err(before) => -(before.duration().as_nanos() as Time),
-    })
+    }
 }

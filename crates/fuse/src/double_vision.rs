@@ -24,8 +24,8 @@ use tokio::time::timeout;
 use self::common::Common;
 use self::trails::Trails;
 use crate::cache::Cache;
-use crate::moves::Place;
 use crate::notifier::Notifier;
+use crate::place::Place;
 use crate::threads::Thread;
 
 /// The look blocks while the caller's process is in `exec`, which may be waiting for us.
@@ -94,7 +94,7 @@ impl Sightings {
         // The kernel itself refuses to find a directory under another parent during a rename.
         common.retain(|(other, number)| {
             other != place
-                && (other.0 == place.0 || !is_directory)
+                && (other.directory == place.directory || !is_directory)
                 && !trails.has_restarted_since(thread, *number)
         });
         let common = common.into_iter().map(|(other, _)| other);
@@ -105,7 +105,8 @@ impl Sightings {
     pub(crate) async fn judge(
         &'static self,
         thread: Thread,
-        (directory, found): (Ino, &Stat),
+        directory: Ino,
+        found: &Stat,
         stale: &[Place],
     ) -> Verdict {
         let numbers = || stale.iter().filter_map(|place| self.common.number_of(place, found.ino));
@@ -115,8 +116,8 @@ impl Sightings {
         if thread.is_anonymous() {
             stale.iter().for_each(|place| self.common.retire(place, found.ino));
             // In the same directory, this very caller holds the lock that retiring waits for.
-            for (other, _) in stale.iter().filter(|(other, _)| *other != directory) {
-                self.common.give_way_in(*other).await;
+            for other in stale.iter().filter(|other| other.directory != directory) {
+                self.common.give_way_in(other.directory).await;
             }
             return if numbers().count() == 0 { Verdict::Answer } else { Verdict::Refuse };
         }
@@ -181,7 +182,7 @@ impl Sightings {
         let [sources, targets] = [from, to].map(|place| self.common.vacate(place));
         let exchanged = (mode == RenameMode::Exchange).then_some((from, targets));
         for (place, found) in [(to, sources)].into_iter().chain(exchanged) {
-            if !found.is_empty() && self.cache.may_have(place.0, &place.1) {
+            if !found.is_empty() && self.cache.may_have(place) {
                 found.into_iter().for_each(|ino| self.common.note(place.clone(), ino));
             }
         }

@@ -1,27 +1,35 @@
 //! The FUSE adapter: Tarn as the Linux kernel sees it.
 //!
-//! `requests` decodes what the kernel asks, and `adapter` carries it out on a
-//! [`tarn_fs::Filesystem`]. The rest keeps the kernel's own state honest: `cache` its names and
-//! attributes, `nodes` its pages, and `write_calls` the `write()` calls that it cuts into pieces.
+//! `mount` connects to the kernel, `requests` decodes what it asks, and `adapter` carries that out
+//! on a [`tarn_fs::Filesystem`]. A `close()` goes from `requests` to `adapter/close.rs`.
+//!
+//! The kernel believes that it alone changes the tree. The rest keeps it from acting on that:
+//!
+//! | module | what would go wrong |
+//! | --- | --- |
+//! | `cache` | It would repeat names and attributes that another mount has changed. |
+//! | `nodes` | It would keep a file's old pages, or its old size. |
+//! | `moves` | It would fail to find a directory that has a new parent. |
+//! | `double_vision` | It would let two mounts win one rename. |
+//! | `write_calls` | It cuts a `write()` into pieces, and a commit could fall between them. |
+//!
+//! They act on it through `notifier` and `own_calls`, and see its callers through `threads`.
 
 mod adapter;
 mod cache;
 mod convert;
 mod double_vision;
-mod lingering;
-mod lock_owners;
 mod meter;
 mod mount;
-mod mount_table;
 mod moves;
 mod nodes;
 mod notifier;
 mod own_calls;
+mod place;
 mod requests;
-mod sentinel;
 mod threads;
 mod write_calls;
 
 pub use meter::Timings;
+pub use mount::table::{MountEntry, Unmount, resolve};
 pub use mount::{Mount, MountOptions, Serving};
-pub use mount_table::{MountEntry, Unmount, resolve};

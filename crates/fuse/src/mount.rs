@@ -1,5 +1,8 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
+mod sentinel;
+pub(crate) mod table;
+
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -9,18 +12,17 @@ use fuser::{Config, MountOption, Session, SessionACL};
 use tarn_fs::{Filesystem, KernelCache};
 use tokio::sync::oneshot;
 
+use self::table::{MountEntry, SUBTYPE, Unmount};
 use crate::adapter::Adapter;
 use crate::cache::Cache;
 use crate::meter::Timings;
-use crate::mount_table::{MountEntry, SUBTYPE, Unmount};
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
-use crate::requests::Requests;
-use crate::sentinel;
+use crate::requests::{Dispatcher, Requests};
 
 /// Threads that read requests, and answer those that need no waiting.
-/// One of them serves a lone caller, while the other stands by: see [`crate::lingering`].
+/// One of them serves a lone caller, while the other stands by: see `requests/lingering.rs`.
 const DISPATCH_THREADS: usize = 2;
 
 /// How a mount appears to the kernel.
@@ -40,7 +42,7 @@ pub struct MountOptions {
 pub struct Mount {
     session: Session<Requests>,
     entry: MountEntry,
-    adapter: Arc<OnceLock<&'static Adapter>>,
+    dispatcher: Arc<OnceLock<&'static Dispatcher>>,
     notifier: Arc<Notifier>,
     cache: Cache,
 }
@@ -48,7 +50,7 @@ pub struct Mount {
 /// A mount that is answering requests.
 pub struct Serving {
     entry: MountEntry,
-    adapter: &'static Adapter,
+    dispatcher: &'static Dispatcher,
     notifier: Arc<Notifier>,
     ended: oneshot::Receiver<io::Result<()>>,
 }
@@ -70,9 +72,9 @@ impl Mount {
         if rustix::process::geteuid().is_root() {
             config.acl = SessionACL::All;
         }
-        let adapter = Arc::default();
+        let dispatcher = Arc::default();
         let nodes = Arc::new(Nodes::new());
-        let requests = Requests { adapter: Arc::clone(&adapter), nodes: nodes.clone() };
+        let requests = Requests { dispatcher: Arc::clone(&dispatcher), nodes: nodes.clone() };
         let session = Session::new(requests, directory, &config)?;
         let entry = MountEntry::at(directory)?
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
@@ -81,7 +83,7 @@ impl Mount {
         }
         let notifier = Arc::new(Notifier::new(session.as_fd().try_clone_to_owned()?));
         let cache = Cache::new(nodes, notifier.clone(), options.kernel_cache);
-        Ok(Self { session, entry, adapter, notifier, cache })
+        Ok(Self { session, entry, dispatcher, notifier, cache })
     }
 
     /// How the kernel lists this mount.
@@ -96,23 +98,24 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        // A process serves one mount until it exits, so requests may borrow the adapter for good.
         let devices = [self.session.as_fd(), self.notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = OwnCalls::new(self.entry.clone(), devices);
         let adapter = Adapter::new(filesystem, self.notifier.clone(), self.cache, own_calls);
-        let adapter = *self.adapter.get_or_init(|| Box::leak(Box::new(adapter)));
-        tokio::spawn(adapter.keep_watch());
+        // A process serves one mount until it exits, so requests may borrow all this for good.
+        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, self.notifier.clone())));
+        self.dispatcher.get_or_init(|| dispatcher);
+        tokio::spawn(dispatcher.adapter.keep_watch());
         let (end, ended) = oneshot::channel();
         thread::Builder::new().name("fuse".into()).spawn(|| end.send(self.session.run()))?;
-        Ok(Serving { entry: self.entry, adapter, notifier: self.notifier, ended })
+        Ok(Serving { entry: self.entry, dispatcher, notifier: self.notifier, ended })
     }
 }
 
 impl Serving {
     /// What tells, whenever it is called, how the requests so far have gone.
     pub fn timings(&self) -> impl Fn() -> Vec<Timings> + use<> {
-        let adapter = self.adapter;
-        || adapter.meter.read()
+        let dispatcher = self.dispatcher;
+        || dispatcher.meter.read()
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.
@@ -124,13 +127,13 @@ impl Serving {
                 tracing::error!(%error, "the connection to the kernel failed");
             },
             () = stop => {
-                self.adapter.own_calls.hold_on();
+                self.dispatcher.adapter.own_calls.hold_on();
                 if let Err(error) = detach(&self.entry, &self.notifier) {
                     tracing::error!(%error, "cannot unmount");
                 }
             }
         }
-        self.adapter.stop_writes().await;
+        self.dispatcher.adapter.stop_writes().await;
     }
 }
 

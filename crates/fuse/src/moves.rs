@@ -17,14 +17,12 @@ use tarn_fs::{RenameMode, Stat};
 use tokio::time::timeout;
 
 use crate::notifier::Notifier;
+use crate::place::Place;
 
 /// A drop needs the old parent's lock, which the very request that waits for it may be holding.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// By then the call that needed the drop is over.
 const DROP_TIME_MAX: Duration = Duration::from_secs(1);
-
-/// A parent, and a name in it.
-pub(crate) type Place = (Ino, Vec<u8>);
 
 pub(crate) struct Moves {
     notifier: Arc<Notifier>,
@@ -49,17 +47,17 @@ impl Moves {
         Self { notifier, known: Mutex::default() }
     }
 
-    /// Makes way for a reply that says what `name` refers to.
-    pub(crate) async fn name(&self, parent: Ino, name: &[u8], stat: &Stat) {
+    /// Makes way for a reply that says what is at `place`.
+    pub(crate) async fn name(&self, place: &Place, stat: &Stat) {
         if stat.attributes.kind != Kind::Directory {
             return;
         }
-        let old = self.known.lock().put(stat.ino, (parent, name.to_vec()));
-        if let Some((old_parent, old_name)) = old.filter(|(old_parent, _)| *old_parent != parent) {
-            let notifier = self.notifier.clone();
+        let old = self.known.lock().put(stat.ino, place.clone());
+        if let Some(old) = old.filter(|old| old.directory != place.directory) {
+            let (notifier, old_parent) = (self.notifier.clone(), old.directory);
             // A call that starts again must then ask for these, before it takes any lock.
             let _ = notifier.drop_attributes(old_parent);
-            let dropped = async move { notifier.drop_name(old_parent, &old_name).await };
+            let dropped = async move { notifier.drop_name(old_parent, &old.name).await };
             let done = tokio::spawn(timeout(DROP_TIME_MAX, dropped)).map(drop).boxed().shared();
             self.known.lock().drops.push(Dropping { directory: stat.ino, old_parent, done });
         }
@@ -72,8 +70,7 @@ impl Moves {
     }
 
     /// Follows a rename on this mount, which the kernel applies to its own names.
-    pub(crate) fn renamed(&self, from: (Ino, &[u8]), to: (Ino, &[u8]), mode: RenameMode) {
-        let [from, to] = [from, to].map(|(parent, name)| (parent, name.to_vec()));
+    pub(crate) fn renamed(&self, from: Place, to: Place, mode: RenameMode) {
         let mut known = self.known.lock();
         let [source, target] = [&from, &to].map(|place| known.directories.get(place).copied());
         if let Some(source) = source {

@@ -1,7 +1,7 @@
 //! Tells the kernel to drop what it has cached.
 //!
 //! Dropping a name or a page takes a lock that a caller may hold while it waits for us. A thread
-//! that waits for such a lock cannot be killed (see [`crate::sentinel`]), so those notifications
+//! that waits for such a lock cannot be killed (see `mount/sentinel.rs`), so those notifications
 //! are sent only while no request that holds the lock is known to be open.
 
 use std::collections::HashMap;

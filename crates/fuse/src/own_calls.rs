@@ -15,7 +15,7 @@ use tarn_format::Ino;
 use tarn_fs::Stat;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
-use crate::mount_table::MountEntry;
+use crate::MountEntry;
 use crate::threads::Thread;
 
 const NAME_BYTES: usize = 256;

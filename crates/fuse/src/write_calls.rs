@@ -4,6 +4,8 @@
 //! neither the first piece nor the last. A close by another thread can arrive between any two.
 //! Its commit must include the call if that has returned, and must not split it if it has not.
 
+use std::future::ready;
+
 use tarn_fs::{Errno, Handle, Result};
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -90,6 +92,16 @@ impl WriteCalls {
             (None, _) => {}
         }
         turn
+    }
+
+    /// The turn for a request whose caller holds the kernel's lock on the file.
+    pub(crate) async fn while_locked(&self) -> Turn<'_> {
+        self.between_calls(Proof::Locked, ready(None)).await
+    }
+
+    /// Lets the call that is under way finish, and fails all later ones.
+    pub(crate) async fn stop(&self, lock: impl Future<Output = Option<FileLock>>) {
+        *self.between_calls(Proof::Nothing, lock).await = Progress::Stopped;
     }
 }
 

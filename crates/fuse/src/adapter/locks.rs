@@ -4,8 +4,7 @@ use futures::future::abortable;
 use tarn_format::LockFamily;
 use tarn_fs::{Errno, Handle, LockRequest, Result};
 
-use super::Adapter;
-use super::files::OpenFile;
+use super::{Adapter, OpenFile};
 use crate::threads::Thread;
 use crate::write_calls::Proof;
 

@@ -7,8 +7,8 @@ use tarn_fs::{Errno, Result, XattrMode};
 use super::Adapter;
 
 impl Adapter {
-    pub(crate) async fn get_xattr(&self, ino: Ino, name: &[u8]) -> Result<Bytes> {
-        self.filesystem.get_xattr(ino, supported(name)?).await
+    pub(crate) async fn get_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<Bytes> {
+        self.filesystem.get_xattr(ino, supported(&name)?).await
     }
 
     /// The names, each ending in a zero.
@@ -20,17 +20,17 @@ impl Adapter {
     pub(crate) async fn set_xattr(
         &self,
         ino: Ino,
-        name: &[u8],
-        value: &[u8],
+        name: Vec<u8>,
+        value: Vec<u8>,
         mode: XattrMode,
     ) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.set_xattr(ino, supported(name)?, value, mode).await
+        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await
     }
 
-    pub(crate) async fn remove_xattr(&self, ino: Ino, name: &[u8]) -> Result<()> {
+    pub(crate) async fn remove_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.remove_xattr(ino, supported(name)?).await
+        self.filesystem.remove_xattr(ino, supported(&name)?).await
     }
 }
 

@@ -23,12 +23,12 @@ pub(super) const LIFE_IF_PROMPT: Duration = PROMPTLY.saturating_add(LIFE_ONCE_TA
 #[derive(Default)]
 pub(super) struct Receipts {
     /// A thread that asks again has taken its last answer.
-    awaited: HashMap<Thread, Answer>,
+    awaited: HashMap<Thread, Awaited>,
     /// The keys of answers that were taken late, and when those expire.
     late: Vec<(Key, Moment)>,
 }
 
-struct Answer {
+struct Awaited {
     request: u64,
     keys: Vec<Key>,
     /// If it is taken by then, its registration outlasts it.
@@ -42,7 +42,7 @@ impl Receipts {
         self.note_taken(caller.thread, now);
         let due = now + PROMPTLY;
         let vigil = Vigil::over(caller.thread);
-        let answer = Answer { request: caller.request, keys, due, is_sent: false, vigil };
+        let answer = Awaited { request: caller.request, keys, due, is_sent: false, vigil };
         self.awaited.insert(caller.thread, answer);
     }
 
@@ -94,7 +94,7 @@ impl Receipts {
         }
     }
 
-    fn answer_to(&mut self, caller: Caller) -> Option<&mut Answer> {
+    fn answer_to(&mut self, caller: Caller) -> Option<&mut Awaited> {
         self.awaited.get_mut(&caller.thread).filter(|answer| answer.request == caller.request)
     }
 }

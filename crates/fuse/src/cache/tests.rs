@@ -2,6 +2,9 @@
 
 use std::fs::File;
 
+use tarn_format::Part;
+use tarn_fs::KernelCache;
+
 use super::*;
 
 fn cache_valid_for(validity: Duration) -> Cache {
@@ -41,8 +44,9 @@ fn nor_is_one_that_could_outlive_the_validity_it_was_computed_under() {
 #[test]
 fn a_release_stops_short_of_cached_names_that_are_not_needed() {
     let cache = cache_valid_for(AGES);
-    let given = Given { expires: now() + AGES, withdrawals: 0 };
-    cache.registry.lock().names.extend(["a", "c", "m", "x", "z"].map(|it| (name(it), given)));
+    for it in ["a", "c", "m", "x", "z"] {
+        cache.registry.lock().add(caller(), Ino(2), Some(name(it)), now() + AGES, now());
+    }
     let (released, _) = cache.forget(&name("m").alone(), Key::everything());
     assert_eq!(released, name("c").successor()..name("x"));
 }

@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::cache::Cache;
-use crate::moves::Place;
 use crate::notifier::Notifier;
+use crate::place::Place;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_PATIENCE: Duration = Duration::from_millis(1);
@@ -60,7 +60,7 @@ impl Common {
     /// With the number of each sighting.
     pub(super) fn places_of(&self, ino: Ino) -> Vec<(Place, u64)> {
         let table = self.table.lock();
-        let from = table.by_inode.range((ino, (Ino(0), Vec::new()))..);
+        let from = table.by_inode.range((ino, Place::first_in(Ino(0)))..);
         let places = from.take_while(|(found, _)| *found == ino).map(|(_, place)| place);
         places.map(|place| (place.clone(), table.by_place[&(place.clone(), ino)])).collect()
     }
@@ -73,7 +73,7 @@ impl Common {
     /// Otherwise its next attempt starts with a clean slate.
     pub(super) fn take_only_one_at(&self, place: &Place) -> Option<Ino> {
         let found = self.table.lock().found_at(place);
-        if found.len() > 1 && !self.cache.may_have(place.0, &place.1) {
+        if found.len() > 1 && !self.cache.may_have(place) {
             self.vacate(place);
         }
         found.first().copied().filter(|_| found.len() == 1)
@@ -91,7 +91,7 @@ impl Common {
     pub(super) fn note_lock_taken(&self, directory: Ino) {
         if self.is_retiring_in(directory) {
             let table = self.table.lock();
-            let retiring = table.retiring.iter().filter(|((parent, _), _)| *parent == directory);
+            let retiring = table.retiring.iter().filter(|(place, _)| place.directory == directory);
             let sightings = retiring.map(|it| (it.clone(), table.by_place[it])).collect();
             drop(table);
             self.forget(sightings);
@@ -105,9 +105,10 @@ impl Common {
             && table.retiring.insert(sighting.clone())
         {
             drop(table);
-            self.cache.changed_here(place.0);
+            let directory = place.directory;
+            self.cache.changed_here(directory);
             tokio::spawn(async move {
-                self.notifier.outlast_holders(sighting.0.0).await;
+                self.notifier.outlast_holders(directory).await;
                 self.table.lock().retiring.remove(&sighting);
                 self.forget(vec![(sighting, number)]);
             });
@@ -115,7 +116,7 @@ impl Common {
     }
 
     pub(super) fn is_retiring_in(&self, directory: Ino) -> bool {
-        self.table.lock().retiring.iter().any(|((parent, _), _)| *parent == directory)
+        self.table.lock().retiring.iter().any(|(place, _)| place.directory == directory)
     }
 
     /// Holds a call back while a sighting in `directory`, whose lock it might take, is being retired.
@@ -136,7 +137,7 @@ impl Common {
             }
             sleep(SWEEP_INTERVAL).await;
             let directories: BTreeSet<_> =
-                self.table.lock().by_place.keys().map(|((directory, _), _)| *directory).collect();
+                self.table.lock().by_place.keys().map(|(place, _)| place.directory).collect();
             for directory in directories {
                 let sightings = self.uncached_in(directory);
                 if !sightings.is_empty() && self.table.lock().sweeping.insert(directory) {
@@ -154,9 +155,9 @@ impl Common {
 
     fn uncached_in(&self, directory: Ino) -> Vec<(Sighting, u64)> {
         let table = self.table.lock();
-        let from = table.by_place.range(((directory, Vec::new()), Ino(0))..);
-        from.take_while(|(((parent, _), _), _)| *parent == directory)
-            .filter(|(((_, name), _), _)| !self.cache.may_have(directory, name))
+        let from = table.by_place.range((Place::first_in(directory), Ino(0))..);
+        from.take_while(|((place, _), _)| place.directory == directory)
+            .filter(|((place, _), _)| !self.cache.may_have(place))
             .map(|(sighting, number)| (sighting.clone(), *number))
             .collect()
     }
@@ -179,9 +180,9 @@ impl Table {
         self.by_place.insert((place, ino), self.noted);
     }
 
-    fn remove(&mut self, sighting: &Sighting) {
+    fn remove(&mut self, sighting @ (place, ino): &Sighting) {
         self.by_place.remove(sighting);
-        self.by_inode.remove(&(sighting.1, sighting.0.clone()));
+        self.by_inode.remove(&(*ino, place.clone()));
         self.retiring.remove(sighting);
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tarn_format::Ino;
 
-use crate::moves::Place;
+use crate::place::Place;
 use crate::threads::Thread;
 
 /// The threads that have gone are purged whenever the trails have doubled, from this many.

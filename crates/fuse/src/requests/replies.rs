@@ -1,4 +1,4 @@
-//! How each result becomes a reply. Nothing here may be cached: see [`crate::cache`] for what may.
+//! How each result becomes a reply. Only those that go through [`crate::cache`] may be cached.
 
 use std::time::Duration;
 
@@ -7,8 +7,10 @@ use fuser::*;
 use tarn_format::{FileLock, Totals};
 use tarn_fs::{Handle, Stat};
 
-use crate::adapter::Opened;
+use crate::adapter::{Adapter, Opened};
+use crate::cache::{Answer, Caller};
 use crate::convert::file_attr;
+use crate::place::Place;
 
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES_MAX: u32 = 255;
@@ -25,6 +27,34 @@ pub(super) trait Reply<T>: Send + 'static {
 pub(super) struct Xattr {
     pub(super) reply: ReplyXattr,
     pub(super) room: u32,
+}
+
+/// A reply that the kernel may be allowed to repeat.
+pub(super) struct Cacheable<R> {
+    pub(super) reply: R,
+    pub(super) caller: Caller,
+    pub(super) adapter: &'static Adapter,
+}
+
+impl Reply<Answer> for Cacheable<ReplyAttr> {
+    fn send(self, outcome: tarn_fs::Result<Answer>) {
+        match outcome {
+            Ok(answer) => self.adapter.cache.give_attributes(self.caller, self.reply, answer),
+            Err(error) => self.reply.send(Err(error)),
+        }
+    }
+}
+
+impl Reply<(Place, Answer)> for Cacheable<ReplyEntry> {
+    fn send(self, outcome: tarn_fs::Result<(Place, Answer)>) {
+        let Self { reply, caller, adapter } = self;
+        match outcome {
+            Ok((place, answer)) => adapter.cache.give_entry(caller, reply, &place, answer, |ino| {
+                adapter.sightings.note_cached(place.clone(), ino);
+            }),
+            Err(error) => reply.send(Err(error)),
+        }
+    }
 }
 
 macro_rules! replies {

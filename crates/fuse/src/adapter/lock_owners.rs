@@ -12,14 +12,14 @@ use tarn_format::Ino;
 use tarn_fs::Handle;
 
 /// The handle that last locked a file under one owner's name. A release holds it while it unlocks.
-pub(crate) type LastLocker = tokio::sync::Mutex<Handle>;
+pub(super) type LastLocker = tokio::sync::Mutex<Handle>;
 
 #[derive(Default)]
-pub(crate) struct LockOwners(Mutex<BTreeMap<(Ino, u64), Weak<LastLocker>>>);
+pub(super) struct LockOwners(Mutex<BTreeMap<(Ino, u64), Weak<LastLocker>>>);
 
 impl LockOwners {
     /// Makes `owner`'s locks on `ino` belong to `handle`, once any release of them has finished.
-    pub(crate) async fn take_over(&self, ino: Ino, owner: u64, handle: Handle) -> Arc<LastLocker> {
+    pub(super) async fn take_over(&self, ino: Ino, owner: u64, handle: Handle) -> Arc<LastLocker> {
         let locker = {
             let mut owners = self.0.lock();
             owners.get(&(ino, owner)).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -36,7 +36,7 @@ impl LockOwners {
     }
 
     /// Waits for the releases of `ino`'s locks that are under way. False if there were none.
-    pub(crate) async fn await_releases(&self, ino: Ino) -> bool {
+    pub(super) async fn await_releases(&self, ino: Ino) -> bool {
         let lockers: Vec<_> = self
             .0
             .lock()

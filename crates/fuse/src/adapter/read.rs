@@ -9,6 +9,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Adapter;
+use crate::nodes::Pages;
 use crate::threads::{Thread, Vigil};
 
 /// The kernel takes a new size at the first attempt, unless the file is being written here too.
@@ -21,23 +22,24 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(5);
 const READER_LOOKS_MAX: usize = 2_000;
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
-impl Adapter {
-    /// A read that goes around the page cache.
-    pub(crate) async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Bytes> {
-        let _holding = self.notifier.holding(self.file(handle)?.ino);
-        self.filesystem.read(handle, offset, length).await
-    }
+/// A READ request.
+pub(crate) struct Read {
+    pub(crate) thread: Thread,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+    /// It goes around the page cache.
+    pub(crate) is_direct: bool,
+}
 
-    /// A read into the page cache. It ends short only once the kernel's own size ends there too.
-    pub(crate) async fn read_pages(
-        &'static self,
-        thread: Thread,
-        handle: Handle,
-        offset: u64,
-        length: u32,
-    ) -> Result<Bytes> {
+impl Adapter {
+    /// A read into the page cache ends short only once the kernel's own size ends there too.
+    pub(crate) async fn read(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+        let Read { thread, offset, length, is_direct } = read;
         let ino = self.file(handle)?.ino;
         let _holding = self.notifier.holding(ino);
+        if is_direct {
+            return self.filesystem.read(handle, offset, length).await;
+        }
         for _ in 0..LOWERING_ATTEMPTS_MAX {
             let mark = self.nodes.sizes(ino, |sizes| sizes.mark());
             let bytes = self.filesystem.read(handle, offset, length).await?;
@@ -55,7 +57,7 @@ impl Adapter {
     }
 
     /// Notes that `thread` is about to be answered in the course of a `read` through the cache.
-    pub(crate) fn note_reader(&self, ino: Ino, thread: Thread) {
+    pub(super) fn note_reader(&self, ino: Ino, thread: Thread) {
         self.nodes.sizes(ino, |sizes| sizes.note_reader(thread));
     }
 
@@ -65,6 +67,12 @@ impl Adapter {
         // It cannot wait for the pages to be dropped, so the kernel must not take a greater one.
         if !self.own_calls.expects(thread, stat) {
             let _ = self.notifier.drop_attributes(stat.ino);
+        }
+    }
+
+    pub(super) async fn catch_up_if(&self, pages: Pages, stat: &Stat) {
+        if pages == Pages::Behind {
+            self.catch_up(stat).await;
         }
     }
 

@@ -29,7 +29,7 @@ const SKIPS: u32 = 64;
 /// How long a count of the machine's running threads is believed.
 const CENSUS_LIFE: Duration = Duration::from_millis(5);
 
-pub(crate) struct Lingering {
+pub(super) struct Lingering {
     /// Held by the thread that is polling.
     poller: Mutex<(Record, Processors)>,
     /// Held by the thread that is standing by.
@@ -54,7 +54,7 @@ struct Processors {
 }
 
 impl Lingering {
-    pub(crate) fn new() -> Self {
+    pub(super) fn new() -> Self {
         let count = thread::available_parallelism().map_or(1, usize::from);
         let processors = Processors { count, load: File::open("/proc/loadavg").ok(), census: None };
         let poller = Mutex::new((Record::default(), processors));
@@ -62,7 +62,7 @@ impl Lingering {
     }
 
     /// Returns when the calling thread, which has answered its request, should read `device` again.
-    pub(crate) fn linger(&self, device: BorrowedFd<'_>) {
+    pub(super) fn linger(&self, device: BorrowedFd<'_>) {
         let Some(mut poller) = self.poller.try_lock() else { return };
         let ((record, processors), began) = (&mut *poller, Instant::now());
         if record.skips() || !processors.has_spare(began) || has_request(device) {

@@ -14,13 +14,13 @@ use rustix::fs::{Mode, OFlags, openat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use crate::mount_table::MountEntry;
+use super::table::MountEntry;
 
 /// It outlasts the signals that ask for an orderly end, and waits on a pipe that is never written.
 const SCRIPT: &str = "trap '' HUP INT TERM; trap 'echo 1; exit' USR1; read -r _";
 
 /// Call it on the main thread, since the sentinel acts when its caller's *thread* ends.
-pub(crate) fn post(entry: &MountEntry) -> io::Result<()> {
+pub(super) fn post(entry: &MountEntry) -> io::Result<()> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", SCRIPT, "tarn-sentinel"]).env_clear().process_group(0);
     command.stdin(Stdio::piped()).stdout(abort_switch(entry)?).stderr(Stdio::null());

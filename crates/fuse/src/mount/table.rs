@@ -11,7 +11,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::mount::UnmountFlags;
 
 /// What follows `fuse.` in the type of Tarn's mounts.
-pub(crate) const SUBTYPE: &str = "tarn";
+pub(super) const SUBTYPE: &str = "tarn";
 
 /// A mount of a volume, as the kernel lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,0 +1,85 @@
+//! close, fsync and release: where a file's staged writes are committed, between `write()` calls.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use tarn_fs::{Handle, Result};
+
+use super::{Adapter, OpenFile};
+use crate::threads::Thread;
+use crate::write_calls::Proof;
+
+impl Adapter {
+    /// `close()`, of one of the handle's descriptors.
+    pub(crate) async fn close(
+        &'static self,
+        handle: Handle,
+        thread: Thread,
+        lock_owner: u64,
+    ) -> Result<()> {
+        let file = self.file(handle)?;
+        self.note_pages_dropped(&file);
+        let proof = Proof::Thread(thread);
+        let committed = match file.access.writes {
+            true => self.committing(&file, proof, self.filesystem.commit(handle)).await,
+            false => Ok(()),
+        };
+        let unlocked = self.unlock_at_close(&file, lock_owner, proof).await;
+        committed.and(unlocked)?;
+        self.filesystem.settle(handle).await
+    }
+
+    pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
+        let file = self.file(handle)?;
+        drop(file.write_calls.while_locked().await);
+        let outcome = self.filesystem.sync(handle).await;
+        self.cache.changed_here(file.ino);
+        outcome
+    }
+
+    /// Stores through a mapping arrive after the last close, so this commits too.
+    pub(crate) async fn release(&'static self, handle: Handle) {
+        let Some(file) = self.files.lock().remove(&handle) else { return };
+        let proof = Proof::Released(handle);
+        self.unlock_at_release(&file, handle).await;
+        match file.access.writes {
+            true => self.committing(&file, proof, self.filesystem.release(handle)).await,
+            false => self.filesystem.release(handle).await,
+        }
+        self.nodes.release(file.ino, file.access);
+    }
+
+    /// Lets the calls that are under way finish, and fails all later ones.
+    pub(crate) async fn stop_writes(&'static self) {
+        let files: Vec<_> = {
+            let files = self.files.lock();
+            self.is_stopping.store(true, Ordering::Relaxed);
+            files.values().cloned().collect()
+        };
+        let stop =
+            async |file: &Arc<OpenFile>| file.write_calls.stop(self.own_calls.lock(file.ino)).await;
+        join_all(files.iter().map(stop)).await;
+    }
+
+    /// Runs something that may commit the file's staged writes.
+    pub(super) async fn committing<T>(
+        &'static self,
+        file: &OpenFile,
+        proof: Proof,
+        commit: impl Future<Output = T>,
+    ) -> T {
+        let _turn = file.write_calls.between_calls(proof, self.own_calls.lock(file.ino)).await;
+        let outcome = commit.await;
+        self.cache.changed_here(file.ino);
+        outcome
+    }
+
+    /// The caller drops the pages some time after our reply to its open. Only a later request
+    /// shows that it has, and until then other opens must not trust them.
+    fn note_pages_dropped(&self, file: &OpenFile) {
+        if let Some(version) = file.dropped_pages_at.lock().take() {
+            self.nodes.pages_dropped(file.ino, version);
+        }
+    }
+}
