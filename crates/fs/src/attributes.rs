@@ -5,7 +5,40 @@ use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::errno::require;
-use crate::{AttributeChanges, Errno, Filesystem, Handle, OpenMode, Result, SetTime, Stat, inode};
+use crate::{Errno, Filesystem, Handle, OpenMode, Result, inode};
+
+/// An inode as `stat` shows it, this mount's staged writes included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stat {
+    /// Its number.
+    pub ino: Ino,
+    /// Its attributes. Committed bytes are unchanged for as long as `version` is, and a commit
+    /// by this mount changes it too, as does a lapse.
+    pub attributes: Attributes,
+}
+
+/// The attributes to change.
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs, reason = "these are the fields of `Attributes`")]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub accessed: Option<SetTime>,
+    pub modified: Option<SetTime>,
+    /// Clear set-user-id, and set-group-id if the group may execute.
+    pub drop_privileges: bool,
+}
+
+/// A time to set.
+#[derive(Clone, Copy, Debug)]
+pub enum SetTime {
+    /// The present.
+    Now,
+    /// This one.
+    To(Time),
+}
 
 impl Filesystem {
     /// The attributes of `ino`; ESTALE if it is gone.

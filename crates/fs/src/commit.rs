@@ -1,32 +1,24 @@
 //! close and fsync: turning a file's staged writes into one transaction, and waiting for it.
 
-use std::collections::BTreeSet;
+mod record;
+
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rangemap::RangeSet;
-use tarn_coordination::Transaction;
-use tarn_format::{ChunkId, Extent, Identity, Ino, Key, ObjectId, Part, frame};
+use tarn_format::{Identity, Ino, frame};
 
+use self::record::{Prepared, write_record};
 use crate::errno::require;
-use crate::extents::{self, Located};
 use crate::open::OpenFile;
 use crate::pieces::{Piece, Pieces};
 use crate::staged::Staged;
-use crate::{Errno, Filesystem, Handle, Result, inode};
+use crate::{Errno, Filesystem, Handle, Result};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(25);
-
-/// The parts of a commit that can be made ready without a lease.
-struct Prepared {
-    /// A chunk for each piece in memory, in the order of the file.
-    inline: Vec<(ChunkId, Bytes)>,
-    packs: Vec<(ObjectId, u64)>,
-}
 
 impl Filesystem {
     /// The first half of close: if `handle` wrote, turns all the file's staged writes into one
@@ -86,7 +78,7 @@ impl Filesystem {
             staged if staged.is_empty() => return Ok(()),
             staged => staged.life,
         };
-        self.mount.check_lease().and(self.mount.check_life(life))?;
+        self.require_writer(life)?;
         let prepared = self.prepare(file).await?;
         let committed = self.change(|transaction, _| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
@@ -139,53 +131,4 @@ fn in_memory(pieces: &Pieces) -> Vec<Bytes> {
         _ => None,
     };
     pieces.overlapping(0..u64::MAX).filter_map(copy).collect()
-}
-
-fn write_record(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    staged: &Staged,
-    prepared: &Prepared,
-    version: u64,
-) -> Result<()> {
-    let mut attributes = inode::load(transaction, ino)?;
-    let pieces = || staged.overlapping(attributes.size, 0..u64::MAX);
-    let mut replaced: RangeSet<u64> =
-        pieces().map(|(start, piece)| start..start + piece.length()).collect();
-    replaced.extend(staged.cut.map(|cut| cut..u64::MAX));
-    let cleared = extents::clear(transaction, ino, attributes.size, &replaced)?;
-
-    let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
-    let (mut added, mut packed_bytes_used) = (0, 0);
-    for (start, piece) in pieces() {
-        let extent = match piece {
-            Piece::Hole(_) => continue,
-            Piece::Memory(bytes) => {
-                let (chunk, frame) = inline.next().expect("each piece in memory was prepared");
-                transaction.attach(ino, *chunk, frame.clone());
-                Extent { length: bytes.len() as u32, chunk: *chunk, skip: 0 }
-            }
-            Piece::Spilled { chunk, skip, length } => {
-                if placed.insert(chunk.id) {
-                    let place = chunk.place()?;
-                    transaction.put(Key::new(ino, Part::Chunk(chunk.id)), &place);
-                    packed_bytes_used += u64::from(place.length);
-                }
-                Extent { length: *length, chunk: chunk.id, skip: *skip }
-            }
-        };
-        Located { start, extent }.store(transaction, ino);
-        added += u64::from(extent.length);
-    }
-    // From here on the packs are upkeep's to move or delete, used or not.
-    prepared.packs.iter().for_each(|(pack, size)| transaction.put(Key::pack(*pack), size));
-    let packed_bytes: u64 = prepared.packs.iter().map(|(_, size)| size).sum();
-    let unreachable = if attributes.links == 0 { added } else { 0 };
-    transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
-
-    let allocated = attributes.allocated.saturating_sub(cleared) + added;
-    staged.show_in(&mut attributes);
-    (attributes.allocated, attributes.version) = (allocated, version);
-    inode::store(transaction, ino, &attributes);
-    Ok(())
 }

@@ -22,7 +22,6 @@ mod rename;
 mod spill;
 mod staged;
 mod streams;
-mod types;
 mod watch;
 mod write;
 mod xattr;
@@ -33,13 +32,30 @@ pub use tarn_coordination::{
     Census, KernelCache, Leases, MountError, MountState, Mounted, NoKernelCache, Sealed, Setup,
     Timing, Vitals,
 };
-use tarn_coordination::{Mount, Transaction};
+use tarn_coordination::{Life, Mount, Transaction};
 use tarn_format::{Time, Totals};
 use tarn_host::HostRef;
 
+pub use attributes::{AttributeChanges, SetTime, Stat};
 pub use errno::{Errno, Result};
-pub use types::*;
+pub use locks::LockRequest;
+pub use names::{Listed, NewNode};
+pub use open::{Handle, OpenMode};
+pub use rename::RenameMode;
 pub use watch::{PathChange, PathEvent, Watcher};
+pub use write::Position;
+pub use xattr::XattrMode;
+
+/// How a mount behaves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Refuse every change.
+    pub read_only: bool,
+    /// Let close start its commit and not wait for it, giving up its durability.
+    pub async_close: bool,
+    /// After a lapse, write again as a new writer, though never through a handle from before.
+    pub rejoin: bool,
+}
 
 /// One mount of a volume. Dropping it without unmounting is a crash.
 pub struct Filesystem {
@@ -105,6 +121,11 @@ impl Filesystem {
     /// Who has the volume mounted.
     pub async fn census(&self) -> Result<Census, MountError> {
         self.mount.census().await
+    }
+
+    /// Fails unless this mount may write, and has not lapsed since `life`.
+    fn require_writer(&self, life: Life) -> Result<()> {
+        Ok(self.mount.check_lease().and(self.mount.check_life(life))?)
     }
 
     /// Runs an operation that only reads.

@@ -3,17 +3,37 @@
 //! So they need no protocol of their own: they move with leases, survive a change of steward, and
 //! reach the next holder after everything that the last one wrote.
 
+mod table;
+
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tarn_coordination::{Life, Stake, Transaction};
-use tarn_format::{FileLock, Ino, Key, Part};
+use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 
+use self::table::Locks;
 use crate::errno::require;
-use crate::{Errno, Filesystem, LockRequest, Result};
+use crate::{Errno, Filesystem, Result};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// A stretch of a file that somebody wants to lock or unlock.
+#[derive(Clone, Copy, Debug)]
+pub struct LockRequest {
+    /// The kernel's name for the holder.
+    pub owner: u64,
+    /// The holder's process id.
+    pub pid: u32,
+    /// The kind of lock.
+    pub family: LockFamily,
+    /// Whether it excludes readers too. Unlocking ignores this.
+    pub exclusive: bool,
+    /// The first byte.
+    pub first: u64,
+    /// The last byte.
+    pub last: u64,
+}
 
 /// The files on which each of this mount's owners holds some lock.
 #[derive(Default)]
@@ -77,7 +97,7 @@ impl Filesystem {
             self.store_locks(transaction, ino, locks)
         });
         let unlocked = unlocked.await;
-        if self.mount.check_lease().and(self.mount.check_life(life)).is_err() {
+        if self.require_writer(life).is_err() {
             self.locks.0.lock().remove(&(ino, request.owner));
         }
         committed.and(unlocked)
@@ -126,75 +146,4 @@ impl Filesystem {
         };
         Ok(())
     }
-}
-
-/// A file's locks that still count, and the one that is being asked about.
-struct Locks {
-    all: Vec<FileLock>,
-    requested: FileLock,
-}
-
-impl Locks {
-    fn load(transaction: &mut Transaction<'_>, ino: Ino, request: LockRequest) -> Result<Self> {
-        let mut all: Vec<FileLock> =
-            transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        all.retain(|lock| transaction.is_member(lock.writer));
-        let LockRequest { owner, pid, family, exclusive, first, last } = request;
-        Ok(Self {
-            all,
-            requested: FileLock {
-                writer: transaction.writer(),
-                owner,
-                pid,
-                family,
-                exclusive,
-                first,
-                last,
-            },
-        })
-    }
-
-    fn conflict(&self) -> Option<FileLock> {
-        let ours = &self.requested;
-        let conflicts = |lock: &&FileLock| {
-            overlap(lock, ours) && !same_holder(lock, ours) && (lock.exclusive || ours.exclusive)
-        };
-        self.all.iter().find(conflicts).copied()
-    }
-
-    fn remove_requested(&mut self) {
-        let cut = self.requested;
-        let remains = |lock: FileLock| match same_holder(&lock, &cut) && overlap(&lock, &cut) {
-            false => [Some(lock), None],
-            true => [
-                (lock.first < cut.first).then(|| FileLock { last: cut.first - 1, ..lock }),
-                (lock.last > cut.last).then(|| FileLock { first: cut.last + 1, ..lock }),
-            ],
-        };
-        self.all = self.all.iter().copied().flat_map(remains).flatten().collect();
-    }
-
-    /// Replaces what the holder had in that range, and joins up with its like on either side.
-    fn add_requested(&mut self) {
-        self.remove_requested();
-        let mut new = self.requested;
-        self.all.retain(|lock| {
-            let adjoins = lock.last.checked_add(1) == Some(new.first)
-                || new.last.checked_add(1) == Some(lock.first);
-            let merges = adjoins && same_holder(lock, &new) && lock.exclusive == new.exclusive;
-            if merges {
-                (new.first, new.last) = (new.first.min(lock.first), new.last.max(lock.last));
-            }
-            !merges
-        });
-        self.all.push(new);
-    }
-}
-
-fn same_holder(left: &FileLock, right: &FileLock) -> bool {
-    (left.writer, left.owner, left.family) == (right.writer, right.owner, right.family)
-}
-
-fn overlap(left: &FileLock, right: &FileLock) -> bool {
-    left.family == right.family && left.first <= right.last && right.first <= left.last
 }

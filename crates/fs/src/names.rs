@@ -4,10 +4,38 @@ use bytes::Bytes;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 
 use crate::errno::require;
-use crate::{Errno, Filesystem, Listed, NewNode, Result, Stat, inode};
+use crate::{Errno, Filesystem, Result, Stat, inode};
 
 /// What a directory claims as its size. Some programs distrust zero.
 const DIRECTORY_SIZE: u64 = 4096;
+
+/// An inode to create.
+#[derive(Clone, Debug)]
+pub struct NewNode {
+    /// Its type.
+    pub kind: Kind,
+    /// Its mode, with the umask applied.
+    pub mode: u16,
+    /// Its owner.
+    pub uid: u32,
+    /// Its group, unless the directory is set-group-id.
+    pub gid: u32,
+    /// A device's number.
+    pub device: u32,
+    /// A symbolic link's target.
+    pub target: Vec<u8>,
+}
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The name.
+    pub name: Vec<u8>,
+    /// What it names.
+    pub ino: Ino,
+    /// Its type.
+    pub kind: Kind,
+}
 
 impl Filesystem {
     /// What `name` refers to in `parent`.

@@ -12,7 +12,20 @@ use crate::attributes::require_file;
 use crate::errno::require;
 use crate::staged::Staged;
 use crate::streams::Stream;
-use crate::{Errno, Filesystem, Handle, OpenMode, Result, Stat, extents, inode};
+use crate::{Errno, Filesystem, Result, Stat, extents, inode};
+
+/// An open file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Handle(pub u64);
+
+/// How a file is opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenMode {
+    /// For writing.
+    pub write: bool,
+    /// With `O_TRUNC`.
+    pub truncate: bool,
+}
 
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {

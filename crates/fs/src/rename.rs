@@ -6,7 +6,18 @@ use tarn_coordination::Transaction;
 use tarn_format::{Entry, Ino, Key, Kind, Time};
 
 use crate::errno::require;
-use crate::{Errno, Filesystem, RenameMode, Result, inode};
+use crate::{Errno, Filesystem, Result, inode};
+
+/// What a rename does about a name that is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RenameMode {
+    /// Replace it.
+    Replace,
+    /// Fail.
+    NoReplace,
+    /// Swap the two.
+    Exchange,
+}
 
 impl Filesystem {
     /// Renames, having first committed the staged writes of what moves: a program that writes a

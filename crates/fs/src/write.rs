@@ -4,9 +4,18 @@ use bytes::Bytes;
 
 use crate::errno::require;
 use crate::staged::Edit;
-use crate::{Filesystem, Handle, Position, Result, inode};
+use crate::{Filesystem, Handle, Result, inode};
 
 const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+
+/// Where a write goes.
+#[derive(Clone, Copy, Debug)]
+pub enum Position {
+    /// At this offset.
+    At(u64),
+    /// At the end of the file, wherever that is when the write is committed.
+    End,
+}
 
 impl Filesystem {
     /// Stages a write.
@@ -20,7 +29,7 @@ impl Filesystem {
             Position::End => {
                 let open = self.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
-                self.mount.check_lease().and(self.mount.check_life(open.life))?;
+                self.require_writer(open.life)?;
                 open.file.staged.lock().append(&data, self.host.wall_clock_ns());
                 open.note_write();
                 self.bound_memory(&open.file).await
@@ -50,7 +59,7 @@ impl Filesystem {
         let open = self.open.writable(handle)?;
         let file = &open.file;
         let _turn = file.turn.lock().await;
-        self.mount.check_lease().and(self.mount.check_life(open.life))?;
+        self.require_writer(open.life)?;
         if matches!(edit, Edit::Punch(_)) || file.staged.lock().has_appends() {
             let committed_size =
                 self.inspect(|transaction| inode::load(transaction, file.ino)).await?.size;

@@ -4,7 +4,18 @@ use bytes::Bytes;
 use tarn_format::{Ino, Key, Part};
 
 use crate::errno::require;
-use crate::{Errno, Filesystem, Result, XattrMode, inode};
+use crate::{Errno, Filesystem, Result, inode};
+
+/// What setting an extended attribute expects to find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum XattrMode {
+    /// Anything.
+    Set,
+    /// Nothing.
+    Create,
+    /// A value.
+    Replace,
+}
 
 impl Filesystem {
     /// The value of one extended attribute.

@@ -1,0 +1,69 @@
+//! The keys that a commit writes: extents, the chunks and packs behind them, and attributes.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use tarn_coordination::Transaction;
+use tarn_format::{ChunkId, Extent, Ino, Key, ObjectId, Part};
+
+use crate::extents::{self, Located};
+use crate::pieces::Piece;
+use crate::staged::Staged;
+use crate::{Result, inode};
+
+/// The parts of a commit that can be made ready without a lease.
+pub(super) struct Prepared {
+    /// A chunk for each piece in memory, in the order of the file.
+    pub(super) inline: Vec<(ChunkId, Bytes)>,
+    pub(super) packs: Vec<(ObjectId, u64)>,
+}
+
+pub(super) fn write_record(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    staged: &Staged,
+    prepared: &Prepared,
+    version: u64,
+) -> Result<()> {
+    let mut attributes = inode::load(transaction, ino)?;
+    let pieces = || staged.overlapping(attributes.size, 0..u64::MAX);
+    let mut replaced: RangeSet<u64> =
+        pieces().map(|(start, piece)| start..start + piece.length()).collect();
+    replaced.extend(staged.cut.map(|cut| cut..u64::MAX));
+    let cleared = extents::clear(transaction, ino, attributes.size, &replaced)?;
+
+    let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
+    let (mut added, mut packed_bytes_used) = (0, 0);
+    for (start, piece) in pieces() {
+        let extent = match piece {
+            Piece::Hole(_) => continue,
+            Piece::Memory(bytes) => {
+                let (chunk, frame) = inline.next().expect("each piece in memory was prepared");
+                transaction.attach(ino, *chunk, frame.clone());
+                Extent { length: bytes.len() as u32, chunk: *chunk, skip: 0 }
+            }
+            Piece::Spilled { chunk, skip, length } => {
+                if placed.insert(chunk.id) {
+                    let place = chunk.place()?;
+                    transaction.put(Key::new(ino, Part::Chunk(chunk.id)), &place);
+                    packed_bytes_used += u64::from(place.length);
+                }
+                Extent { length: *length, chunk: chunk.id, skip: *skip }
+            }
+        };
+        Located { start, extent }.store(transaction, ino);
+        added += u64::from(extent.length);
+    }
+    // From here on the packs are upkeep's to move or delete, used or not.
+    prepared.packs.iter().for_each(|(pack, size)| transaction.put(Key::pack(*pack), size));
+    let packed_bytes: u64 = prepared.packs.iter().map(|(_, size)| size).sum();
+    let unreachable = if attributes.links == 0 { added } else { 0 };
+    transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
+
+    let allocated = attributes.allocated.saturating_sub(cleared) + added;
+    staged.show_in(&mut attributes);
+    (attributes.allocated, attributes.version) = (allocated, version);
+    inode::store(transaction, ino, &attributes);
+    Ok(())
+}
