@@ -15,6 +15,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How much does a lease cover?](lease-sizes.md) | Whatever its holder is not using. |
 | [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
 | [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
+| [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
 
@@ -25,6 +26,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What do we take from the S3 library?](s3-client.md) | Signing and parsing, but not its retries or its errors. |
 | [When is a slow request sent again?](hedging.md) | A quarter beyond the 90th percentile. |
 | [Can a close be quicker than the mean PUT?](racing-commits.md) | Yes, by sending copies and taking the first. |
+| [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read
 

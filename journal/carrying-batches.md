@@ -51,3 +51,4 @@ if they needed a batch; ignoring them changed nothing that we could measure. A g
 load went from 6.6 s to 0.4 s, in one run each, though another run of the old code had 0.24 s. The
 steward still sends about 300 MB a second there, so carrying was not the larger part. We believe,
 but have not shown, that the rest is peers fetching 32 KiB spans of its segments for small reads.
+[It was](five-times-the-load.md).
