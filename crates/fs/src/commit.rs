@@ -65,6 +65,16 @@ impl Filesystem {
         self.open.remove(handle);
     }
 
+    /// From now on no truncation is committed, nor any write that is staged with one. Call it before
+    /// cutting programs off: one that has emptied a file could not fill it again.
+    pub fn abandon_rewrites(&self) {
+        self.are_rewrites_abandoned.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_abandoned(&self, staged: &Staged) -> bool {
+        staged.cut.is_some() && self.are_rewrites_abandoned.load(Ordering::SeqCst)
+    }
+
     pub(crate) async fn commit_inode(&self, ino: Ino) -> Result<()> {
         match self.open.file(ino) {
             Some(file) => self.commit_file(&file).await,
@@ -76,6 +86,7 @@ impl Filesystem {
         let _turn = file.turn.lock().await;
         let life = match &*file.staged.lock() {
             staged if staged.is_empty() => return Ok(()),
+            staged if self.is_abandoned(staged) => return Err(Errno(libc::EIO)),
             staged => staged.life,
         };
         self.require_writer(life)?;

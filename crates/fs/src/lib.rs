@@ -27,6 +27,7 @@ mod write;
 mod xattr;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use tarn_coordination::{
     Census, KernelCache, Leases, MountError, MountState, Mounted, NoKernelCache, Sealed, Setup,
@@ -66,6 +67,7 @@ pub struct Filesystem {
     streams: streams::Streams,
     spiller: spill::Spiller,
     locks: locks::HeldLocks,
+    are_rewrites_abandoned: AtomicBool,
 }
 
 impl Filesystem {
@@ -85,6 +87,7 @@ impl Filesystem {
             streams: Default::default(),
             spiller,
             locks: Default::default(),
+            are_rewrites_abandoned: AtomicBool::new(false),
         }))
     }
 
@@ -92,7 +95,11 @@ impl Filesystem {
     pub async fn unmount(&self) -> Result<()> {
         let mut committed = Ok(());
         for file in self.open.files() {
-            committed = committed.and(self.commit_file(&file).await);
+            if self.is_abandoned(&file.staged.lock()) {
+                tracing::warn!("inode {} was being rewritten, and keeps its old bytes", file.ino);
+            } else {
+                committed = committed.and(self.commit_file(&file).await);
+            }
         }
         self.mount.leave().await?;
         committed

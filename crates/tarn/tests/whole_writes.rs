@@ -200,3 +200,18 @@ fn sigterm_saves_whole_calls() {
         calls * call.len() as u64
     );
 }
+
+/// Its program is cut off, so it could never put back what it had truncated.
+#[test]
+fn sigterm_leaves_a_file_that_is_being_rewritten_as_it_was() {
+    let testbed = Testbed::with_volume(TARN);
+    let here = testbed.mount();
+    here.run("echo old | tee emptied > begun");
+    let [_emptied, mut begun] = ["emptied", "begun"].map(|it| File::create(here.join(it)).unwrap());
+    begun.write_all(b"n").unwrap();
+    here.signal(Signal::TERM);
+    wait_until("writes fail", || begun.write(b"e").is_err());
+    assert!(begun.sync_all().is_err());
+    here.wait_for_exit();
+    assert_eq!(testbed.mount().run("cat emptied begun"), "old\nold");
+}

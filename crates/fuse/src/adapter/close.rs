@@ -52,6 +52,7 @@ impl Adapter {
 
     /// Lets the calls that are under way finish, and fails all later ones.
     pub(crate) async fn stop_writes(&'static self) {
+        self.filesystem.abandon_rewrites();
         let files: Vec<_> = {
             let files = self.files.lock();
             self.is_stopping.store(true, Ordering::Relaxed);
