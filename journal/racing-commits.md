@@ -78,6 +78,10 @@ a second, which looked like a huge lead: it held four copies for 2,157 of 2,202 
 requests hanging. Now a loser that takes ten times as long as the winner counts *against* racing, as does
 a race that no copy wins. There, 1,976 of 2,190 commits then went alone. We still have no figures from S3.
 
+A `cargo build` then showed its packs being sent twice. Writes are [hedged](hedging.md) when they are
+later than most, and only the winners of races were being timed, so an ordinary write looked late. The
+losers now count too.
+
 **Not done.** The local store applies a write halfway through its latency, so polling with GETs, at a
 twelfth of the price, would learn of a PUT sooner than its own reply. That would measure our model of
 a store and no real one.
@@ -107,3 +111,17 @@ copies are noise. The price is on a store where racing gains nothing: at a fixed
 
 Segments that repeat all that is unacknowledged would end the wait in order altogether. That is now
 worth about 5 ms of a close, and would change what a seal must cover, so we did not build it.
+
+On an idle 32-core machine, the cold round on one mount with `--archives 16` went from 12.6 s (12.4 to
+12.6) to 11.2 s (11.2 to 11.4) in three alternating runs, and from 1,370 PUTs to 1,730.
+
+## What is left
+
+The cold round is now 1 to 2.5 s behind the warm one, in some 25 small waits. Half a second is the
+tests' reads of large files, and the rest is mostly files that the last resume did not read. A hint that
+also named large chunks could win the first, for 40 MB fetched on a guess; we did not build it. With
+mounts on three machines a few milliseconds apart, leases add about a second to a round.
+
+We also ran git, cargo, npm's unpacker, and imports in Python and Node under the same log. The imports
+took 0.3 to 0.6 s longer than on a disk. The others' time was their durable closes, in series or nearly:
+15 for a commit, 40 for a stash and pop, 400 for a clone, 66 for a small `cargo build`.

@@ -102,7 +102,16 @@ impl Store {
                 None => losers.push(self.host.now() - sent_at),
             }
         }
-        self.meter.readings.lock().races.note(winner, &losers);
+        let mut readings = self.meter.readings.lock();
+        for loser in losers {
+            // Stores deal with copies that collide by failing them all, or by stalling the losers.
+            let winner = winner.filter(|&winner| loser <= winner * STALLED);
+            readings.races.note(winner, loser);
+            if winner.is_some() {
+                // Going by the winners alone, every ordinary write would look late, and be hedged.
+                readings.writes.record(loser, body.len() as u64);
+            }
+        }
     }
 }
 
@@ -128,16 +137,11 @@ impl Races {
         3.0 * self.lead_ms / f64::from(copy * (copy + 1))
     }
 
-    /// Takes in how long each copy took. Stores deal with copies that collide by failing them all,
-    /// or by keeping the losers waiting for seconds.
-    fn note(&mut self, winner: Option<Duration>, losers: &[Duration]) {
-        for &loser in losers {
-            let lead_ms = match winner.filter(|&winner| loser <= winner * STALLED) {
-                Some(winner) => 1e3 * (loser.as_secs_f64() - winner.as_secs_f64()),
-                None => -LEAD_MAX_MS,
-            };
-            self.lead_ms += (lead_ms.clamp(-LEAD_MAX_MS, LEAD_MAX_MS) - self.lead_ms) * LEAD_WEIGHT;
-        }
+    /// Takes in how long a loser took, and the winner unless the two collided.
+    fn note(&mut self, winner: Option<Duration>, loser: Duration) {
+        let lead = |winner: Duration| 1e3 * (loser.as_secs_f64() - winner.as_secs_f64());
+        let lead_ms = winner.map_or(-LEAD_MAX_MS, lead).clamp(-LEAD_MAX_MS, LEAD_MAX_MS);
+        self.lead_ms += (lead_ms - self.lead_ms) * LEAD_WEIGHT;
     }
 }
 

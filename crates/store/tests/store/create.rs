@@ -124,3 +124,13 @@ async fn copies_are_sent_only_while_they_save_time() {
     // The copy that takes effect is the last to be answered.
     assert_eq!(copies([70, 30, 30, 30]).await, only_trials);
 }
+
+#[tokio::test(start_paused = true)]
+async fn winning_races_does_not_make_an_ordinary_write_look_late() {
+    let (store, backend) = scripted([]);
+    copies_after_a_while(&store, &backend, [30, 50, 60, 70].map(Answered)).await;
+    let before = store.usage().puts;
+    backend.script.lock().push_back(Answered(70));
+    assert_eq!(create(&store, "ours").await.unwrap(), Created::Won);
+    assert_eq!(store.usage().puts, before + 1);
+}
