@@ -77,7 +77,7 @@ pub(crate) struct Readings {
     pub(crate) races: Races,
     throttling_until: Moment,
     quiet_until: Moment,
-    /// For each [`Limit`]: doubled by a request that is throttled, and halved by one that is not.
+    /// For each [`Limit`]: tripled by a request that is throttled, and the reverse by any other.
     pushback: [Duration; 2],
     successes_owed: u32,
 }
@@ -141,12 +141,12 @@ impl Meter {
         let pushback = &mut readings.pushback[limit as usize];
         match outcome {
             Err(RequestError::Throttled) => {
-                *pushback = (*pushback * 2).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
+                *pushback = (*pushback * 3).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
                 readings.usage.throttled += 1;
                 readings.throttling_until = self.host.now() + THROTTLE_MEMORY;
             }
             Err(RequestError::Unknown(_)) => readings.usage.failed += 1,
-            _ => *pushback /= 2,
+            _ => *pushback /= 3,
         }
         outcome
     }

@@ -23,6 +23,10 @@ const BACKOFF_FIRST: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// After this long, the log says what a program is waiting for.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
+/// A throttling store serves at random, so the unlucky would wait until their mount lapsed. After
+/// this long a foreground operation asks more often than those that are newer.
+const STARVATION: Duration = Duration::from_secs(4);
+const BACKOFF_STARVED: Duration = Duration::from_millis(80);
 /// How many background operations run at once.
 const BACKGROUND_SLOTS: usize = 64;
 /// While the store throttles, each takes this many slots.
@@ -106,6 +110,10 @@ impl Store {
                         tracing::debug!(key, %error, "a store request will be sent again");
                         reason = error.to_string();
                         hedge = None;
+                        let has_starved = self.patience + transfer - patience > STARVATION;
+                        if has_starved && matches!(error, RequestError::Throttled) {
+                            backoff = BACKOFF_STARVED;
+                        }
                         wait = self.next_pause(&mut backoff, urgency).min(patience);
                     }
                     Err(_) => match hedge.take().filter(|&delay| delay < deadline) {

@@ -105,7 +105,7 @@ async fn pushback_grows_with_throttling_and_reads_do_not_ease_that_of_writes() {
     let (store, backend) = scripted([]);
     let throttled = || Failed(1, Throttled);
     for (fate, expected_ms) in
-        [(throttled(), 40), (throttled(), 80), (throttled(), 160), (Answered(1), 80)]
+        [(throttled(), 40), (throttled(), 120), (throttled(), 360), (Answered(1), 120)]
     {
         backend.script.lock().extend([fate]);
         let _ = store.direct().put("key", "bytes".into(), Condition::Absent).await;
@@ -132,4 +132,21 @@ async fn a_stall_of_large_reads_is_answered_with_few_bytes() {
     *backend.otherwise.lock() = Answered(1500);
     join_all((0..10).map(|_| store.read("key", Some(0..1 << 20), Foreground))).await;
     assert_eq!(store.usage().hedges, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttled_read_backs_off_until_it_has_starved_and_a_background_one_for_ever() {
+    for (urgency, tries_later) in [(Foreground, 30..50), (Background, 8..16)] {
+        let (store, backend) = scripted([]);
+        *backend.otherwise.lock() = Failed(USUAL_MS, Throttled);
+        let mut reading = Box::pin(read(&store, urgency));
+        let mut tries_in_four_seconds = async || {
+            let before = store.usage().gets;
+            assert!(timeout(Duration::from_secs(4), &mut reading).await.is_err());
+            store.usage().gets - before
+        };
+        assert!(tries_in_four_seconds().await < 18);
+        let tries = tries_in_four_seconds().await;
+        assert!(tries_later.contains(&tries), "{tries}");
+    }
 }
