@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::mount::UnmountFlags;
 
 /// What follows `fuse.` in the type of Tarn's mounts.
@@ -47,6 +47,10 @@ pub fn resolve(directory: &Path) -> io::Result<PathBuf> {
 impl MountEntry {
     /// The uppermost mount on `directory`, if it is Tarn's. The path must come from [`resolve`].
     pub fn at(directory: &Path) -> io::Result<Option<Self>> {
+        // Reading the table takes milliseconds on a machine with hundreds of mounts.
+        if is_surely_no_mount_point(directory) {
+            return Ok(None);
+        }
         Ok(Self::find(&fs::read("/proc/self/mountinfo")?, directory))
     }
 
@@ -88,6 +92,13 @@ impl MountEntry {
             owner: options.find_map(|option| option.strip_prefix("user_id="))?.parse().ok()?,
         })
     }
+}
+
+/// It asks for no attribute, so no daemon is consulted.
+fn is_surely_no_mount_point(directory: &Path) -> bool {
+    statx(CWD, directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).is_ok_and(|found| {
+        (found.stx_attributes_mask - found.stx_attributes).contains(StatxAttributes::MOUNT_ROOT)
+    })
 }
 
 /// The table writes white space and backslashes as a backslash and three octal digits.
