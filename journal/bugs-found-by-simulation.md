@@ -97,6 +97,20 @@ took the others' fresh heads for abandoned: 1,024 takeovers in ten seconds. A mo
 age beyond the time since it last had news of the head. A newcomer to such a store still takes over
 once, and seals everybody.
 
+**A steward that was cut off sealed an idle majority** (found once cuts no longer excused everybody).
+It stands aside for 3.5 s so that the others can replace it, but idle mounts noticed nothing for ten.
+An idle mount now looks at the head once its steward has been silent for 1.5 s. The price is that an
+idle steward which is paused for 4 s is replaced, where it used to get 12. Two seeds in 30,000 showed a
+steward that hears everybody and is heard by nobody, and so never stands aside. We left that: over
+real TCP it would stop hearing them too, for want of its acknowledgements.
+
+**A newcomer called a stopped steward alive** (1 in 30,000). It had seen two renewals, and failed
+two seconds after the last. It now says so only just after a renewal.
+
+**Mounts with stuck kernels passed the office round** (1 in 2,000, once that was a random fault). None
+could join even itself, and a healthy mount waited until it failed. A mount that is waiting for its
+kernel to forget no longer takes over.
+
 ## Visitors
 
 [Visitors](visitors.md) went into the random plans within minutes of being written.

@@ -103,4 +103,7 @@ without "fix for kept names" coordination 's/_ => Holders::default().raised(seat
 without "fix for impatient visitors" coordination 's/> LEASE_AGE_HIGH + takeover/> LEASE_AGE_HIGH * 0/'
 without "fix for the locks of strays" coordination 's/!is_member && self.roster.has_strays/false/'
 without "fix for wars of succession" coordination 's/age.min(now - followed)/age.max(now - followed)/'
+without "fix for idle mounts" coordination 's/else { is_heard }/else { is_heard | true }/'
+without "fix for a steward that stopped again" coordination 's/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
+without "fix for stuck successors" coordination 's/.filter(|_| state.forgettings == 0)//'
 exit $missed

@@ -207,7 +207,7 @@ fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
         let (cut, store_cut) = (Fault::Cut(cut()), Fault::StoreCut(outage()));
         let others = [Fault::Isolate, Fault::StoreDown(outage()), Fault::Reset, Fault::Cleanup];
         let usual = [Fault::Kill, Fault::PowerLoss, Fault::Leave, Fault::Pause, Fault::Pause, cut];
-        dice.pick(&[&usual[..], &others, &[cut, store_cut]].concat())
+        dice.pick(&[&usual[..], &others, &[cut, store_cut, Fault::Jam]].concat())
     };
     let faults: Vec<_> = (0..dice.between(1, 4)).map(|_| fault()).collect();
     let strike = |_| {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::join;
 use tarn_format::{Epoch, WriterId};
 use tarn_host::Moment;
 
@@ -35,12 +34,20 @@ impl Shared {
     ) -> (Join, Joining) {
         let (kept, forgetting) = self.with_state(|state| {
             self.dispatch(state);
+            state.forgettings += 1;
             self.setup.kernel.forget_most()
         });
-        let storing = self.until(|state| {
-            state.writer.as_ref().is_none_or(|writer| writer.outbox.is_empty()).then_some(())
-        });
-        join(storing, forgetting).await;
+        let shared = self.clone();
+        let note_done = move |()| {
+            shared.with_state(|state| state.forgettings -= 1);
+            shared.progress.notify_waiters();
+        };
+        self.setup.host.spawn(forgetting.map(note_done).boxed());
+        self.until(|state| {
+            let is_stored = state.writer.as_ref().is_none_or(|writer| writer.outbox.is_empty());
+            (is_stored && state.forgettings == 0).then_some(())
+        })
+        .await;
         self.with_state(|state| {
             if let Some(writer) = state.writer.as_mut().filter(|_| state.is_leaving) {
                 // If it has asked to leave, its keys may have gone to others with no record of that.

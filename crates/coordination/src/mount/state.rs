@@ -48,6 +48,8 @@ pub(super) struct State {
     /// The latest revision of the head that a steward has spoken of, and when it first did.
     pub(super) revision: Option<(u64, Moment)>,
     pub(super) roster: Roster,
+    /// How many times the kernel has been asked to forget for a join, and has not finished.
+    pub(super) forgettings: usize,
     /// Whether the last steward to say had small batches ride in its lane.
     pub(super) shares_lane: bool,
 
@@ -122,6 +124,7 @@ impl State {
             epoch: head.epoch,
             revision: None,
             roster: Roster::default(),
+            forgettings: 0,
             shares_lane: false,
             lease_until: None,
             lapse: None,
@@ -179,7 +182,9 @@ impl State {
             session.valid_until - self.now > VALIDITY_LOW || self.now - self.in_use_since < WAKING;
         let has_lease =
             self.lease_until.is_some_and(|until| until - self.now > Timing::LEASE - LEASE_AGE_HIGH);
-        has_lease && (has_validity || !self.is_in_use())
+        // A steward that is cut off stands aside only briefly, so even an idle mount must notice.
+        let is_heard = self.now - session.heard_at < Timing::IDLE_HEARTBEAT * 3 / 2;
+        has_lease && if self.is_in_use() { has_validity } else { is_heard }
     }
 
     pub(super) fn wake_watchers(&mut self, range: &KeyRange) {

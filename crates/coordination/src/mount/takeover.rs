@@ -15,6 +15,8 @@ use crate::steward::{Succession, enrol};
 
 /// A steward that has only just got the store back needs this long to show it.
 const SECOND_LOOK: Duration = Duration::from_millis(450);
+/// A steward is called alive only this soon after a renewal, since it may have stopped again.
+const JUST_NOW: Duration = Duration::from_millis(400);
 const DEFERENCE: Duration = Duration::from_millis(400);
 /// The store's clock counts whole seconds.
 const AGE_ERROR: Duration = Duration::from_secs(1);
@@ -102,7 +104,12 @@ impl Trouble {
     pub(super) fn steward_is_unreachable(&self, now: Moment, patience: Duration) -> bool {
         // A steward that has only just come back gets the time that a call takes.
         let waited = (now - self.steward_seen.0).min((now - self.revived_at) * 2);
-        self.steward_is_alive() && self.connected_at.is_none() && waited > patience
+        let has_just_renewed =
+            self.sighting.as_ref().is_some_and(|seen| now - seen.first_read < JUST_NOW);
+        self.steward_is_alive()
+            && has_just_renewed
+            && self.connected_at.is_none()
+            && waited > patience
     }
 
     /// For a visitor, which has grounds to take over but cannot: whether any writer would have.
@@ -124,7 +131,8 @@ impl Trouble {
 
 /// Why this mount should take over now, if it should.
 pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Option<Succession> {
-    let sighting = trouble.sighting.as_ref()?;
+    // Until its kernel has forgotten, it could not join even itself, and would hold everybody up.
+    let sighting = trouble.sighting.as_ref().filter(|_| state.forgettings == 0)?;
     let head = &sighting.current.head;
     let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
     let age = sighting.age(state.now);

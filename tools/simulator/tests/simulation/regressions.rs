@@ -6,7 +6,7 @@ use std::time::Duration;
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
 use tarn_simulator::Target::{All, Logging, Member, Steward, Visitor};
-use tarn_simulator::{Ending, Outage, run};
+use tarn_simulator::{CutKind, Ending, Outage, run};
 
 use crate::scenario::Scenario;
 
@@ -140,8 +140,25 @@ fn a_steward_whose_own_mount_cannot_answer_gives_way() {
     let jammed = |target| Scenario::new().strike(1000, target, Jam, 40_000);
     jammed(Steward).reaches(&["its own mount is stuck", "sealing a mount's lane"]);
     // Here it is a successor, whose mount cannot even join.
-    jammed(Member)
-        .with(|plan| plan.mounts = 3)
-        .strike(1010, Steward, Kill, 0)
+    jammed(Member).strike(1010, Steward, Kill, 20_000).reaches(&["its own mount is stuck"]);
+    // If a newcomer takes over first, the jammed mount finds out in time that it cannot join.
+    jammed(Member).strike(1010, Steward, Kill, 0).reaches(&["sealing a mount's lane"]);
+}
+
+#[test]
+fn idle_mounts_replace_a_steward_that_is_cut_off_before_it_can_seal_them() {
+    Scenario::new()
+        .doing(&[SetMode, Append])
+        .with(|plan| (plan.workload.rest, plan.workload.rest_max_ms) = (1.0, 60_000))
+        .strike(5000, Steward, Cut(CutKind::Both), 45_000)
+        .reaches(&["another mount has taken over"]);
+}
+
+#[test]
+fn mounts_that_cannot_join_leave_the_office_to_one_that_can() {
+    Scenario::new()
+        .with(|plan| plan.mounts = 5)
+        .strike(500, Member, Leave, 5000)
+        .strike(1000, All, Jam, 45_000)
         .reaches(&["its own mount is stuck"]);
 }
