@@ -195,13 +195,15 @@ impl World {
         let mut strikes = self.plan.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
         let target = strikes.next().map(|strike| strike.target).filter(|_| strikes.count() == 0);
         let is_at_work = |node: &Arc<Node>| node.role == Role::Visitor || node.client().is_some();
-        !matches!(target, None | Some(Target::Some | Target::All))
-            && !matches!(kind, CutKind::Partial | CutKind::Laggy)
+        let is_plain = match kind {
+            CutKind::Partial | CutKind::Laggy => false,
             // A steward that hears everybody cannot tell that it is not heard. Over real TCP it
             // would soon hear nothing either, for want of its acknowledgements.
-            && !(kind == CutKind::Mute && is_steward)
-            && self.plan.mounts >= 3
-            && self.living().iter().all(is_at_work)
+            CutKind::Mute => !is_steward,
+            _ => true,
+        };
+        let has_one_victim = !matches!(target, None | Some(Target::Some | Target::All));
+        is_plain && has_one_victim && self.plan.mounts >= 3 && self.living().iter().all(is_at_work)
     }
 
     async fn replace(self: &Arc<Self>, node: &Node, delay: Duration) {

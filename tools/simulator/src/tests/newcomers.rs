@@ -1,4 +1,4 @@
-//! What a mount that is starting makes of a steward that it cannot reach.
+//! Mounts that start while their steward is in trouble.
 
 use std::time::Duration;
 
@@ -9,8 +9,9 @@ use tokio::time::sleep;
 use super::{assert_sound, mount};
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
 use crate::run::simulate;
-use crate::{Plan, chronicle};
+use crate::{Plan, chronicle, workload};
 
 #[test]
 fn a_steward_that_has_stopped_renewing_is_replaced_though_it_was_seen_alive() {
@@ -29,4 +30,23 @@ fn a_steward_that_has_stopped_renewing_is_replaced_though_it_was_seen_alive() {
     });
     assert_sound(&outcome);
     assert_eq!(outcome.lines_of(2, "this mount is now the steward"), 1);
+}
+
+/// The steward never gets to list the id, so its successor hands that out again.
+#[test]
+fn no_seal_is_made_under_an_id_that_the_head_does_not_list() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, _successor) = (mount(world).await, mount(world).await);
+        chronicle::record(steward.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((Some(steward.process.id), Outage::Headless));
+        let reset = async {
+            chronicle::next_mention("registering a newcomer").await;
+            world.switch.break_connections(3, 1.0);
+        };
+        workload::leave_mark(&join(mount(world), reset).await.0).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.lines_of(1, "a mount's link broke writer=3"), 1, "{}", outcome.transcript());
+    assert_eq!(outcome.lines_of(3, "joined the volume epoch=2 writer=3"), 1);
 }
