@@ -27,7 +27,7 @@ same inode; POSIX says that renaming a file onto its own hard link succeeds and 
 kernel returns 0 and we never hear of it.
 
 The second lookup now fails with ESTALE, which restarts the call (`fuse/src/double_vision.rs`). It
-took four more versions:
+took five more versions:
 
 1. The first remembered each thread's last lookup, and missed directories, whose first name comes from the
    kernel's cache. Such a name cannot be withdrawn while the rename holds its parent, so the second
@@ -39,9 +39,16 @@ took four more versions:
 4. The 22nd seed of the random comparison got ESTALE from `mkdir`, in place of EEXIST. We had assumed
    that every call restarts, but those that make a name do not. So before refusing, we now look in
    `/proc` at which call it is.
+5. To a daemon in a container all callers are thread 0, and one's lookups wiped out the memory of
+   another's. With a second thread busy, two mounts won the 27th race. Now what such callers find is
+   remembered for all of them, until the directory's lock has changed hands, which shows that no rename
+   is still holding it (`double_vision/common.rs`). Cached names of directories go there too, in place of
+   the guess from a slow lookup, which a starved caller would have defeated.
 
-The kernel restarts a call only once, so an exchange that is overtaken twice fails with ESTALE. We
-found no cure. It does nothing and says so, the test retries it, and the semantics say so.
+The kernel restarts a call only once, so an exchange that was overtaken twice failed with ESTALE. Now,
+if `/proc` shows a rename, the lookup gets a node id that nothing has. The kernel sees two inodes and
+sends the RENAME, which goes by names alone. That cannot be done for a directory, which may only be on
+the way to the names, nor for an unseen caller, which might be about to open it.
 
 ## Killing the daemon left processes that could not be killed
 

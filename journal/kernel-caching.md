@@ -65,11 +65,53 @@ read. Without that, `so_is_one_that_grows_under_an_open_descriptor` fails.
 Direct I/O also doubled large writes to a store with no latency (1.4-1.9 GB/s against 0.75-0.95). We
 left it off except for appends: it can leave a mapping of the same file stale.
 
-## What is assumed
+## A starved caller
 
-- A caller that has been answered gets a processor within 700 ms, and the daemon is not held up as
-  long inside the system call that sends the reply. A stop signal does neither; a tracer can.
-- The kernel's ticks stand still while a machine is suspended, so answers from just before it can
-  last their remaining 300 ms afterwards. Such a machine should use `--no-kernel-cache`.
-- A file that another mount *shortens* can, for a moment, read as zeros past its new end through a
-  descriptor that was already open, if other threads here are using it too. We have not seen that.
+We had assumed that an answered caller runs within 700 ms, and let registrations expire by the clock.
+Which pauses break that? We looked at the kernel stack of a caller that had been answered:
+
+| Pause | Where it stops |
+| --- | --- |
+| cgroup freezer, v1 and v2 | In `get_signal`, on its way out of the kernel, with the answer taken. |
+| a quota of 2 ms a second | On its way out too, in 39 looks of 40; the other had no stack to show. Older kernels throttle anywhere. |
+| `SCHED_IDLE` beside four busy threads | Before taking it, for seconds. `starvation.rs` got a stale name in its first round. |
+
+Never letting a registration expire would keep a lease on every directory's name that was ever used.
+Instead each thread's last answer stays registered until it is known to be taken: the thread asks again,
+or `/proc` shows it asleep, gone, or 10 ms of processor time further on (`cache/receipts.rs`). If the
+mount's validity runs out first, we withdraw the answer unasked. A caller that cannot be seen gets
+nothing cacheable. What is still assumed is in [reliability.md](../docs/reliability.md#what-the-kernels-cache-assumes).
+
+The first version (62fcab9) took only a light sleep as proof. But a thread that goes on to wait for a
+directory's lock sleeps deeply, so its answer never expired, the lock's holder waited for another mount,
+and that mount waited for the name. The history checker saw healthy mounts sealed within minutes.
+
+Its crowded directories also showed how often a withdrawal has to wait a name's life out: about one
+removal in ten. With receipts that wait could go from 1 s to under half of that, and for 10 s after one
+withdrawal we cache no name in that directory.
+
+## Zeros
+
+We had reasoned that a shortened file might read as zeros through an open descriptor, and had never
+seen it. Five readers against a file that another mount cut and refilled saw it within seconds, whole
+pages of it. The kernel pads a short READ with zeros, and lowers its size only if nothing has touched the
+inode meanwhile, which our own notifications do. No notification lowers a size.
+
+Direct reads would cure it, but every private mapping of such a descriptor drops the file's pages, for
+all the programs that are running from it. So they are only for `--no-kernel-cache`, and for unseen
+callers. Otherwise a short READ waits until a call of our own has seen the kernel's size come down
+(`adapter/read.rs`). Each run of the attack is 500 cuts:
+
+| Change | Runs with zeros |
+| --- | --- |
+| The size comes down before a short READ is answered | 1 of 2 |
+| A raise that was planned earlier is capped, and our own call cannot raise it | 2 of 18 |
+| A raise waits for whoever was sent a short page, since a reader gets its pages first and looks at the size afterwards | 2 of 56 |
+| It waits for every reader that we have heard from | 2 of 84 |
+| It remembers them for a second, on a busier machine | 11 of 120 |
+
+Only then did we print *where* the zeros were, which should have come first. All that were left ran from
+the cut to the end of its page. The kernel clears that stretch in place when it takes a smaller size,
+under the hands of a reader that is copying. The same attack on ext4 gave about 3,000 such reads in 15
+million. So the last three rows may have been measuring that, and the waits that they added rest on the
+argument. The test now excuses that one page, for a read that overlaps a change, and passed 30 runs of 30.

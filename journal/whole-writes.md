@@ -24,7 +24,7 @@ So the shape of a piece proves nothing. Going by shape passes two of those tests
 - *Marking each call's start* with the `security.capability` query that can precede it. That is a
   second round trip for every write, and the last call's end is still unknown.
 
-**What we do.** Writes and commits of a file take turns, so a new call is held off until a commit has
+**What we did first** (until 62fcab9). Writes and commits of a file take turns, so a new call is held off until a commit has
 returned. The commit goes ahead once the last piece's call is known to be over:
 
 1. The request that wants to commit proves it: it comes from the same thread, releases that handle,
@@ -50,7 +50,38 @@ None of the 1,755 commits made under continuous writers there was torn. SIGTERM 
 so an unmount saves whole calls too. The first version could wait for ever on a writer whose own
 request was queued behind the close; see [bugs found by real programs](bugs-found-by-real-programs.md).
 
-**What remains.** Rule 5 is a judgement, not a proof: it is wrong if the kernel spends 50 ms of
+**What was wrong with it.** Rule 5 is a judgement, not a proof: it is wrong if the kernel spends 50 ms of
 processor time, or sleeps for half a second, between two pieces. `splice` and asynchronous I/O do not
 move the count of rule 4, so another thread's close waits for a break in such a stream. A writer that
 `/proc` hides from the daemon is judged by shape, which is wrong only if its buffer had to be paged in.
+
+That last case is every caller of a daemon in a container, whose requests all carry thread 0. The racing
+tests happened to pass there. `a_call_that_stalls_half_way` does not leave it to chance: its buffer is
+a mapping of a file on a paused mount, and it failed for the contained daemon.
+
+## Asking the kernel instead
+
+Only the kernel's lock on the file says when a call is over, so now we take it. Rule 1 stays, and rules
+2 to 5 are gone. A thread of the daemon calls `chown(-1, -1)` on the file through its own mount
+(`fuse/src/own_calls.rs`). The kernel sends that SETATTR with the file locked, which is a documented
+rule and no accident. We take the file's turn, and then refuse the request. Nothing is judged or
+counted, and a writer that is computing or blocked elsewhere is no longer waited for.
+
+- The thread reaches the file through a name in the root that is too long for any real file, so it
+  needs no path and no privilege. A file handle would need `CAP_DAC_READ_SEARCH`.
+- A thread that waits for a FUSE reply cannot be killed, and keeps `/dev/fuse` open. Stopping a
+  container kills the sentinel too, so the first version could have hung for good. Each such thread now
+  closes its copy of the connection first.
+- If the mount is out of the tree, there is no way in. Then we commit, and refuse the next piece with
+  `EINTR` if it could be the same call's. That call returns the count that was committed.
+
+A rename commits the file that it moves, and relied on the kernel's having locked it. But another mount
+can put a different file under that name after the kernel has looked. If that one has staged writes,
+the rename now starts again. We reasoned this, and did not see it.
+
+## SIGTERM published half a rewrite
+
+The history checker read an empty file after a SIGTERM. An `open` with `O_TRUNC` had been refused
+because the mount was stopping, but its truncation was staged, and unmounting commits everything. The
+same went for any program that was cut off between truncating and writing. Now a stopping mount commits
+no truncation, and fails the close or fsync that asks for one.

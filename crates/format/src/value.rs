@@ -136,13 +136,15 @@ impl Tally {
     }
 }
 
-/// The two kinds of lock, which do not see each other.
+/// The kinds of lock, which do not see each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockFamily {
     /// `flock`.
     Whole,
     /// `fcntl`.
     Range,
+    /// No lock, but a place in the queue for one. It is only a hint, and excludes nobody.
+    Queued,
 }
 
 /// An advisory lock. It is void once its writer's lane has ended.

@@ -6,17 +6,24 @@
 mod table;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_coordination::{Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
+use tarn_host::Moment;
+use tokio::time::timeout;
 
 use self::table::Locks;
 use crate::errno::require;
-use crate::{Errno, Filesystem, Result};
+use crate::{Filesystem, Result};
 
 /// A waiter checks this often that the holder is still alive.
-const SUSPICION: std::time::Duration = std::time::Duration::from_secs(1);
+const SUSPICION: Duration = Duration::from_secs(1);
+/// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
+const QUEUE_AFTER: Duration = Duration::from_millis(250);
+/// How long a free lock is kept for a waiter in the queue, who may have been interrupted or paused.
+const DEFERENCE: Duration = Duration::from_millis(250);
 
 /// A stretch of a file that somebody wants to lock or unlock.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +45,17 @@ pub struct LockRequest {
 /// The files on which each of this mount's owners holds some lock.
 #[derive(Default)]
 pub(crate) struct HeldLocks(Mutex<BTreeMap<(Ino, u64), (Life, Stake)>>);
+
+/// How one attempt at a lock treats the queue.
+#[derive(Clone, Copy, Default)]
+struct Manners {
+    /// It leaves a free lock to those who are ahead of it.
+    defers: bool,
+    /// Except for this one, who has had time enough.
+    overtakes: Option<FileLock>,
+    /// If it must wait, it joins the queue.
+    queues: bool,
+}
 
 impl HeldLocks {
     /// Whether somebody here believes that they hold a lock on `ino` which a lapse has ended.
@@ -67,15 +85,26 @@ impl Filesystem {
             // Going from exclusive to shared lets readers in, just as unlocking does.
             self.commit_inode(ino).await?;
         }
-        self.attempt_lock(ino, request).await?.map_or(Ok(()), |_| Err(Errno(libc::EAGAIN)))
+        let obstacle = self.attempt_lock(ino, request, Manners::default()).await?;
+        require(obstacle.is_none(), libc::EAGAIN)
     }
 
     /// Waits for a lock. May be dropped, which is how it is interrupted.
     ///
     /// It commits nothing, so an owner that already holds a lock calls [`Self::try_lock`] first.
     pub async fn lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
-        while let Some(change) = self.attempt_lock(ino, request).await? {
-            let _ = tokio::time::timeout(SUSPICION, change).await;
+        // Those in the queue may be waiting for what this owner has already.
+        let defers = !self.holds_lock(ino, request.owner);
+        let (began, mut manners) = (self.host.now(), Manners { defers, ..Manners::default() });
+        let mut deferring: Option<(FileLock, Moment)> = None;
+        while let Some((obstacle, change)) = self.attempt_lock(ino, request, manners).await? {
+            let is_queued = obstacle.family == LockFamily::Queued;
+            let earlier = deferring.filter(|(waiter, _)| *waiter == obstacle);
+            deferring = earlier.or(is_queued.then(|| (obstacle, self.host.now())));
+            let _ = timeout(if is_queued { DEFERENCE } else { SUSPICION }, change).await;
+            let now = self.host.now();
+            manners.queues = now >= began + QUEUE_AFTER;
+            manners.overtakes = deferring.filter(|(_, since)| now >= *since + DEFERENCE).unzip().0;
         }
         Ok(())
     }
@@ -103,46 +132,41 @@ impl Filesystem {
         committed.and(unlocked)
     }
 
-    /// Takes the lock, or returns something to wait for before trying again.
+    /// Takes the lock, or returns what is in the way, and something to wait for before trying again.
     async fn attempt_lock(
         &self,
         ino: Ino,
         request: LockRequest,
-    ) -> Result<Option<impl Future<Output = ()> + use<>>> {
+        manners: Manners,
+    ) -> Result<Option<(FileLock, impl Future<Output = ()> + use<>)>> {
         let attempt = self.mount.transact(|transaction| {
             let mut locks = Locks::load(transaction, ino, request)?;
-            if let Some(conflict) = locks.conflict() {
-                return Ok(Some((conflict.writer, transaction.watch(Key::new(ino, Part::Locks)))));
+            let has_overtaken = manners.overtakes.is_some_and(|waiter| locks.dequeue(&waiter));
+            let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
+            let Some(obstacle) = locks.conflict().or_else(ahead) else {
+                locks.add_requested();
+                return self.store_locks(transaction, ino, locks).map(|()| None);
+            };
+            if (manners.queues && locks.enqueue()) | has_overtaken {
+                locks.store(transaction, ino);
             }
-            locks.add_requested();
-            self.store_locks(transaction, ino, locks).map(|()| None)
+            Ok(Some((obstacle, transaction.watch(Key::new(ino, Part::Locks)))))
         });
-        Ok(attempt.await?.map(|(holder, change)| {
-            self.mount.suspect(holder);
-            change
+        Ok(attempt.await?.inspect(|(obstacle, _)| {
+            if obstacle.family != LockFamily::Queued {
+                self.mount.suspect(obstacle.writer);
+            }
         }))
     }
 
-    fn store_locks(
-        &self,
-        transaction: &mut Transaction<'_>,
-        ino: Ino,
-        Locks { all, requested }: Locks,
-    ) -> Result<()> {
-        match all.is_empty() {
-            true => transaction.delete(Key::new(ino, Part::Locks)),
-            false => transaction.put(Key::new(ino, Part::Locks), &all),
-        }
-        let mut held = self.locks.0.lock();
-        let earlier = held.get(&(ino, requested.owner));
-        require(earlier.is_none_or(|(life, _)| *life == transaction.life()), libc::EIO)?;
+    fn store_locks(&self, transaction: &mut Transaction<'_>, ino: Ino, locks: Locks) -> Result<()> {
+        locks.store(transaction, ino);
+        let (mut held, key) = (self.locks.0.lock(), (ino, locks.owner()));
+        require(held.get(&key).is_none_or(|(life, _)| *life == transaction.life()), libc::EIO)?;
         let stake = transaction.confirm_with_stake()?;
-        match all
-            .iter()
-            .any(|lock| (lock.writer, lock.owner) == (requested.writer, requested.owner))
-        {
-            true => held.insert((ino, requested.owner), (transaction.life(), stake)),
-            false => held.remove(&(ino, requested.owner)),
+        match locks.owner_holds_any() {
+            true => held.insert(key, (transaction.life(), stake)),
+            false => held.remove(&key),
         };
         Ok(())
     }

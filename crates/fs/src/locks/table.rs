@@ -1,14 +1,16 @@
-//! The list of a file's locks: which conflict, and how their ranges split and join.
+//! The list of a file's locks: which conflict, how their ranges split and join, and who is next.
 
 use tarn_coordination::Transaction;
-use tarn_format::{FileLock, Ino, Key, Part};
+use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 
 use crate::{LockRequest, Result};
 
 /// A file's locks that still count, and the one that is being asked about.
 pub(super) struct Locks {
-    pub(super) all: Vec<FileLock>,
-    pub(super) requested: FileLock,
+    held: Vec<FileLock>,
+    /// Those who have waited long, oldest first.
+    queue: Vec<FileLock>,
+    requested: FileLock,
 }
 
 impl Locks {
@@ -21,8 +23,10 @@ impl Locks {
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
         all.retain(|lock| transaction.is_member(lock.writer));
         let LockRequest { owner, pid, family, exclusive, first, last } = request;
+        let (queue, held) = all.into_iter().partition(|lock| lock.family == LockFamily::Queued);
         Ok(Self {
-            all,
+            held,
+            queue,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -35,12 +39,45 @@ impl Locks {
         })
     }
 
+    pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
+        match [&self.held[..], &self.queue].concat() {
+            all if all.is_empty() => transaction.delete(Key::new(ino, Part::Locks)),
+            all => transaction.put(Key::new(ino, Part::Locks), &all),
+        }
+    }
+
+    pub(super) fn owner(&self) -> u64 {
+        self.requested.owner
+    }
+
+    pub(super) fn owner_holds_any(&self) -> bool {
+        self.held.iter().any(|lock| same_owner(lock, &self.requested))
+    }
+
     pub(super) fn conflict(&self) -> Option<FileLock> {
         let ours = &self.requested;
-        let conflicts = |lock: &&FileLock| {
-            overlap(lock, ours) && !same_holder(lock, ours) && (lock.exclusive || ours.exclusive)
-        };
-        self.all.iter().find(conflicts).copied()
+        self.held.iter().find(|lock| lock.family == ours.family && clash(lock, ours)).copied()
+    }
+
+    /// An earlier waiter who could have its lock now, but not once the requested one is taken.
+    /// Nobody waits behind one that is itself held up, so the queue can make no deadlock.
+    pub(super) fn waiter_ahead(&self) -> Option<FileLock> {
+        let mut ahead = self.queue.iter().take_while(|waiter| !same_owner(waiter, &self.requested));
+        let is_free = |waiter| !self.held.iter().any(|lock| clash(lock, waiter));
+        ahead.find(|waiter| clash(waiter, &self.requested) && is_free(waiter)).copied()
+    }
+
+    /// Returns whether the request was not in the queue yet.
+    pub(super) fn enqueue(&mut self) -> bool {
+        let is_new = !self.queue.iter().any(|waiter| same_owner(waiter, &self.requested));
+        self.queue
+            .extend(is_new.then_some(FileLock { family: LockFamily::Queued, ..self.requested }));
+        is_new
+    }
+
+    /// Returns whether `waiter` was in the queue.
+    pub(super) fn dequeue(&mut self, waiter: &FileLock) -> bool {
+        self.queue.extract_if(.., |queued| same_owner(queued, waiter)).count() > 0
     }
 
     pub(super) fn remove_requested(&mut self) {
@@ -52,14 +89,15 @@ impl Locks {
                 (lock.last > cut.last).then(|| FileLock { first: cut.last + 1, ..lock }),
             ],
         };
-        self.all = self.all.iter().copied().flat_map(remains).flatten().collect();
+        self.held = self.held.iter().copied().flat_map(remains).flatten().collect();
     }
 
     /// Replaces what the holder had in that range, and joins up with its like on either side.
     pub(super) fn add_requested(&mut self) {
         self.remove_requested();
         let mut new = self.requested;
-        self.all.retain(|lock| {
+        self.dequeue(&new);
+        self.held.retain(|lock| {
             let adjoins = lock.last.checked_add(1) == Some(new.first)
                 || new.last.checked_add(1) == Some(lock.first);
             let merges = adjoins && same_holder(lock, &new) && lock.exclusive == new.exclusive;
@@ -68,14 +106,57 @@ impl Locks {
             }
             !merges
         });
-        self.all.push(new);
+        self.held.push(new);
     }
 }
 
+fn same_owner(left: &FileLock, right: &FileLock) -> bool {
+    (left.writer, left.owner) == (right.writer, right.owner)
+}
+
 fn same_holder(left: &FileLock, right: &FileLock) -> bool {
-    (left.writer, left.owner, left.family) == (right.writer, right.owner, right.family)
+    same_owner(left, right) && left.family == right.family
 }
 
 fn overlap(left: &FileLock, right: &FileLock) -> bool {
-    left.family == right.family && left.first <= right.last && right.first <= left.last
+    left.first <= right.last && right.first <= left.last
+}
+
+/// Whether they exclude each other, if they are of one family.
+fn clash(left: &FileLock, right: &FileLock) -> bool {
+    overlap(left, right) && !same_owner(left, right) && (left.exclusive || right.exclusive)
+}
+
+#[cfg(test)]
+mod tests {
+    use tarn_format::WriterId;
+
+    use super::*;
+
+    fn lock(owner: u64, exclusive: bool) -> FileLock {
+        let family = LockFamily::Whole;
+        FileLock { writer: WriterId(1), owner, pid: 0, family, exclusive, first: 0, last: 9 }
+    }
+
+    fn owner_ahead(locks: &mut Locks, requested: FileLock) -> Option<u64> {
+        locks.requested = requested;
+        locks.waiter_ahead().map(|waiter| waiter.owner)
+    }
+
+    #[test]
+    fn a_free_lock_is_left_to_the_oldest_waiter_that_could_take_it() {
+        let held = vec![lock(1, false)];
+        let mut locks = Locks { held, queue: Vec::new(), requested: lock(2, true) };
+        assert!(locks.enqueue() && !locks.enqueue());
+        assert_eq!(owner_ahead(&mut locks, lock(3, false)), None, "it is held up itself");
+        locks.enqueue();
+
+        locks.held.clear();
+        assert_eq!(owner_ahead(&mut locks, lock(3, false)), Some(2));
+        assert_eq!(owner_ahead(&mut locks, lock(2, true)), None);
+        locks.add_requested();
+        locks.remove_requested();
+        assert_eq!(owner_ahead(&mut locks, lock(2, true)), Some(3));
+        assert_eq!(owner_ahead(&mut locks, lock(2, false)), None, "they can share");
+    }
 }

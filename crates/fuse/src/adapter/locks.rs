@@ -102,10 +102,13 @@ impl Adapter {
         proof: Proof,
     ) -> Result<()> {
         let (locked, wait) = abortable(async {
-            match self.try_lock(file, request, proof).await {
-                Err(Errno(libc::EAGAIN)) => self.filesystem.lock(file.ino, request).await,
-                outcome => outcome,
+            if self.filesystem.holds_lock(file.ino, request.owner) {
+                match self.try_lock(file, request, proof).await {
+                    Err(Errno(libc::EAGAIN)) => {}
+                    outcome => return outcome,
+                }
             }
+            self.filesystem.lock(file.ino, request).await
         });
         self.lock_waits.lock().insert(id, wait);
         let outcome = locked.await;

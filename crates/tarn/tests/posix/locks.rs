@@ -77,6 +77,17 @@ fn whoever_takes_a_lock_sees_what_the_last_holder_wrote() {
 }
 
 #[test]
+fn a_waiter_that_dies_in_the_queue_keeps_nobody_out() {
+    let testbed = testbed();
+    let [first, second, third] = testbed.mounts();
+    let holder = holder(&first);
+    let waiter = second.spawn("exec flock lock true");
+    thread::sleep(Duration::from_millis(1_500));
+    drop(waiter);
+    assert_freed_by(&open(third.join("lock")), || drop(holder));
+}
+
+#[test]
 fn shared_locks_admit_each_other_and_no_writer() {
     let testbed = testbed();
     let mounts = testbed.mounts::<3>();
