@@ -104,7 +104,7 @@ callers. Otherwise a short READ waits until a call of our own has seen the kerne
 
 | Change | Runs with zeros |
 | --- | --- |
-| The size comes down before a short READ is answered | 1 of 2 |
+| The size comes down before a short READ is answered | 1 of 3 |
 | A raise that was planned earlier is capped, and our own call cannot raise it | 2 of 18 |
 | A raise waits for whoever was sent a short page, since a reader gets its pages first and looks at the size afterwards | 2 of 56 |
 | It waits for every reader that we have heard from | 2 of 84 |
