@@ -18,6 +18,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
+| [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 
 ## The wait for a close
 
@@ -52,6 +53,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | --- | --- |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
+| [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the head while it is alone. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
 
 ## How we know
