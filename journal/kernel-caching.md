@@ -115,3 +115,5 @@ the cut to the end of its page. The kernel clears that stretch in place when it 
 under the hands of a reader that is copying. The same attack on ext4 gave about 3,000 such reads in 15
 million. So the last three rows may have been measuring that, and the waits that they added rest on the
 argument. The test now excuses that one page, for a read that overlaps a change, and passed 30 runs of 30.
+It still fails at once on the old code. A second test, of a file that only grows, passed 40 runs of 40
+on the old code too: that race has never been seen.

@@ -5,8 +5,8 @@
 //!
 //! Names and attributes change in one transaction each (`names`, `rename`, `attributes`, `xattr`,
 //! `locks`). Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
-//! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read` lays
-//! the staged bytes over the committed ones.
+//! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
+//! lays the staged bytes over the committed ones.
 
 mod attributes;
 mod commit;

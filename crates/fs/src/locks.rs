@@ -132,7 +132,7 @@ impl Filesystem {
         committed.and(unlocked)
     }
 
-    /// Takes the lock, or returns what is in the way, and something to wait for before trying again.
+    /// Takes the lock, or returns what is in the way, and what to wait for before trying again.
     async fn attempt_lock(
         &self,
         ino: Ino,

@@ -128,7 +128,7 @@ impl Cache {
         self.registry.lock().has_live_name(&place.key(), now())
     }
 
-    /// Withdraws the attributes of an inode in use, which changed in a way the kernel does not expect.
+    /// Withdraws the attributes of an inode in use, which the kernel does not expect to change.
     pub(crate) fn changed_here(&self, ino: Ino) {
         let mut registry = self.registry.lock();
         registry.void_tickets();

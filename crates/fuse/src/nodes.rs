@@ -7,6 +7,7 @@
 //! - A file that is changing is read around the cache.
 //! - If it changes under a descriptor that does use the cache, we drop the pages and raise the
 //!   size ourselves, before telling the kernel of the change or granting a lock.
+//! - If it shrinks, `sizes` keeps the kernel from reading on past the new end.
 
 mod sizes;
 

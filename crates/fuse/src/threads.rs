@@ -47,7 +47,7 @@ impl Thread {
         Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
     }
 
-    /// The letter that `ps` shows: `R` if it wants a processor, `D` if it waits for a lock or a page.
+    /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
     pub(crate) fn state(self) -> Option<char> {
         field(&self.read("status")?, "State:")?.chars().next()
     }

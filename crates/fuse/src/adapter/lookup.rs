@@ -59,7 +59,7 @@ impl Adapter {
         Ok(Answer::uncacheable(stat))
     }
 
-    /// The names under which `thread` may be holding what it has `found`, and which are not its links.
+    /// The names under which `thread` may be holding what it has `found`, other than its links.
     async fn stale_names(&self, thread: Thread, place: &Place, found: &Stat) -> Vec<Place> {
         let has_links = found.attributes.kind != Kind::Directory && found.attributes.links > 1;
         let mut stale = Vec::new();

@@ -79,7 +79,7 @@ impl Receipts {
         }
     }
 
-    /// The keys that may be cached for longer than they were registered for, and until when at least.
+    /// The keys that may outlast their registration, and until when at least.
     pub(super) fn overdue(&self, now: Moment) -> impl Iterator<Item = (&Key, Moment)> {
         let untaken = self.awaited.values().filter(move |answer| answer.due < now);
         let keys = untaken.flat_map(|answer| &answer.keys);

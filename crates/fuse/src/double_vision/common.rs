@@ -119,7 +119,7 @@ impl Common {
         self.table.lock().retiring.iter().any(|(place, _)| place.directory == directory)
     }
 
-    /// Holds a call back while a sighting in `directory`, whose lock it might take, is being retired.
+    /// Holds back a call that might take `directory`'s lock, while a sighting there is retired.
     pub(super) async fn give_way_in(&self, directory: Ino) {
         if self.is_retiring_in(directory) {
             let deadline = Instant::now() + PATIENCE;

@@ -1,7 +1,7 @@
 //! How large the kernel may think that a file is.
 //!
-//! It fills a page that comes back short with zeros, and is meant to lower its size to match. But it
-//! does not if anything touched the inode meanwhile, and then `read` returns those zeros. So its
+//! It fills a page that comes back short with zeros, and is meant to lower its size to match. But
+//! it does not if anything touched the inode meanwhile, and then `read` returns those zeros. So its
 //! size must be down before such a page is sent, and stay down until that page has been dropped.
 
 use std::collections::{BTreeMap, HashMap};
