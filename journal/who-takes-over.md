@@ -46,3 +46,13 @@ other mounts that cost three seconds and a seal. On the steward's own it cost ev
 EIO, since the steward carried on renewing. The bug was fixed, but the next one would do the same.
 So a steward whose mount has not answered, or joined, for five seconds now stands aside just as if it
 were cut off, and its successor seals it. The simulator's `Jam` fault fails without that.
+
+**A steward that was cut off just as it left** sealed three healthy mounts, in the history checker.
+They never heard who was to succeed it, and it took the office back a moment before they would have
+taken it. It heard nobody and stood aside, as it should. But when the cut healed, the first answer
+ended that, and it sealed all three at once for having been late. Now it lets the others go first by
+a second, and any steward that begins to hear its peers again gives the rest 1.5 s.
+
+**Not done: a shorter grace for a deposed steward.** Halving its second would end a stall half a
+second sooner when a steward is paused or cut off. It would also seal a steward for a pause of two
+seconds, about half the time. We kept the slack.

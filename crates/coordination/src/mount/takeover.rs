@@ -18,6 +18,7 @@ const SECOND_LOOK: Duration = Duration::from_millis(450);
 /// A steward is called alive only this soon after a renewal, since it may have stopped again.
 const JUST_NOW: Duration = Duration::from_millis(400);
 const DEFERENCE: Duration = Duration::from_millis(400);
+const LEAVER_DEFERENCE: Duration = Duration::from_secs(1);
 /// The store's clock counts whole seconds.
 const AGE_ERROR: Duration = Duration::from_secs(1);
 
@@ -163,7 +164,13 @@ pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Op
         .session
         .as_ref()
         .is_some_and(|session| state.now - session.heard_at < Timing::IDLE_HEARTBEAT);
-    let patience = Timing::PATIENCE + if hears_steward { DEFERENCE } else { Duration::ZERO };
+    let deference = match hears_steward {
+        // It has named a successor, who may not have heard because this mount is cut off.
+        _ if state.is_leaving && awaits_successor => LEAVER_DEFERENCE,
+        true => DEFERENCE,
+        false => Duration::ZERO,
+    };
+    let patience = Timing::PATIENCE + deference;
     let is_dead = match urged_since {
         Some(since) => state.now - still_since.max(since) >= patience,
         // A renewal that is overdue is sent as soon as the store is back.

@@ -17,6 +17,8 @@ use crate::message::ToMount;
 const RECALL_PATIENCE: Duration = Duration::from_millis(600);
 /// How long a steward that hears few of its peers gives them to replace it.
 const ABSTENTION: Duration = Duration::from_millis(3500);
+/// When a cut heals, one mount is heard first. This is how long the rest get to follow.
+const MENDING: Duration = Duration::from_millis(1500);
 /// More than another mount gets, since replacing the steward stalls everybody.
 const HOST_GRACE: Duration = Duration::from_secs(5);
 
@@ -34,6 +36,8 @@ pub(super) struct Renewal {
     in_flight: Option<Task>,
     /// Since when most of the other mounts have been silent, or its own has been stuck.
     unfit_since: Option<Moment>,
+    /// When that last ended while it was standing aside.
+    mended_at: Option<Moment>,
 }
 
 impl Renewal {
@@ -46,6 +50,7 @@ impl Renewal {
             is_wanted: false,
             in_flight: None,
             unfit_since: None,
+            mended_at: None,
         }
     }
 
@@ -55,7 +60,8 @@ impl Renewal {
 
     /// Only a steward that is sure of the store, and is not itself the one cut off, blames others.
     pub(super) fn may_evict(&self, now: Moment) -> bool {
-        now < self.renewed_at + Timing::VALIDITY && !self.is_abstaining(now)
+        let is_mending = self.mended_at.is_some_and(|at| now - at < MENDING);
+        now < self.renewed_at + Timing::VALIDITY && !self.is_abstaining(now) && !is_mending
     }
 
     /// If the silent majority is alive, it is better off with one of its own as steward.
@@ -94,8 +100,14 @@ impl Steward {
         if holds_others_up && self.renewal.unfit_since.is_none() {
             tracing::warn!("the steward stands aside, since its own mount is stuck");
         }
-        self.renewal.unfit_since = (self.is_isolated() || holds_others_up)
-            .then(|| self.renewal.unfit_since.unwrap_or(self.now));
+        if self.is_isolated() || holds_others_up {
+            self.renewal.unfit_since.get_or_insert(self.now);
+        } else {
+            if self.renewal.is_abstaining(self.now) {
+                self.renewal.mended_at = Some(self.now);
+            }
+            self.renewal.unfit_since = None;
+        }
 
         let interval = if self.wants_authority() { Timing::RENEWAL } else { Timing::IDLE_RENEWAL };
         let is_due = self.renewal.is_wanted || self.now - self.renewal.renewed_at >= interval;

@@ -162,3 +162,17 @@ fn mounts_that_cannot_join_leave_the_office_to_one_that_can() {
         .strike(1000, All, Jam, 45_000)
         .reaches(&["its own mount is stuck"]);
 }
+
+#[test]
+fn a_steward_that_is_cut_off_as_it_leaves_seals_nobody() {
+    let Scenario(plan) = Scenario::new()
+        .with(|plan| (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (4, 0.1, 100))
+        .strike(900, Logging("its mount is leaving"), Cut(CutKind::Both), 5500)
+        .strike(1000, Steward, Leave, 30_000);
+    for seed in 0..24 {
+        let outcome = run(&plan, seed);
+        // It may be sealed itself.
+        let is_right = outcome.violations.is_empty() && outcome.mentions("sealing a mount") <= 1;
+        assert!(is_right, "{}seed {seed}: {:?}", outcome.transcript(), outcome.violations);
+    }
+}
