@@ -44,6 +44,7 @@ impl Workload {
         {
             pace.call(caller, &to, Action::Remove { kind, commit });
         }
+        let commit = if self.random.u32(..8) == 0 { Commit::Fsync } else { commit };
         pace.call(caller, &format!("area{}/stamped", self.node), Action::Stamp { commit });
         if self.random.u32(..50) == 0 {
             caller.call(&shared, Action::List);
