@@ -65,6 +65,14 @@ read. Without that, `so_is_one_that_grows_under_an_open_descriptor` fails.
 Direct I/O also doubled large writes to a store with no latency (1.4-1.9 GB/s against 0.75-0.95). We
 left it off except for appends: it can leave a mapping of the same file stale.
 
+## A change on the same mount
+
+We trusted the kernel to look after its own changes, and every test made the change elsewhere. It does
+drop a directory's attributes after a `mkdir`, but it then accepts a reply that was already on its way.
+With four threads calling `fstat`, 64,930 of 71 million answers had an old link count. Now the daemon
+withdraws them too before it replies, which voids such a reply, and 1 of 64 million did. That one is the
+instant described above. Waiting it out would add 12 ms to every change, so it is a stated limit.
+
 ## A starved caller
 
 We had assumed that an answered caller runs within 700 ms, and let registrations expire by the clock.

@@ -128,7 +128,8 @@ impl Cache {
         self.registry.lock().has_live_name(&place.key(), now())
     }
 
-    /// Withdraws the attributes of an inode in use, which the kernel does not expect to change.
+    /// Withdraws the attributes of an inode that this mount has changed. Even where the kernel knows
+    /// to drop its own copy, it would keep an older one that is still on its way.
     pub(crate) fn changed_here(&self, ino: Ino) {
         let mut registry = self.registry.lock();
         registry.void_tickets();

@@ -52,7 +52,7 @@ impl Adapter {
     }
 
     pub(crate) async fn create(&self, place: Place, node: NewNode, open: Open) -> Result<Opened> {
-        let _holding = self.changing(place.directory);
+        let _changing = self.changing(place.directory);
         let (ino, open) = self.make_or_find(&place, &node, open).await?;
         // A call of our own could need the directory's lock, which this caller holds.
         let (handle, stat) = self.open_handle(ino, open, ready(None)).await?;

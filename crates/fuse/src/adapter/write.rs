@@ -71,6 +71,7 @@ impl Adapter {
             self.filesystem.grow(handle, offset + length).await?;
             self.nodes.sizes(file.ino, |sizes| sizes.note_written_to(offset + length));
         }
+        self.cache.changed_here(file.ino);
         Ok(())
     }
 }

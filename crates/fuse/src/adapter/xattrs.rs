@@ -25,12 +25,16 @@ impl Adapter {
         mode: XattrMode,
     ) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await
+        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await?;
+        self.cache.changed_here(ino);
+        Ok(())
     }
 
     pub(crate) async fn remove_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.remove_xattr(ino, supported(&name)?).await
+        self.filesystem.remove_xattr(ino, supported(&name)?).await?;
+        self.cache.changed_here(ino);
+        Ok(())
     }
 }
 

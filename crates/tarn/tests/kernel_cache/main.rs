@@ -79,6 +79,26 @@ fn attributes_follow_another_mount() {
     });
 }
 
+/// A reply from before a change may reach the kernel after it, and must not be kept.
+#[test]
+fn a_directory_follows_changes_on_its_own_mount() {
+    let testbed = Testbed::with_volume(TARN);
+    let mount = testbed.mount();
+    let root = File::open(mount.join(".")).unwrap();
+    let links = || root.metadata().unwrap().nlink();
+    amid(
+        || _ = links(),
+        || {
+            let is_stale = |made: &u64| {
+                fs::create_dir(mount.join(made.to_string())).unwrap();
+                // The kernel itself can show the old count for an instant: see docs/reliability.md.
+                (0..20).all(|_| links() < 2 + made)
+            };
+            assert_eq!((1..=10_000).filter(is_stale).count(), 0);
+        },
+    );
+}
+
 /// A reply that brings an inode to the kernel escapes a notification that overtakes it.
 #[test]
 fn attributes_of_an_inode_that_the_kernel_is_just_learning_of() {
