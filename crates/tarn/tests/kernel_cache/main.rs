@@ -10,6 +10,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use tarn_testbed::{Mount, Testbed};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
@@ -86,17 +87,14 @@ fn a_directory_follows_changes_on_its_own_mount() {
     let mount = testbed.mount();
     let root = File::open(mount.join(".")).unwrap();
     let links = || root.metadata().unwrap().nlink();
-    amid(
-        || _ = links(),
-        || {
-            let is_stale = |made: &u64| {
-                fs::create_dir(mount.join(made.to_string())).unwrap();
-                // The kernel itself can show the old count for an instant: see docs/reliability.md.
-                (0..20).all(|_| links() < 2 + made)
-            };
-            assert_eq!((1..=10_000).filter(is_stale).count(), 0);
-        },
-    );
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let bustle = || _ = statx(&root, "", flags, StatxFlags::NLINK);
+    let is_stale = |made: &u64| {
+        fs::create_dir(mount.join(made.to_string())).unwrap();
+        // The kernel itself can show the old count for an instant: see docs/reliability.md.
+        (0..20).all(|_| links() < 2 + made)
+    };
+    amid(bustle, || amid(bustle, || assert_eq!((1..=20_000).filter(is_stale).count(), 0)));
 }
 
 /// A reply that brings an inode to the kernel escapes a notification that overtakes it.
