@@ -100,3 +100,6 @@ every call blocks before it gets as far as a close.
 - Any pause used to excuse later errors on its mount. A pause of 1 s no longer does.
 - On a starved machine `kills` missed the first sabotage: closes were so slow that their PUTs had
   landed anyway. `blackouts` kills mounts while the store is silent, which leaves nothing to timing.
+- A directory's mtime was owed only after a close or fsync, even on the mount that changed it. A
+  stale `stat` among one mount's threads was so found by other means. With a rule and a load for it,
+  `crowds` shows it on that build 3 times in 90 s.

@@ -39,7 +39,7 @@ pub(crate) struct Load {
     /// Adds attributes, hard links, moves of directories, truncation, mappings and more.
     #[arg(long)]
     pub varied: bool,
-    /// Adds threads that all fight over the names of one directory.
+    /// Adds threads that fight over the names of one directory, and of one for each mount.
     #[arg(long)]
     pub crowded: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
@@ -163,6 +163,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.crowded {
         steps.extend([Workload::crowding as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS]);
+    }
+    if load.crowded && is_writer {
+        steps.extend([Workload::huddling as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

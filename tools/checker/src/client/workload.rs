@@ -20,6 +20,8 @@ pub(super) use pace::Pace;
 const GENERATION: i64 = 10 * SECOND;
 /// All nodes race to create the name of the current interval.
 const CLAIM_INTERVAL: i64 = SECOND / 4;
+/// All threads of a huddle start together, this often.
+const HUDDLE_INTERVAL: i64 = SECOND / 10;
 /// Name, slots and slot size. No size is a whole number of pages, so writes straddle them.
 const OVERWRITTEN: [(&str, u64, u64); 4] =
     [("tiny", 1, 96), ("crowded", 6, 1_008), ("straddling", 3, 5_008), ("medium", 2, 140_016)];
@@ -67,6 +69,20 @@ impl Workload {
         let (writing, ..) = self.choose_place();
         self.churn_names(caller, &format!("crowd/generation{}", now() / SECOND / 2), writing);
         self.rest(10);
+    }
+
+    /// A mount's threads at once in a directory that is theirs alone, so the kernel may cache it.
+    pub(super) fn huddling(&mut self, caller: &mut Caller) {
+        let directory = format!("area{}/generation{}/huddle", self.node, now() / GENERATION);
+        let path = format!("{directory}/{}", self.random.u32(..16));
+        let (kind, commit) = (EntryKind::Directory, Commit::Bare);
+        for change in [Action::Create { kind, commit }, Action::Remove { kind, commit }] {
+            caller.call(&path, change);
+            for _ in 0..3 {
+                caller.call(&directory, Action::STAT);
+            }
+        }
+        thread::sleep(Duration::from_micros((HUDDLE_INTERVAL - now() % HUDDLE_INTERVAL) as u64));
     }
 
     /// Multi-megabyte writes and reads, at about the same total rate for any number of nodes.

@@ -173,7 +173,8 @@ fn check_rename(case: &Case, verdict: &mut Verdict, token: &str, source: &Name, 
     });
 }
 
-/// An mtime that was seen before a change began is not seen after that change was made durable.
+/// An mtime that was seen before a change began is not seen after that change was made durable,
+/// nor on the mount that made it once it has returned.
 /// Comparing only for equality keeps the rule true when wall clocks disagree.
 fn check_mtimes(
     case: &Case,
@@ -182,12 +183,20 @@ fn check_mtimes(
     names: &BTreeMap<&str, Name>,
 ) {
     let changes = names.values().flat_map(|name| &name.changes).map(|(change, _)| *change);
-    let durable: Vec<_> = changes.filter(|change| change.confirmed).collect();
-    let register = Register::new(&case.timeline, &durable);
+    let changes: Vec<_> = changes.collect();
+    let mut registers = HashMap::new();
     let mut first_to_see = HashMap::new();
     for observer in observers {
         if let Outcome::Attributes { modified_ns, .. } = observer.outcome {
             let first = *first_to_see.entry(modified_ns).or_insert(observer);
+            let session = observer.id.session();
+            let register = registers.entry(session).or_insert_with(|| {
+                let is_owed = |it: &&Operation| it.confirmed || it.id.session() == session;
+                Register::new(
+                    &case.timeline,
+                    &changes.iter().copied().filter(is_owed).collect::<Vec<_>>(),
+                )
+            });
             let also = Some(Promise::Directories);
             register.check(verdict, observer, first.end, also, || format!("the mtime of {first}"));
         }

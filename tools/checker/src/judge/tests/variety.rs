@@ -67,6 +67,15 @@ fn a_link_count_follows_links_and_unlinks() {
 }
 
 #[test]
+fn a_bare_change_moves_its_directorys_mtime_at_once_on_its_own_mount() {
+    assert_breaks(&[Visible, Directories], |story, wrong| {
+        story.stat(1, "d", 0, 7);
+        story.done(0, "d/e", Action::Create { kind: EntryKind::Directory, commit: Commit::Bare });
+        story.stat(if wrong { 0 } else { 1 }, "d", 0, 7);
+    });
+}
+
+#[test]
 fn moves_lose_no_directory() {
     assert_breaks(&[Visible, Moves], |story, wrong| {
         story.done(0, "nest", Action::BuildNest);
