@@ -255,6 +255,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 10,
         ..VARIED
     },
+    Scenario { name: "brief-cuts", mounts: 6, tracks: &[BRIEF_CUTS], calm_seconds: 8, ..VARIED },
     Scenario {
         name: "interruptions",
         mounts: 6,

@@ -123,3 +123,16 @@ pub(super) const BLACKOUTS: &[Strike] = &[
     Chain(&Outage("silent", 2), 1_000, &Kill(All, Deleted)),
     Chain(&Outage("silent", 2), 1_000, &Kill(Any, Deleted)),
 ];
+/// Cuts of the steward from its peers that end at every stage of its replacement.
+pub(super) const BRIEF_CUTS: &[Strike] = &[
+    Handover(Leaver, Blow::Cut(Remote::Peers, 3)),
+    Handover(Leaver, Blow::Cut(Remote::Peers, 4)),
+    Handover(Leaver, Blow::Cut(Remote::Peers, 6)),
+    Handover(Leaver, Blow::Cut(Remote::Peers, 8)),
+    Handover(Successor, Blow::Cut(Remote::Peers, 3)),
+    Handover(Successor, Blow::Cut(Remote::Peers, 5)),
+    Cut(Steward, Remote::Peers, Both, 2),
+    Cut(Steward, Remote::Peers, Both, 3),
+    Cut(Steward, Remote::Peers, Both, 4),
+    Cut(Steward, Remote::Peers, Both, 5),
+];
