@@ -24,3 +24,4 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | `destroy` may leave one empty seal | **As strict.** The test names the one key that may stay, and a new one shows why it must. |
 | A steward that hears everybody but is not heard is excused from the check on lone cuts (ea78b5d) | **Stricter than the day before**, when every cut was excused; this narrows a new check. Over TCP such a steward soon hears nothing either, and the history checker makes that cut on real sockets. Its answers and its data are still judged. |
 | `Jam` lasts its duration before the final checks begin (ea78b5d) | **As strict.** Those checks assume that all faults are over. Both earlier plans are still judged. |
+| `fleet` copies its volumes, and resumes a crashed one next; `micro idle` has 25 mounts | **Its checks are stricter, and its figures not comparable with earlier ones.** Every file is still verified, files saved before a crash now really are, and a lapse fails the run. Copies are all alike, so it no longer shows imports under a storm. |
