@@ -90,7 +90,7 @@ without "a visitor is waited out" coordination 's/peer.is_live() && self.now >= 
 # The fixes for what the simulator found.
 without "fix for equal directory times" format 's/STEP_BITS: u32 = 15/STEP_BITS: u32 = 1/'
 without "fix for the orphan poll" coordination 's/&& self.peers\[&writer\].standing != Standing::Joined//'
-without "fix for the last swap" coordination 's/self.steward_seen.1 >= 2/self.steward_seen.1 >= 1/'
+without "fix for the last swap" coordination 's/self.steward_seen.1 >= 2/self.steward_seen.1 >= 1/;s/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
 without "fix for stray errors" coordination 's/(state.now - sighting.first_seen).max(age)/(state.now - still_since)/'
 without "fix for half-swept orphans" fs 's/require(present == allocated, libc::ESTALE)/Ok(())/'
 without "fix for the second wait" coordination 's/ && !stood_aside//'

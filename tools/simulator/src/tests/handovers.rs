@@ -1,4 +1,4 @@
-//! The leases that mounts bring to a new steward.
+//! Changes of steward, and the leases that mounts bring to the new one.
 
 use std::time::Duration;
 
@@ -142,4 +142,47 @@ fn a_mount_that_missed_an_epoch_brings_no_leases() {
     assert_sound(&outcome);
     assert!(matches!(seen, Some(Answer::Stat { mode: 0, .. })), "{}", outcome.transcript());
     assert_eq!(outcome.lines_of(2, "joined the volume epoch=3 writer=2"), 1);
+}
+
+/// The successor that is named loses the store just after it has shown that it had it.
+#[test]
+fn mounts_that_went_to_the_wrong_successor_are_not_sealed() {
+    for seed in 0..16 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let mut clients = Vec::new();
+            for _ in 0..5 {
+                clients.push(mount(world).await);
+            }
+            let mishap = async {
+                chronicle::next_mention("no longer the steward").await;
+                chronicle::record(5, Fact::Harmed);
+                world.outage((Some(5), Outage::Silent), Duration::from_secs(12)).await;
+            };
+            join(world.leave(&world.node(1).unwrap()), mishap).await;
+        });
+        assert_sound(&outcome);
+        let sealed = outcome.mentions("sealing a mount's lane");
+        assert_eq!(sealed, outcome.mentions("in time (Join) writer=5"), "{}", outcome.transcript());
+    }
+}
+
+/// Having stood aside, in case it was the one cut off, it has given the dead time enough.
+#[test]
+fn the_only_survivor_seals_the_others_as_soon_as_it_has_stood_aside() {
+    let mut wait = Duration::ZERO;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let doomed = [mount(world).await, mount(world).await, mount(world).await];
+        let survivor = mount(world).await;
+        for client in doomed {
+            world.switch.cut(Cut { process: client.process.id, kind: CutKind::Both });
+            world.kill(&world.node(client.process.id).unwrap());
+        }
+        chronicle::next_mention("this mount is now the steward").await;
+        let began = chronicle::position().1;
+        survivor.call(Call::Stat(Ino::ROOT)).await.unwrap();
+        wait = chronicle::position().1 - began;
+    });
+    assert_sound(&outcome);
+    let stood_aside_once = Duration::from_millis(3500)..Duration::from_secs(6);
+    assert!(stood_aside_once.contains(&wait), "{}", outcome.transcript());
 }

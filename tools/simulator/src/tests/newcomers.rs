@@ -50,3 +50,25 @@ fn no_seal_is_made_under_an_id_that_the_head_does_not_list() {
     assert_eq!(outcome.lines_of(1, "a mount's link broke writer=3"), 1, "{}", outcome.transcript());
     assert_eq!(outcome.lines_of(3, "joined the volume epoch=2 writer=3"), 1);
 }
+
+/// The steward gets the store back, and shows that it is alive, a little before it gets its peers.
+#[test]
+fn a_steward_that_has_just_come_back_gets_the_time_that_a_call_takes() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let steward = mount(world).await;
+        chronicle::record(steward.process.id, Fact::Harmed);
+        let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        let outage =
+            world.outage((Some(steward.process.id), Outage::Silent), Duration::from_secs(5));
+        let comeback = async {
+            outage.await;
+            steward.call(Call::List(Ino::ROOT)).await.unwrap();
+            sleep(Duration::from_millis(1800)).await;
+            world.switch.mend(cut);
+        };
+        join(mount(world), comeback).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.lines_of(2, "joined the volume epoch=1"), 1);
+}
