@@ -45,6 +45,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | What can be withdrawn before its lease moves. |
+| [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 
 ## Running it
@@ -54,6 +55,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the head while it is alone. |
+| [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
 
 ## How we know

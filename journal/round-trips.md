@@ -36,7 +36,7 @@ we did not find out why. FUSE over io_uring was switched off in every kernel tha
 
 ## Polling
 
-After a reply, a thread polls the device for up to 150 µs (`fuse/src/lingering.rs`). With 10,000
+After a reply, a thread polls the device for up to 150 µs (`fuse/src/requests/lingering.rs`). With 10,000
 files, medians of three runs:
 
 | | `tar -x` | its daemon's processor | cold walk | `rm -rf` | eight callers' `stat`s |
