@@ -125,3 +125,12 @@ million. So the last three rows may have been measuring that, and the waits that
 argument. The test now excuses that one page, for a read that overlaps a change, and passed 30 runs of 30.
 It still fails at once on the old code. A second test, of a file that only grows, passed 40 runs of 40
 on the old code too: that race has never been seen.
+
+## An old mode
+
+A discarded reply also leaves the old mode, and that is what the kernel checks `open` against. Every
+write makes it discard the replies on their way. With a program writing to the file on one mount and
+`chmod` on another, 809 of 1,520 opens that should have been refused were allowed, with no cache involved.
+Only the reply to a SETATTR is never discarded. So after a change of mode or owner, the next GETATTR waits
+for a `chown(-1, -1)` of our own, which we answer with the true attributes: 0 of 960. A directory cannot be
+given the second name that our calls go through, so for directories the race remains.

@@ -49,6 +49,9 @@ struct Node {
     changed_at: Option<Instant>,
     /// It has not been made to catch up since.
     is_behind: bool,
+    /// How often it has been told of a new mode or owner, and how many of those it surely has.
+    permission_changes: u64,
+    permission_changes_taken: u64,
     open: Option<Box<Open>>,
 }
 
@@ -58,7 +61,8 @@ struct Told {
     version: u64,
     /// Of all that `stat` shows.
     digest: u64,
-    is_set_id: bool,
+    /// The mode, owner and group.
+    permissions: (u16, u32, u32),
     is_directory: bool,
 }
 
@@ -194,8 +198,21 @@ impl Nodes {
         self.is(ino, |node| node.told.is_directory || node.open.is_some())
     }
 
+    /// The number of the last change of mode or owner, if the kernel may have discarded it.
+    pub(crate) fn doubtful_permissions(&self, ino: Ino) -> Option<u64> {
+        let doubt = |node: &mut Node| {
+            (node.permission_changes > node.permission_changes_taken)
+                .then_some(node.permission_changes)
+        };
+        self.with(ino, doubt).flatten()
+    }
+
+    pub(crate) fn permissions_taken(&self, ino: Ino, change: u64) {
+        self.with(ino, |node| node.permission_changes_taken = change);
+    }
+
     pub(crate) fn is_set_id(&self, ino: Ino) -> bool {
-        self.is(ino, |node| node.told.is_set_id)
+        self.is(ino, |node| node.told.permissions.0 & SET_ID_BITS != 0)
     }
 
     fn is(&self, ino: Ino, test: impl FnOnce(&mut Node) -> bool) -> bool {
@@ -212,7 +229,7 @@ impl Node {
         let told = Told {
             version: attributes.version,
             digest: digest(attributes),
-            is_set_id: attributes.mode & SET_ID_BITS != 0,
+            permissions: (attributes.mode, attributes.uid, attributes.gid),
             is_directory: attributes.kind == Kind::Directory,
         };
         if self.lookups > 0 && told.digest != self.told.digest {
@@ -221,6 +238,8 @@ impl Node {
         if self.lookups > 0 && told.version != self.told.version {
             (self.changed_at, self.is_behind) = (Some(Instant::now()), true);
         }
+        self.permission_changes +=
+            u64::from(self.lookups > 0 && told.permissions != self.told.permissions);
         self.told = told;
         self.sizes.note(attributes.size);
         let is_read_from_cache = self.has_handle(|handle| handle.reads && !handle.is_direct);

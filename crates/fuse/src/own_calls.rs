@@ -1,5 +1,5 @@
 //! Calls that the daemon makes on its own mount, for what no notification can do: take the
-//! kernel's lock on a file, and see or lower the size that the kernel has for it.
+//! kernel's lock on a file, see or lower the size that it has for it, and make it take a new mode.
 //!
 //! They reach a file through a name in the root that is too long for any real file. Their requests
 //! come back to us like anybody's, and are known by the thread that made them.
@@ -58,11 +58,13 @@ impl OwnCalls {
 
     pub(crate) async fn lock(&'static self, ino: Ino) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        // It changes nothing and needs no permission, but the kernel asks us with the file locked.
-        let call = self.start(Call { ino, locked: Some(locked), expected: None }, |root, name| {
-            chownat(root, name, None, None, AtFlags::SYMLINK_NOFOLLOW).ok()
-        });
+        let call = self.start(Call { ino, locked: Some(locked), expected: None }, touch);
         Some(FileLock { unlock: has_lock.await.ok()?, call })
+    }
+
+    /// Has the kernel send a SETATTR, whose reply it never discards. Returns whether that worked.
+    pub(crate) async fn impose_attributes(&'static self, ino: Ino) -> bool {
+        self.start(Call { ino, locked: None, expected: None }, touch).await.is_ok()
     }
 
     /// The size that the kernel has. No reply that is already on its way can change it afterwards.
@@ -84,12 +86,13 @@ impl OwnCalls {
         self.running.lock().get(&thread).is_some_and(|call| call.expected.as_ref() == Some(stat))
     }
 
-    /// Answers for a SETATTR from one of our threads, by waiting until the lock is given up.
-    pub(crate) async fn lend_lock(&self, thread: Thread) {
-        let (unlock, unlocked) = oneshot::channel();
+    /// If a SETATTR from one of our threads is for the lock, waits until that has been given up.
+    pub(crate) async fn lend_lock(&self, thread: Thread) -> bool {
         let locked = self.running.lock().get_mut(&thread).and_then(|call| call.locked.take());
-        drop(locked.map(|locked| locked.send(unlock)));
+        let (Some(locked), (unlock, unlocked)) = (locked, oneshot::channel()) else { return false };
+        drop(locked.send(unlock));
         let _ = unlocked.await;
+        true
     }
 
     async fn size(&'static self, ino: Ino, expected: Option<Stat>, flags: AtFlags) -> Option<u64> {
@@ -147,4 +150,9 @@ impl FileLock {
         drop(self.unlock);
         let _ = self.call.await;
     }
+}
+
+/// It changes nothing and needs no permission, but the kernel asks us with the file locked.
+fn touch(root: BorrowedFd<'_>, name: String) -> Option<()> {
+    chownat(root, name, None, None, AtFlags::SYMLINK_NOFOLLOW).ok()
 }

@@ -1,17 +1,23 @@
 //! Reading and setting attributes.
 
-use tarn_format::Ino;
+use std::time::Duration;
+
+use tarn_format::{Ino, Kind};
 use tarn_fs::{AttributeChanges, Errno, Handle, Result, Stat};
+use tokio::time::timeout;
 
 use super::Adapter;
 use crate::cache::{Answer, Ticket};
 use crate::nodes::Pages;
 use crate::threads::Thread;
 
+/// Our call needs the file's lock and perhaps the root's, which this very caller may hold.
+const IMPOSING_PATIENCE: Duration = Duration::from_secs(1);
+
 impl Adapter {
     /// The kernel also asks at the start of a `read` through its cache.
     pub(crate) async fn stat(
-        &self,
+        &'static self,
         thread: Thread,
         ino: Ino,
         may_be_reading: bool,
@@ -31,6 +37,8 @@ impl Adapter {
         let answer = self.prepare_answer(stat, pages, ticket).await;
         if may_be_reading {
             self.note_reader(ino, thread);
+        } else if answer.stat.attributes.kind == Kind::File {
+            self.impose_permissions(ino).await;
         }
         Ok(answer)
     }
@@ -42,14 +50,22 @@ impl Adapter {
         handle: Option<Handle>,
         changes: AttributeChanges,
     ) -> Result<Stat> {
-        if self.own_calls.file_of(thread).is_some() {
-            self.own_calls.lend_lock(thread).await;
+        let is_own = self.own_calls.file_of(thread).is_some();
+        if is_own && self.own_calls.lend_lock(thread).await {
             return Err(Errno(libc::ECANCELED));
         }
         let holding = self.notifier.holding(ino);
-        let stat = self.filesystem.set_attributes(ino, handle, changes).await?;
+        let stat = match is_own {
+            true => self.filesystem.stat(ino).await?,
+            false => self.filesystem.set_attributes(ino, handle, changes).await?,
+        };
         drop(holding);
-        self.catch_up_if(self.nodes.tell(&stat), &stat).await;
+        let pages = self.nodes.tell(&stat);
+        let sets_permissions = changes.mode.is_some() || changes.uid.or(changes.gid).is_some();
+        if sets_permissions && let Some(change) = self.nodes.doubtful_permissions(ino) {
+            self.nodes.permissions_taken(ino, change);
+        }
+        self.catch_up_if(pages, &stat).await;
         Ok(stat)
     }
 
@@ -72,5 +88,17 @@ impl Adapter {
         let ticket =
             ticket.filter(|_| pages == Pages::Fine && !self.sightings.is_refusing_in(stat.ino));
         Answer { stat, ticket }
+    }
+
+    /// Each write makes the kernel discard the replies that are on their way, and it then checks
+    /// permissions against the mode and owner that it had before.
+    async fn impose_permissions(&'static self, ino: Ino) {
+        let Some(change) = self.nodes.doubtful_permissions(ino) else { return };
+        let imposed = tokio::spawn(async move {
+            if self.own_calls.impose_attributes(ino).await {
+                self.nodes.permissions_taken(ino, change);
+            }
+        });
+        let _ = timeout(IMPOSING_PATIENCE, imposed).await;
     }
 }

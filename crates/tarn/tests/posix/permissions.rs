@@ -1,5 +1,11 @@
 //! Modes and owners that are set on one mount, and enforced on another.
 
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::thread;
+
+use rustix::fs::{Mode, OFlags, Uid, openat};
+use rustix::thread::set_thread_uid;
 use tarn_testbed::Mount;
 
 use crate::testbed;
@@ -25,6 +31,30 @@ fn a_change_of_mode_or_owner_binds_every_mount() {
         here.run(&format!("cd directory; {change}"));
         assert_eq!(as_user(&there, 1001, "cat directory/file"), expected, "after {change}");
     }
+}
+
+#[test]
+fn so_does_one_to_a_file_that_is_being_written() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let (root, written) =
+        (File::open(there.path()).unwrap(), File::create(there.join("file")).unwrap());
+    let may_open = || {
+        set_thread_uid(Uid::from_raw(1001)).unwrap();
+        openat(&root, "file", OFlags::RDONLY, Mode::empty()).is_ok()
+    };
+    thread::scope(|scope| {
+        let checker = scope.spawn(|| {
+            for mode in [0o600, 0o644].repeat(200) {
+                fs::set_permissions(here.join("file"), Permissions::from_mode(mode)).unwrap();
+                let opened = thread::scope(|scope| scope.spawn(may_open).join().unwrap());
+                assert_eq!(opened, mode == 0o644, "under mode {mode:o}");
+            }
+        });
+        while !checker.is_finished() {
+            written.write_all_at(b"x", 0).unwrap();
+        }
+    });
 }
 
 #[test]
