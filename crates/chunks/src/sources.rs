@@ -14,7 +14,7 @@ use crate::peers::{Connection, Peers};
 use crate::span::Stretch;
 use crate::{Counters, ReadError};
 
-const SLOW_STORE_ALLOWANCE_MAX: Duration = Duration::from_secs(2);
+const SLOW_STORE_ALLOWANCE_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Sources {
     pub(crate) store: Store,
@@ -40,8 +40,9 @@ impl Sources {
         });
         let overdue = async {
             peer.overdue(stretch, urgency).await;
-            // The peer is probably waiting for the same slow store.
-            let allowance = (self.store.slowness() * 8).min(SLOW_STORE_ALLOWANCE_MAX);
+            // The peer is probably waiting for the same slow store, and for many more bytes than
+            // the requests that showed it to be slow.
+            let allowance = (self.store.slowness() * 32).min(SLOW_STORE_ALLOWANCE_MAX);
             if !allowance.is_zero() {
                 sleep(allowance).await;
             }

@@ -120,7 +120,8 @@ impl Meter {
         }
         let mut readings = self.readings.lock();
         let owed = readings.successes_owed + SUCCESSES_PER_HEDGE * weight(size);
-        if owed > HEDGES_OWED_MAX * SUCCESSES_PER_HEDGE {
+        let would_lengthen_queue = weight(size) > 1 && !readings.all.slowness().is_zero();
+        if owed > HEDGES_OWED_MAX * SUCCESSES_PER_HEDGE || would_lengthen_queue {
             return false;
         }
         readings.successes_owed = owed;
