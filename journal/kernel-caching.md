@@ -132,5 +132,9 @@ A discarded reply also leaves the old mode, and that is what the kernel checks `
 write makes it discard the replies on their way. With a program writing to the file on one mount and
 `chmod` on another, 809 of 1,520 opens that should have been refused were allowed, with no cache involved.
 Only the reply to a SETATTR is never discarded. So after a change of mode or owner, the next GETATTR waits
-for a `chown(-1, -1)` of our own, which we answer with the true attributes: 0 of 960. A directory cannot be
-given the second name that our calls go through, so for directories the race remains.
+for a `chown(-1, -1)` of our own, which we answer with the true attributes: 0 of 960.
+
+A directory cannot be given the second name that our calls go through. Beside a loop of `mkdir`, 38 of 1,318
+opens below it got the wrong verdict. There the replies were voided by our own notifications, after each
+local change. Now those are left out until the kernel is known to have the new mode, and nothing is cached
+meanwhile: 0 of 6,642. A withdrawal for another mount must still void them, which 1,312 opens did not catch.

@@ -133,7 +133,7 @@ impl Cache {
     pub(crate) fn changed_here(&self, ino: Ino) {
         let mut registry = self.registry.lock();
         registry.void_tickets();
-        if registry.has_attributes(ino) {
+        if registry.has_attributes(ino) && !self.nodes.spares_replies(ino) {
             drop(registry);
             let _ = self.notifier.drop_attributes(ino);
         }

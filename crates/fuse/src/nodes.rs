@@ -181,7 +181,25 @@ impl Nodes {
     /// Whether attributes that were just noted, and that `thread` is sure to get, may be cached.
     pub(crate) fn are_settled(&self, stat: &Stat, thread: Thread, now: Moment) -> bool {
         let digest = digest(&stat.attributes);
-        self.is(stat.ino, |node| node.told.digest == digest && node.settling.repeat(thread, now))
+        self.is(stat.ino, |node| {
+            let are_settled = node.told.digest == digest && node.settling.repeat(thread, now);
+            if are_settled && node.told.is_directory {
+                node.permission_changes_taken = node.permission_changes;
+            }
+            are_settled
+        })
+    }
+
+    /// Whether a change to a directory must leave the replies that are on their way alone, since the
+    /// kernel would then check permissions against an old mode. None of them may be cached.
+    pub(crate) fn spares_replies(&self, ino: Ino) -> bool {
+        self.is(ino, |node| {
+            let spares = node.told.is_directory && node.doubts_permissions();
+            if spares {
+                node.settling = Settling::Unsent;
+            }
+            spares
+        })
     }
 
     /// Acts on what is known of a file's size.
@@ -200,10 +218,7 @@ impl Nodes {
 
     /// The number of the last change of mode or owner, if the kernel may have discarded it.
     pub(crate) fn doubtful_permissions(&self, ino: Ino) -> Option<u64> {
-        let doubt = |node: &mut Node| {
-            (node.permission_changes > node.permission_changes_taken)
-                .then_some(node.permission_changes)
-        };
+        let doubt = |node: &mut Node| node.doubts_permissions().then_some(node.permission_changes);
         self.with(ino, doubt).flatten()
     }
 
@@ -244,6 +259,10 @@ impl Node {
         self.sizes.note(attributes.size);
         let is_read_from_cache = self.has_handle(|handle| handle.reads && !handle.is_direct);
         if self.is_behind && is_read_from_cache { Pages::Behind } else { Pages::Fine }
+    }
+
+    fn doubts_permissions(&self) -> bool {
+        self.permission_changes > self.permission_changes_taken
     }
 
     fn is_changing(&self, attributes: &Attributes) -> bool {

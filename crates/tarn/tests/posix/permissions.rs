@@ -37,22 +37,37 @@ fn a_change_of_mode_or_owner_binds_every_mount() {
 fn so_does_one_to_a_file_that_is_being_written() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
-    let (root, written) =
-        (File::open(there.path()).unwrap(), File::create(there.join("file")).unwrap());
+    let written = File::create(there.join("file")).unwrap();
+    race_modes_against(|| written.write_all_at(b"x", 0).unwrap(), [&here, &there], "file", "file");
+}
+
+#[test]
+fn so_does_one_to_a_directory_in_which_names_are_being_made() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    there.run("mkdir directory; touch directory/file");
+    let name = there.join("directory/name");
+    let bustle = || fs::create_dir(&name).and_then(|()| fs::remove_dir(&name)).unwrap();
+    race_modes_against(bustle, [&here, &there], "directory", "directory/file");
+}
+
+/// Each change of mode `here` must decide the next open `there`, where `bustle` is being repeated.
+fn race_modes_against(bustle: impl Fn(), [here, there]: [&Mount; 2], changed: &str, opened: &str) {
+    let root = File::open(there.path()).unwrap();
     let may_open = || {
         set_thread_uid(Uid::from_raw(1001)).unwrap();
-        openat(&root, "file", OFlags::RDONLY, Mode::empty()).is_ok()
+        openat(&root, opened, OFlags::RDONLY, Mode::empty()).is_ok()
     };
     thread::scope(|scope| {
         let checker = scope.spawn(|| {
-            for mode in [0o600, 0o644].repeat(200) {
-                fs::set_permissions(here.join("file"), Permissions::from_mode(mode)).unwrap();
-                let opened = thread::scope(|scope| scope.spawn(may_open).join().unwrap());
-                assert_eq!(opened, mode == 0o644, "under mode {mode:o}");
+            for mode in [0o700, 0o755].repeat(200) {
+                fs::set_permissions(here.join(changed), Permissions::from_mode(mode)).unwrap();
+                let is_opened = thread::scope(|scope| scope.spawn(may_open).join().unwrap());
+                assert_eq!(is_opened, mode == 0o755, "under mode {mode:o}");
             }
         });
         while !checker.is_finished() {
-            written.write_all_at(b"x", 0).unwrap();
+            bustle();
         }
     });
 }
