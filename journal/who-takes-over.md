@@ -56,3 +56,7 @@ a second, and any steward that begins to hear its peers again gives the rest 1.5
 **Not done: a shorter grace for a deposed steward.** Halving its second would end a stall half a
 second sooner when a steward is paused or cut off. It would also seal a steward for a pause of two
 seconds, about half the time. We kept the slack.
+
+**A successor that was cut off while mounts were joining** sealed the one whose join had not arrived,
+again in the history checker. Mounts that had joined and were waiting for a welcome sent nothing, so
+they never counted as silent, and it believed that it could hear them. They now send heartbeats too.

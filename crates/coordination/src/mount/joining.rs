@@ -55,8 +55,7 @@ impl Shared {
             }
             let leases = state.writer.as_mut().map(|writer| writer.leases_for(state.epoch));
             let lane = state.writer.as_ref().map(|writer| &writer.lane);
-            let heartbeat =
-                Heartbeat { sent: state.now.0, in_use: state.is_in_use(), grants_settled: 0 };
+            let heartbeat = state.first_heartbeat();
             let join = Join {
                 writer: state.writer_id().or(reserved),
                 address: self.setup.network.address(),
@@ -141,6 +140,11 @@ impl Shared {
 }
 
 impl State {
+    /// For a link that has brought no grant yet.
+    pub(super) fn first_heartbeat(&self) -> Heartbeat {
+        Heartbeat { sent: self.now.0, in_use: self.is_in_use(), grants_settled: 0 }
+    }
+
     /// A writer with an empty outbox has only durable batches in its view.
     fn progress(&self) -> Option<Progress> {
         let (revision, _) = self.revision.filter(|_| self.writer.is_some())?;

@@ -20,6 +20,7 @@ use super::state::{State, Writer};
 use super::supervisor::Signal;
 use super::view::NextIndex;
 use crate::Setup;
+use crate::Timing;
 use crate::head::Versioned;
 use crate::lease::Claim;
 use crate::message::{Heartbeat, Mark, Receiver, Roster, Sender, ToMount, ToSteward};
@@ -63,7 +64,7 @@ impl Shared {
         receiver: &mut Receiver,
     ) {
         let mut sender = Some(sender);
-        while let Some(message) = receiver.next().await {
+        while let Some(message) = self.next_message(receiver, sender.as_ref()).await {
             let flow = self.with_state(|state| match (message, sender.take()) {
                 _ if state.link_number != joining.link_number => ControlFlow::Break(()),
                 (ToMount::Welcome(welcome), Some(sender)) if welcome.epoch >= state.epoch => {
@@ -75,6 +76,22 @@ impl Shared {
             if flow.is_break() {
                 return;
             }
+        }
+    }
+
+    /// A mount that `awaits_welcome` on this sender keeps speaking, or a steward that was cut off
+    /// while recovering could not tell, and would seal those whose joins had yet to arrive.
+    async fn next_message(
+        &self,
+        receiver: &mut Receiver,
+        awaits_welcome: Option<&Sender>,
+    ) -> Option<ToMount> {
+        let Some(sender) = awaits_welcome else { return receiver.next().await };
+        loop {
+            if let Ok(message) = tokio::time::timeout(Timing::HEARTBEAT, receiver.next()).await {
+                return message;
+            }
+            sender.send(&ToSteward::Heartbeat(self.with_state(|state| state.first_heartbeat())));
         }
     }
 

@@ -123,7 +123,7 @@ impl Peer {
     /// Whether it has missed a heartbeat by a clear margin.
     pub(super) fn is_silent(&self, now: Moment) -> bool {
         let interval = if self.is_in_use() { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
-        matches!(self.standing, Standing::Absent | Standing::Present)
+        self.is_live()
             && (self.has_refused || now - self.heard_at > interval + Duration::from_millis(500))
     }
 

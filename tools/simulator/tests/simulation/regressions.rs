@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
-use tarn_simulator::Target::{All, Logging, Member, Steward, Visitor};
+use tarn_simulator::Target::{All, Bystander, Logging, Member, Steward, Visitor};
 use tarn_simulator::{CutKind, Ending, Outage, run};
 
 use crate::scenario::Scenario;
@@ -174,5 +174,24 @@ fn a_steward_that_is_cut_off_as_it_leaves_seals_nobody() {
         // It may be sealed itself.
         let is_right = outcome.violations.is_empty() && outcome.mentions("sealing a mount") <= 1;
         assert!(is_right, "{}seed {seed}: {:?}", outcome.transcript(), outcome.violations);
+    }
+}
+
+#[test]
+fn a_successor_that_is_cut_off_while_mounts_are_joining_seals_nobody() {
+    // The jam makes one mount's join late.
+    let Scenario(plan) = Scenario::new()
+        .with(|plan| (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (5, 0.1, 100))
+        .strike(900, Bystander("the steward is retiring"), Jam, 600)
+        .strike(900, Logging("now the steward epoch=2"), Cut(CutKind::Both), 8000)
+        .strike(1000, Steward, Leave, 30_000);
+    for seed in 0..24 {
+        let outcome = run(&plan, seed);
+        let transcript = outcome.transcript();
+        let speaker = |line: &str| line.split_whitespace().nth(1).map(str::to_owned);
+        let says = |words| transcript.lines().filter(move |line| line.contains(words));
+        let successor = says("now the steward epoch=2").next().and_then(speaker);
+        let has_sealed = says("sealing a mount").any(|line| speaker(line) == successor);
+        assert!(outcome.violations.is_empty() && !has_sealed, "{transcript}seed {seed}");
     }
 }
