@@ -80,6 +80,18 @@ every call blocks before it gets as far as a close.
    on the directory's lock, whose holder waited for the lease. On the steward's own mount, which
    nobody seals, it stopped five mounts for 35 s. `crowds` was written to aim at it: three seals in
    100 s, and none on the build before 62fcab9, which had brought it in. Fixed by a06ebe2.
+7. **SIGTERM published an empty file.** A program was inside `open(O_TRUNC)`, the open failed, and
+   the unmount committed the truncation. Found by `handovers` in CI. A forced stop now commits no
+   staged truncation.
+8. **A steward that was cut off as it left sealed everybody else.** It took over again before its
+   peers did, and sealed 23 healthy mounts as the cut ended. Found by `handovers` and by `full-load`,
+   and fixed by 1afff82. `brief-cuts` was written to sweep the length of such cuts, and in one seed
+   of four found a second way: a successor, cut off after some joins had arrived, sealed the mount
+   whose join had not.
+
+One more came from a small program beside the checker, which runs as root and so sees no permissions.
+After c7d20f6, a lookup could be checked against a directory's mode from before another mount's
+`chmod`: 44 times in 1.29 million, against none on the build before. None in 1.15 million at a6c1cb0.
 
 ## Where it was wrong
 
