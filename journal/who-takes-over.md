@@ -44,8 +44,10 @@ its cache; the same race could stop the daemon with a failed assertion. With bot
 **A steward cannot seal its own mount.** A bug in the FUSE layer once left a recall unanswered. On
 other mounts that cost three seconds and a seal. On the steward's own it cost everybody 35 s and
 EIO, since the steward carried on renewing. The bug was fixed, but the next one would do the same.
-So a steward whose mount has not answered, or joined, for five seconds now stands aside just as if it
-were cut off, and its successor seals it. The simulator's `Jam` fault fails without that.
+So a steward whose mount has not answered for five seconds, or joined in three, now stands aside just
+as if it were cut off, and its successor seals it. The simulator's `Jam` fault fails without that. Three
+seeds in 100,000 then stalled just past their limits: in 117648 and 195004 the office went to another jammed
+mount, which now declines it, and in 179932 a successor still had five seconds to join itself.
 
 **A steward that was cut off just as it left** sealed three healthy mounts, in the history checker.
 They never heard who was to succeed it, and it took the office back a moment before they would have

@@ -141,10 +141,13 @@ impl Steward {
         let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
             return false;
         };
-        let unjoined_since = (host.standing == Standing::Absent).then_some(&host.heard_at);
-        let since = host.demands.values().chain(unjoined_since).min();
-        since.is_some_and(|since| self.now - self.renewal.steady_since.max(*since) > HOST_GRACE)
-            && !self.setup.store.is_throttling()
+        let waited = |since: Moment| self.now - since.max(self.renewal.steady_since);
+        // Until it has joined nobody is served, so there is no reason to be lenient.
+        let is_late = match host.standing {
+            Standing::Absent => waited(host.heard_at) > Timing::VALIDITY,
+            _ => host.demands.values().any(|since| waited(*since) > HOST_GRACE),
+        };
+        is_late && !self.setup.store.is_throttling()
     }
 
     pub(super) fn next_head(&self) -> Head {
