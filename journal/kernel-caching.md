@@ -73,6 +73,10 @@ With four threads calling `fstat`, 64,930 of 71 million answers had an old link 
 withdraws them too before it replies, which voids such a reply, and 1 of 64 million did. That one is the
 instant described above. Waiting it out would add 12 ms to every change, so it is a stated limit.
 
+That fix (c7d20f6) broke something else: a voided reply can be the one that brings another mount's `chmod`.
+We saw that it might, and wrongly judged it too narrow to matter. An attack got 44 wrong
+verdicts in 1.3 million. The cure is at the end of this page.
+
 ## A starved caller
 
 We had assumed that an answered caller runs within 700 ms, and let registrations expire by the clock.

@@ -65,7 +65,7 @@ to the host. Each thread now keeps its own.
 
 ## Fewer requests, not kept
 
-Polling halves the unpack, to between 14 and 18 s depending on the machine. What remains is
+Polling halves the unpack, to between 12 and 20 s depending on the machine. What remains is
 14 wakings of the caller for each file. Three throwaway patches removed some. Medians of four runs,
 where the same build ranged from 4.3 to 6.2 s:
 
