@@ -21,7 +21,7 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | The control in `kernel_cache/pauses.rs` asks whether the kernel took the late reply (62fcab9) | **The test is stricter, its control weaker.** The test now requires both that the reply is refused and that nothing stale is seen. The control shows that the first can fail; nothing shows any more that the second can. |
 | The races in `whole_writes.rs` and `renames.rs` also run across process-id namespaces (62fcab9) | **Stricter.** The old runs are unchanged. |
 | A shrinking file may read as zeros in the rest of one page (a06ebe2) | **Looser than the test it replaced, and stricter than a local disk.** Only a read that overlaps a change is excused, from the cut to the end of that page. We ran the same race on ext4: 30 of 775,000 reads had zeros, 18 of them beyond that page. |
-| `destroy` may leave one empty seal | **As strict.** The test names the one key that may stay, and a new one shows why it must. |
 | A steward that hears everybody but is not heard is excused from the check on lone cuts (ea78b5d) | **Stricter than the day before**, when every cut was excused; this narrows a new check. Over TCP such a steward soon hears nothing either, and the history checker makes that cut on real sockets. Its answers and its data are still judged. |
 | `Jam` lasts its duration before the final checks begin (ea78b5d) | **As strict.** Those checks assume that all faults are over. Both earlier plans are still judged. |
 | `fleet` copies its volumes, and resumes a crashed one next; `micro idle` has 25 mounts | **Its checks are stricter, and its figures not comparable with earlier ones.** Every file is still verified, files saved before a crash now really are, and a lapse fails the run. Copies are all alike, so it no longer shows imports under a storm. |
+| The SeaweedFS rig gained a key that may only read | **No test changed.** The three tests of visitors had failed there for want of that key, and now run as they do on the local store. |

@@ -87,7 +87,7 @@ every call blocks before it gets as far as a close.
    peers did, and sealed 23 healthy mounts as the cut ended. Found by `handovers` and by `full-load`,
    and fixed by 1afff82. `brief-cuts` was written to sweep the length of such cuts, and in one seed
    of four found a second way: a successor, cut off after some joins had arrived, sealed the mount
-   whose join had not.
+   whose join had not. Fixed by c24a40a.
 
 One more came from a small program beside the checker, which runs as root and so sees no permissions.
 After c7d20f6, a lookup could be checked against a directory's mode from before another mount's
