@@ -99,3 +99,6 @@ to use 47 processor-seconds for its two rounds. Importing 18 JuiceFS volumes at 
 for nine minutes, and only three of them finished a resume in the time allowed. And 39 Tarn
 workspaces at once slowed each other enough that we got 83, 95 and 99 resumes where we had planned
 104. `docs/benchmarks.md` says how busy the machine was for each figure.
+
+So the p99 now comes from 20 machines that each run one workspace at a time. It is 31 to 32 s, where
+seven workspaces to a machine had shown 47 to 56 s for code whose median was only 4 to 8 s slower.
