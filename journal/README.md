@@ -52,6 +52,8 @@ Before any code, we read [what other systems did](prior-art.md).
 
 | The question | The answer |
 | --- | --- |
+| [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
+| [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the head while it is alone. |

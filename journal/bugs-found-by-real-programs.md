@@ -86,3 +86,11 @@ queued request proves counts at once, and a thread that is exiting counts as gon
   process of their own they pass.
 - A directory's link count lagged behind another mount's unsynced rename. Like its times, it is only
   promised after a close or an fsync.
+
+## A pause that had not begun (the tests' fault)
+
+`a_call_that_stalls_half_way` failed once, at a load of 300: another mount saw the whole of a `write`
+that should have been stuck on a paused daemon. Sending SIGSTOP stops nothing until the one thread
+that is given the signal gets a processor, and meanwhile the others had served the call. With just
+that thread starved, 22 runs of 48 failed in the same way. The testbed now waits until the daemon has
+stopped, and none of 48 did. The test itself is as it was.

@@ -81,9 +81,19 @@ impl<'a> Mount<'a> {
         fs::read_to_string(self.home.join("log")).unwrap_or_default()
     }
 
-    /// Signals the daemon, which must be alive.
+    /// Signals the daemon, which must be alive. After `STOP` it answers nothing more.
     pub fn signal(&self, signal: Signal) {
         pidfd_send_signal(&self.daemon, signal).unwrap();
+        // The other threads run on until the one that was given the signal gets a processor.
+        while signal == Signal::STOP && !self.has_stopped_thread() {
+            thread::yield_now();
+        }
+    }
+
+    fn has_stopped_thread(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).unwrap().flatten();
+        let mut states = threads.filter_map(|it| fs::read_to_string(it.path().join("status")).ok());
+        states.any(|status| status.contains("\nState:\tT"))
     }
 
     /// Returns once the daemon is gone.
