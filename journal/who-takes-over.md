@@ -47,7 +47,9 @@ EIO, since the steward carried on renewing. The bug was fixed, but the next one 
 So a steward whose mount has not answered for five seconds, or joined in three, now stands aside just
 as if it were cut off, and its successor seals it. The simulator's `Jam` fault fails without that. Three
 seeds in 100,000 then stalled just past their limits: in 117648 and 195004 the office went to another jammed
-mount, which now declines it, and in 179932 a successor still had five seconds to join itself.
+mount, which now declines it, and in 179932 a successor still had five seconds to join itself. On
+the next run, in 103942, a stuck steward stood aside only once, before any mount that could replace it
+had arrived. It now does so again and again.
 
 **A steward that was cut off just as it left** sealed three healthy mounts, in the history checker.
 They never heard who was to succeed it, and it took the office back a moment before they would have

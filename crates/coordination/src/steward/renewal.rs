@@ -97,6 +97,12 @@ impl Steward {
 
     pub(super) fn advance_renewal(&mut self) {
         let holds_others_up = self.host_is_stuck() && self.live_others().any(|peer| peer.may_store);
+        if holds_others_up {
+            // It cannot carry on if nobody takes over, and a mount that can may have come since.
+            self.renewal
+                .unfit_since
+                .take_if(|since| self.now - *since > ABSTENTION + Timing::RENEWAL);
+        }
         if holds_others_up && self.renewal.unfit_since.is_none() {
             tracing::warn!("the steward stands aside, since its own mount is stuck");
         }
