@@ -57,6 +57,14 @@ rest a fold that never yielded. Both now go a little at a time.
 The last row also had a quieter steward. Where the two p99s differ, a few machines fell behind alone. At seven times the load the middle
 mount still had 243 ms, and the slowest 11.7 s.
 
+To take the machines out of it, the old and the new code ran in turn with all 25 mounts on one idle
+machine of 32 cores, for 15 s, three times each. With no real network the old code mostly keeps up too.
+
+| p99, ms | metadata changes | create, write, close |
+| --- | --- | --- |
+| 17ca631 | 3,076, 121, 92 | 1,257, 167, 157 |
+| c24a40a | 66, 32, 19 | 144, 125, 109 |
+
 **Not built:** growing a lease across the gap between two names of one mount. Each worker of this
 benchmark starts its names with its own prefix, so that would remove nearly every round trip here,
 and few where names are hashes.
