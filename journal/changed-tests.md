@@ -25,3 +25,5 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | `Jam` lasts its duration before the final checks begin (ea78b5d) | **As strict.** Those checks assume that all faults are over. Both earlier plans are still judged. |
 | `fleet` copies its volumes, and resumes a crashed one next; `micro idle` has 25 mounts | **Its checks are stricter, and its figures not comparable with earlier ones.** Every file is still verified, files saved before a crash now really are, and a lapse fails the run. Copies are all alike, so it no longer shows imports under a storm. |
 | The SeaweedFS rig gained a key that may only read | **No test changed.** The three tests of visitors had failed there for want of that key, and now run as they do on the local store. |
+| The testbed's `STOP` waits until a thread has stopped | **No test changed.** One had failed on a starved machine because the daemon was still running after the signal; it saw a whole call, not a torn one. The wait makes true what the tests assumed. |
+| `busy` gained a cut as an event, and rows for each host | **The load is unchanged.** A mount that is cut off is excused as one that is paused was. |
