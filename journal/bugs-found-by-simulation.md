@@ -109,7 +109,8 @@ two seconds after the last. It now says so only just after a renewal.
 
 **Mounts with stuck kernels passed the office round** (1 in 2,000, once that was a random fault). None
 could join even itself, and a healthy mount waited until it failed. A mount that is waiting for its
-kernel to forget no longer takes over.
+kernel to forget no longer takes over. **Still open** (seed 117648): one that has yet to try to join
+does not know that it is stuck, so two stuck stewards in a row stalled a third mount for 15.06 s.
 
 ## Visitors
 
@@ -148,6 +149,9 @@ in the meantime. The close waited for the announcement of the file's last batch 
 
 ## Mistakes in the simulator itself
 
+- Plans drift. After a day's changes to the protocol, five of them passed with their fix or rule taken
+  out, because other fixes now got there first. Four became scripts; the fifth fix has a second
+  guard, and `sabotage.sh` removes both.
 - The model kernel cached an answer that had been withdrawn while it was being returned, which the
   real adapter prevents with a ticket. That made 8% of the first thousand seeds fail.
 - The bound on stored bytes was twice the live bytes plus 64 KiB for everything, which a volume of

@@ -27,3 +27,4 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | The SeaweedFS rig gained a key that may only read | **No test changed.** The three tests of visitors had failed there for want of that key, and now run as they do on the local store. |
 | The testbed's `STOP` waits until a thread has stopped | **No test changed.** One had failed on a starved machine because the daemon was still running after the signal; it saw a whole call, not a torn one. The wait makes true what the tests assumed. |
 | `busy` gained a cut as an event, and rows for each host | **The load is unchanged.** A mount that is cut off is excused as one that is paused was. |
+| Three new scenarios: a steward whose own mount is stuck, a leaver that is cut off, and a successor that is cut off, whose assertion was rewritten to count only that successor's seals | **Strict enough.** The last two do not show from the log that they reach their moment, so we took each of the three fixes out, and each test failed. `sabotage.sh` now does that. Seals by the next steward are of the mount that was cut off, and every judge still applies. |
