@@ -105,7 +105,7 @@ without "fix for the locks of strays" coordination 's/!is_member && self.roster.
 without "fix for wars of succession" coordination 's/age.min(now - followed)/age.max(now - followed)/'
 without "fix for idle mounts" coordination 's/else { is_heard }/else { is_heard | true }/'
 without "fix for a steward that stopped again" coordination 's/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
-without "fix for stuck successors" coordination 's/.filter(|_| state.forgettings == 0)//'
+without "fix for stuck successors" coordination 's/.filter(|_| !is_forgetting)//'
 without "fix for a stuck steward" coordination 's/self.host_is_stuck() &&/self.host_is_stuck() \& false \&\&/'
 without "fix for a leaver that is cut off" coordination 's/=> LEAVER_DEFERENCE/=> LEAVER_DEFERENCE * 0/;s/now - at < MENDING/now - at < MENDING * 0/'
 without "fix for a successor that is cut off" coordination 's/self.is_live()\n *&& (self.has_refused/self.is_live() \&\& self.standing != Standing::Joined \&\& (self.has_refused/'
