@@ -109,8 +109,11 @@ two seconds after the last. It now says so only just after a renewal.
 
 **Mounts with stuck kernels passed the office round** (1 in 2,000, once that was a random fault). None
 could join even itself, and a healthy mount waited until it failed. A mount that is waiting for its
-kernel to forget no longer takes over. **Still open** (seed 117648): one that has yet to try to join
-does not know that it is stuck, so two stuck stewards in a row stalled a third mount for 15.06 s.
+kernel to forget no longer takes over. Three seeds in 100,000 then showed stalls of 11 to 15 s behind
+successors that had yet to find out that they were stuck. So a mount that is sitting on a recall does
+not take over either, and a steward gives its own mount three seconds to join, not five. **Still
+open** (1 in 100,000; seed 103942, which passed before that change): a stuck steward stands aside
+only once, so if nobody can take over just then, later newcomers fail to mount.
 
 ## Visitors
 

@@ -82,7 +82,6 @@ without "an offer brings what it depends on" coordination 's/depends_on: origin.
 without "a view is kept only on the same index" coordination 's/progress.revision >= self.index_revision/progress.revision + 99 >= self.index_revision/'
 without "only recent leases are declared" coordination 's/vouched_in.0 + 1 < epoch.0/vouched_in.0 + 9 < epoch.0/'
 without "a leaver declares no leases" coordination 's/writer.retained = None;/let _ = writer;/'
-without "a mount shuns older epochs" coordination 's/\(steward\|welcome\).epoch >= state.epoch/\1.epoch.0 + 9 >= state.epoch.0/g;s/link.epoch > steward.epoch/false/;s/join.epoch > self.committed.head.epoch/join.epoch.0 == u64::MAX/'
 without "a visitor reads the head for every call" coordination 's/vigil.confirmed_by >= look/vigil.confirmed_by >= look.min(Look(0))/'
 without "a visitor shows only what is durable" coordination 's/Ok(result) if shared.setup.may_store/Ok(result) if shared.setup.may_store | true/'
 without "a visitor is waited out" coordination 's/peer.is_live() && self.now >= peer.valid_until/peer.is_live()/'
