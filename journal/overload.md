@@ -57,7 +57,13 @@ use is the *quickest* of the last three requests: a straggler cannot move it, an
 **It can still collapse.** With half of that link, so only 1.6 times the demand, and a run of 90 s, the
 same cut failed 193 of 415 resumes and 623 mounts lapsed. The full-size throttled run, before 19b7e74,
 collapsed too, when its limit was lifted and a minute's backlog arrived at once: up to 1,700 mounts on
-four cores. No answer was wrong. We suspect connections, having seen a machine run out of ports. A
-request for the head that times out is abandoned with its connection, and is resent at a fixed pace.
+four cores. So did the end of the first storm at c24a40a, when ten cold readers joined it. No answer was
+wrong. Connections are what sustain it: that store ran out of file descriptors, and machines ran out of
+ports. Nothing bounds a mount's foreground requests, and a request for the head that times out is abandoned with its connection, and is resent at a fixed pace.
 That pace is part of how takeovers are timed, so we have left it. A platform should admit resumes no
 faster than they finish.
+
+**A waiting mount can give up too soon.** `read_patiently` allows two minutes only if the last 503 is
+under a second old, and otherwise four seconds from its start. So one read that times out fails a mount
+that has been queueing. A last throttled run, at c24a40a, lost 130 of 587 resumes, the first of them in
+that way. The four seconds should count from the last 503.
