@@ -111,9 +111,10 @@ two seconds after the last. It now says so only just after a renewal.
 could join even itself, and a healthy mount waited until it failed. A mount that is waiting for its
 kernel to forget no longer takes over. Three seeds in 100,000 then showed stalls of 11 to 15 s behind
 successors that had yet to find out that they were stuck. So a mount that is sitting on a recall does
-not take over either, and a steward gives its own mount three seconds to join, not five. **Still
-open** (1 in 100,000; seed 103942, which passed before that change): a stuck steward stands aside
-only once, so if nobody can take over just then, later newcomers fail to mount.
+not take over either, and a steward gives its own mount three seconds to join, not five. That
+broke a seed which had passed (103942): a stuck steward stood aside only once, so if nobody could take
+over just then, later newcomers failed to mount. It now stands aside again and again. These last
+three changes are shown only by those seeds, and have no scripts of their own.
 
 ## Visitors
 
