@@ -67,3 +67,9 @@ faster than they finish.
 under a second old, and otherwise four seconds from its start. So one read that times out fails a mount
 that has been queueing. A last throttled run, at c24a40a, lost 130 of 587 resumes, the first of them in
 that way. The four seconds should count from the last 503.
+
+**A takeover can seal healthy writers.** In the same test on an overloaded machine, the busy workspace's
+steward was replaced 40 s into the throttling. Closes were taking several seconds by then, a writer must
+store its commits before it joins, and it is given three. Seven of ten were sealed, and lapsed. The new
+steward should go on waiting for a writer that has answered its summons, for as long as the store is
+throttling. That changes when a writer is sealed, so it needs the simulator first.
