@@ -28,3 +28,7 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | The testbed's `STOP` waits until a thread has stopped | **No test changed.** One had failed on a starved machine because the daemon was still running after the signal; it saw a whole call, not a torn one. The wait makes true what the tests assumed. |
 | `busy` gained a cut as an event, and rows for each host | **The load is unchanged.** A mount that is cut off is excused as one that is paused was. |
 | Three new scenarios: a steward whose own mount is stuck, a leaver that is cut off, and a successor that is cut off, whose assertion was rewritten to count only that successor's seals | **Strict enough.** The last two do not show from the log that they reach their moment, so we took each of the three fixes out, and each test failed. `sabotage.sh` now does that. Seals by the next steward are of the mount that was cut off, and every judge still applies. |
+| The history checker's programs use paths relative to their mount | **As strict.** After a mount was detached, its old path led to the local disk, which was judged as Tarn. |
+| It records a rename's `ENOENT` as a failure when the target's directory is gone (8939943) | **As strict.** A failure still needs a fault to excuse it. It only stops being read as "the source is absent". |
+| Its visitors finish before the last writers are killed (f21be6b) | **No rule changed.** A visitor with no writer left waits and fails, as documented, so the rig's own ending was a fault that it had not recorded. |
+| It allows zeros in the rest of a page that is cut (48b1fc1) | **Looser than its first version, which had never fired.** A read that overlaps no change must still match exactly. |
