@@ -24,7 +24,6 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | A steward that hears everybody but is not heard is excused from the check on lone cuts (ea78b5d) | **Stricter than the day before**, when every cut was excused; this narrows a new check. Over TCP such a steward soon hears nothing either, and the history checker makes that cut on real sockets. Its answers and its data are still judged. |
 | `Jam` lasts its duration before the final checks begin (ea78b5d) | **As strict.** Those checks assume that all faults are over. Both earlier plans are still judged. |
 | `fleet` copies its volumes, and resumes a crashed one next; `micro idle` has 25 mounts | **Its checks are stricter, and its figures not comparable with earlier ones.** Every file is still verified, files saved before a crash now really are, and a lapse fails the run. Copies are all alike, so it no longer shows imports under a storm. |
-| The history checker's other corrections: visitors finish before the last kills, and the zeros above are excused | **Not yet reviewed by anybody else.** [Its journal](history-checker.md#where-it-was-wrong) has the reasons. All five sabotaged builds are still caught. |
 | The SeaweedFS rig gained a key that may only read | **No test changed.** The three tests of visitors had failed there for want of that key, and now run as they do on the local store. |
 | The testbed's `STOP` waits until a thread has stopped | **No test changed.** One had failed on a starved machine because the daemon was still running after the signal; it saw a whole call, not a torn one. The wait makes true what the tests assumed. |
 | `busy` gained a cut as an event, and rows for each host | **The load is unchanged.** A mount that is cut off is excused as one that is paused was. |
