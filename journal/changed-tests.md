@@ -32,3 +32,4 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | It records a rename's `ENOENT` as a failure when the target's directory is gone (8939943) | **As strict.** A failure still needs a fault to excuse it. It only stops being read as "the source is absent". |
 | Its visitors finish before the last writers are killed (f21be6b) | **No rule changed.** A visitor with no writer left waits and fails, as documented, so the rig's own ending was a fault that it had not recorded. |
 | It allows zeros in the rest of a page that is cut (48b1fc1) | **Looser than its first version, which had never fired.** A read that overlaps no change must still match exactly. |
+| The first sabotage is now run against `blackouts`, after `kills` missed it once on a starved machine (8939943) | **Stricter.** `kills` is unchanged and still runs. The new scenario kills mounts while the store is silent, so a PUT that close did not wait for can never land. |
