@@ -116,7 +116,9 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     for &load in &options.load {
         for &target in &testbed.targets {
             let what = format!("{} at {load} times the load", target.name());
-            eprintln!("{what}");
+            if testbed.crew.leads() {
+                eprintln!("{what}");
+            }
             run_once(testbed, options, target, load, &mut hosts).context(what)?;
         }
     }

@@ -4,6 +4,7 @@
 mod busy;
 mod commit_point;
 mod crew;
+mod delay;
 mod figures;
 mod files;
 mod fleet;
@@ -51,6 +52,9 @@ enum Benchmark {
         /// Where to write it. It must not exist yet.
         directory: std::path::PathBuf,
     },
+    /// Delay the packets that are routed through a TUN device, for scripts/bench-hosts.sh.
+    #[command(hide = true)]
+    Delay(delay::Options),
 }
 
 fn main() -> ExitCode {
@@ -74,6 +78,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
+        Benchmark::Delay(options) => delay::run(&options),
     }
 }
 
