@@ -56,7 +56,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
-| [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the head while it is alone. |
+| [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
 

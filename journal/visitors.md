@@ -32,5 +32,34 @@ durable, and is [worked out again](bugs-found-by-simulation.md#visitors) otherwi
 then saw that none is needed: the steward stops renewing them, waits out their three seconds and
 closes the volume.
 
-**Left out.** A visitor does not read the lanes of a crashed volume. It could not seal them, so each
-operation would have to list every lane twice to know that it had a consistent end.
+## A crashed volume
+
+At first a visitor refused one, and gave `EIO` if the last writer died under it, since it cannot seal
+a lane and so cannot know where one ends. But it need not know. The gap-free prefix of a listed lane
+is durable whether its writer is dead or not, and `export` already read lanes that way, so the two now
+share `upkeep/src/tails.rs`. A look lists the lanes until it finds nothing new, and then counts only if
+the head is unchanged. A paused volume is the case with no lanes. No clock is involved, and a zombie's
+late PUT is simply found by the next look.
+
+A clock does decide *when* to stop waiting for the steward, because the store does not show a rename
+that nobody has synced. After four seconds of a still head, no writer has validity and each has had
+its second to store what it did.
+
+Once the head has stood for a whole lease, no writer can acknowledge anything, so the lanes need not be
+listed again. We left that out: it would make freshness rest on one more clock, to speed up a state
+that one `tarn gc` ends.
+
+**The model found a batch that could be shown and then lost.** A mount asks to leave, a grant crosses
+that message and hands it a batch to carry, and it stores the batch in a slot beyond where the steward
+has just ended its lane. A visitor reads it there; then the head records the end, and the steward dies
+with the only other copy. We had suspected it, and the search gave it in 15 steps. A mount that has
+asked to leave now carries nothing more.
+
+The simulator's judge of answers had one tree for all, in which a change appears when it is made. A
+visitor that reads lanes may rightly lack a change that a stalled writer stores later. So it logs how
+far it has read each writer, and the judge checks that all of that survives, that it has all that was
+acknowledged, and that its answers are those of exactly these batches.
+
+**Still open.** Nothing keeps a file for a visitor that opened it with no steward. Polling the head
+while it has files open would only narrow that, since a writer can come, delete, sweep and go between
+two polls, and an idle visitor would no longer be free.

@@ -83,6 +83,8 @@ without "a view is kept only on the same index" coordination 's/progress.revisio
 without "only recent leases are declared" coordination 's/vouched_in.0 + 1 < epoch.0/vouched_in.0 + 9 < epoch.0/'
 without "a leaver declares no leases" coordination 's/writer.retained = None;/let _ = writer;/'
 without "a visitor reads the head for every call" coordination 's/vigil.confirmed_by >= look/vigil.confirmed_by >= look.min(Look(0))/'
+without "a visitor reads the lanes" coordination 's/tails.catch_up(&self.setup.store).await.map_err(|error| error.to_string())?;//'
+without "a visitor reads the lanes for every call" upkeep 's/self.beyond.as_ref() == Some(&slots)/self.beyond.is_some()/'
 without "a visitor shows only what is durable" coordination 's/Ok(result) if shared.setup.may_store/Ok(result) if shared.setup.may_store | true/'
 without "a visitor is waited out" coordination 's/peer.is_live() && self.now >= peer.valid_until/peer.is_live()/'
 
@@ -99,7 +101,6 @@ without "fix for a deposed sealer" coordination 's/while self.host.now() >= \*se
 without "fix for latent seals" coordination 's/self.probe_lane(state);//'
 without "fix for previews under a carried change" coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for kept names" coordination 's/_ => Holders::default().raised(seat, \*mode)/_ => holders.raised(seat, *mode)/'
-without "fix for impatient visitors" coordination 's/> LEASE_AGE_HIGH + takeover/> LEASE_AGE_HIGH * 0/'
 without "fix for the locks of strays" coordination 's/!is_member && self.roster.has_strays/false/'
 without "fix for wars of succession" coordination 's/age.min(now - followed)/age.max(now - followed)/'
 without "fix for idle mounts" coordination 's/else { is_heard }/else { is_heard | true }/'

@@ -31,9 +31,6 @@ pub enum MountError {
         /// The other's.
         theirs: u32,
     },
-    /// Only a mount that may write can end the lanes that a crash left open.
-    #[error("its last mounts crashed, and these keys may not write, so they cannot recover it")]
-    Unrecovered,
     /// A lane that a crashed mount left cannot be read, or no seat came free.
     #[error("{0}")]
     Stuck(String),

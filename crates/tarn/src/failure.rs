@@ -89,7 +89,6 @@ impl From<MountError> for Failure {
             MountError::NoVolume => "Check the URL, or make a volume there with `tarn create`.",
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
-            MountError::Unrecovered => "Run `tarn gc` on it once, with keys that may write.",
             MountError::OtherProtocol { .. } => {
                 "Use the same version of Tarn as the other mounts, or unmount them first."
             }

@@ -5,6 +5,7 @@
 //! A *fold* puts recent batches on top of the index, at a cost that follows their size. A *sweep*
 //! rewrites the whole index without what is dead, and is due only once enough has changed to pay
 //! for that. It starts with a *survey*, so that the steward can ask the mounts about orphans.
+//! Those who cannot fold read the *tails* of the lanes instead.
 
 mod chunk;
 mod fold;
@@ -15,6 +16,7 @@ mod output;
 mod policy;
 mod survey;
 mod sweep;
+mod tails;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +31,7 @@ pub use leaks::find_leaks;
 pub use output::{Destination, Output};
 pub use survey::Survey;
 pub use sweep::Swept;
+pub use tails::{Flaw, Tails};
 
 /// Why a pass was abandoned. What it had uploaded is left for a later sweep.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -50,8 +50,7 @@ pub async fn export(
     let (mut attempts, mut stash) = (Attempts::default(), Stash::new(target, host.random()));
     loop {
         let snapshot = Snapshot::take(&host, &store).await?;
-        let mut exported =
-            Exported { problems: snapshot.tails.problems.clone(), ..Exported::default() };
+        let mut exported = Exported { problems: snapshot.problems(), ..Exported::default() };
         let inodes = match linked_inodes(&snapshot, &mut exported.problems).await {
             Ok(inodes) => inodes,
             Err(error) => {

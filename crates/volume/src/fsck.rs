@@ -54,8 +54,8 @@ pub async fn fsck(host: HostRef, store: Store, depth: Depth) -> Result<Report, V
     loop {
         let snapshot = Snapshot::take(&host, &store).await?;
         let mut report = Report {
-            problems: snapshot.tails.problems.clone(),
-            unfolded_batches: snapshot.tails.batches.len() as u64,
+            problems: snapshot.problems(),
+            unfolded_batches: snapshot.tails.batches().count() as u64,
             ..Report::default()
         };
         match check_index(&snapshot, &mut report).await {

@@ -7,7 +7,6 @@ mod export;
 mod fsck;
 mod import;
 mod inode;
-mod lanes;
 mod last_seal;
 mod problem;
 mod snapshot;

@@ -2,6 +2,7 @@
 
 use tarn_chunks::ReadError;
 use tarn_format::{BatchId, Damaged, Ino, Key, ObjectId};
+use tarn_upkeep::Flaw;
 
 use crate::VolumeError;
 
@@ -26,6 +27,16 @@ pub enum Problem {
     /// An inode is at odds with itself or with the tree.
     #[error("inode {0} {1}")]
     Inode(Ino, String),
+}
+
+impl From<Flaw> for Problem {
+    fn from(flaw: Flaw) -> Self {
+        match flaw {
+            Flaw::Missing(object) => Self::Missing(object),
+            Flaw::Damaged(object, why) => Self::Damaged(object, why),
+            Flaw::Skipped(batch) => Self::Skipped(batch),
+        }
+    }
 }
 
 impl Problem {

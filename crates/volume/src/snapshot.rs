@@ -12,9 +12,9 @@ use tarn_format::{ChunkId, Damaged, Head, Identity, ObjectId, Place, VolumeId, f
 use tarn_host::HostRef;
 use tarn_index::Merge;
 use tarn_store::{Object, Store, StoreError};
+use tarn_upkeep::Tails;
 
 use crate::inode::Inodes;
-use crate::lanes::Tails;
 use crate::{Problem, VolumeError};
 
 /// A wrong address should be reported while the person who typed it is still looking.
@@ -32,7 +32,8 @@ impl Snapshot {
     pub(crate) async fn take(host: &HostRef, store: &Store) -> Result<Self, VolumeError> {
         let mut head = current_head(store).await?;
         for _ in 0..ATTEMPTS_MAX {
-            let tails = Tails::read(store, &head).await?;
+            let mut tails = Tails::of(&head);
+            tails.catch_up(store).await?;
             let later = current_head(store).await?;
             if tails.are_whole(&head, &later) {
                 let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
@@ -42,6 +43,11 @@ impl Snapshot {
             head = later;
         }
         Err(VolumeError::Busy)
+    }
+
+    /// What is wrong with the lanes.
+    pub(crate) fn problems(&self) -> Vec<Problem> {
+        self.tails.flaws().map(Problem::from).collect()
     }
 
     /// The checked content of a chunk.
@@ -56,7 +62,7 @@ impl Snapshot {
     /// Every inode, in order of number.
     pub(crate) async fn inodes(&self) -> Result<Inodes, ReadError> {
         let mut changes = BTreeMap::new();
-        for durable in &self.tails.batches {
+        for durable in self.tails.batches() {
             changes.extend(durable.changes());
         }
         Inodes::new(Merge::open(&self.reader, &self.head.manifest.runs, changes).await?).await

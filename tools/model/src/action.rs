@@ -19,7 +19,6 @@ pub(crate) enum Action {
     Join { mount: MountId, steward: MountId },
     AbandonJoin { mount: MountId, steward: MountId },
     Leave { mount: MountId },
-    KeepVigil { mount: MountId },
     TakeOver { mount: MountId },
     TakeOverUnawares { mount: MountId },
 
@@ -31,6 +30,9 @@ pub(crate) enum Action {
     Swap { steward: MountId },
     LearnOfSwap { steward: MountId },
     CloseVolume { steward: MountId },
+
+    BeginLook,
+    LookAtLane { lane: MountId },
 
     DeliverToSteward { from: MountId },
     DeliverToMount { to: MountId },
@@ -48,6 +50,10 @@ impl World {
         }
         for steward in self.stewards.iter().flatten() {
             self.allow_stewardship(steward, &mut allow);
+        }
+        allow(self.left.looks > 0 && self.vigil.look.is_none(), Action::BeginLook);
+        for lane in 0..MOUNTS_MAX {
+            allow(self.vigil.look.is_some_and(|it| it.unread[lane]), Action::LookAtLane { lane });
         }
         for (mount, link) in self.env.links.iter().enumerate() {
             if let Some(link) = link {
@@ -119,10 +125,7 @@ impl World {
                 None => allow(true, Action::Leave { mount }),
             }
         }
-        if state.is_visitor {
-            let is_closed = env.store.head.is_closed() || !env.obeys(Rule::KeepVigilOnlyIfClosed);
-            allow(is_closed && state.session.is_none(), Action::KeepVigil { mount });
-        } else if left.takeovers > 0 {
+        if left.takeovers > 0 && !state.is_visitor {
             let is_listed = state.stage != Stage::Registering && env.store.head.is_live(mount);
             allow(is_listed || state.stage == Stage::New, Action::TakeOver { mount });
             allow(is_listed && left.unaware_takeovers, Action::TakeOverUnawares { mount });

@@ -20,6 +20,7 @@ mod rule;
 mod scenario;
 mod steward;
 mod store;
+mod vigil;
 mod world;
 
 pub use check::{Counterexample, Outcome, check};

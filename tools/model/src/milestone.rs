@@ -49,8 +49,8 @@ pub enum Milestone {
     LeaseOutlivesSteward,
     /// A visitor is showing a batch that is not yet durable.
     VisitorCarries,
-    /// A visitor is showing an acknowledged batch with no steward.
-    VigilOverWrites,
+    /// A visitor is showing a batch that it found in a lane, with no steward.
+    VigilOverLanes,
 }
 
 impl Milestone {
@@ -137,8 +137,8 @@ impl Milestone {
             Self::VisitorCarries => {
                 mount.is_visitor && mount.serving().is_some() && !mount.outbox.is_empty()
             }
-            Self::VigilOverWrites => {
-                mount.vigil.is_some_and(|index| index.batches.overlaps(history.acknowledged))
+            Self::VigilOverLanes => {
+                world.vigil.answer.is_some_and(|(image, _)| image.batches != head.index.batches)
             }
             Self::AbandonedJoinLurks => {
                 is_writing && world.abandoned_join.as_ref().is_some_and(|it| it.join.writer == id)

@@ -19,8 +19,6 @@ pub(crate) struct Mount {
     pub(crate) session: Option<Session>,
     /// What it held when its last link ended.
     retained: Retained,
-    /// The index from which a visitor answers while it has no steward.
-    pub(crate) vigil: Option<Image>,
     stamp: u8,
     /// What it has made or carries, and does not know to be durable.
     pub(crate) outbox: Batches,
@@ -196,6 +194,7 @@ impl Mount {
                 session.grants_seen += 1;
                 session.leases[key] = session.leases[key].max(mode);
             }
+            ToMount::Carry(_) if self.refuses_to_carry(env) => {}
             ToMount::Carry(id) => {
                 let news = Batches::only(id) - self.session().view.batches;
                 self.outbox |= news;
@@ -209,6 +208,11 @@ impl Mount {
                 self.note_durable(env, batches);
             }
         }
+    }
+
+    fn refuses_to_carry(&self, env: &Environment) -> bool {
+        let is_guest = env.links[self.id].as_ref().is_some_and(|link| link.host != self.id);
+        self.stage == Stage::Leaving && is_guest && env.obeys(Rule::CarryNothingAfterLeaving)
     }
 
     /// In the code it is the steward that compares the indexes, and it sends only what is needed.

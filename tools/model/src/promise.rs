@@ -26,11 +26,11 @@ impl Promise {
     pub(crate) fn holds_in(self, world: &World) -> bool {
         let (env, history) = (&world.env, &world.env.history);
         let mut serving = world.mounts.iter().filter_map(|mount| mount.serving());
-        let mut vigils = world.mounts.iter().filter_map(|mount| mount.vigil);
+        let glimpse = world.vigil.answer;
         match self {
             Self::Durable => recovered(world).batches.includes(history.acknowledged),
             Self::Fresh => {
-                vigils.all(|index| index.batches.includes(history.acknowledged))
+                glimpse.is_none_or(|(image, owed)| image.batches.includes(owed))
                     && serving.all(|session| {
                         let unseen = history.acknowledged - session.view.batches;
                         let mut leased =
@@ -41,6 +41,7 @@ impl Promise {
             Self::Ordered => {
                 let mut stewards = world.stewards.iter().flatten();
                 !recovered(world).is_garbled
+                    && glimpse.is_none_or(|(image, _)| !image.is_garbled)
                     && serving.all(|session| !session.view.is_garbled)
                     && stewards.all(|it| it.is_deposed(env) || !it.published.is_garbled)
             }

@@ -11,6 +11,8 @@ pub enum Rule {
     KeepSeals,
     /// A mount that leaves gets no seal, so even the batches that it carries must be durable first.
     StoreCarriedBeforeLeaving,
+    /// It then takes no more, since a visitor might find them beyond the end of its lane.
+    CarryNothingAfterLeaving,
 
     /// The head is replaced only by compare-and-swap.
     SwapConditionally,
@@ -61,10 +63,14 @@ pub enum Rule {
     VisitorsDeclareNothing,
     /// A steward that is leaving ends a visitor only once its validity has run out.
     WaitOutVisitors,
-    /// A visitor answers from the index alone only if the head says that the volume is closed.
-    KeepVigilOnlyIfClosed,
-    /// It then reads the head again for every call.
-    LookAtHeadForEveryCall,
+    /// A visitor with no steward looks at the store again for every call.
+    LookForEveryCall,
+    /// It reads the lanes that the head lists.
+    LookAtLanes,
+    /// It reads them all again for as long as it finds more.
+    LookUntilNothingIsNew,
+    /// The look counts only if the head is then found unchanged.
+    LookAtHeadLast,
 
     /// A steward gives no validity beyond its own authority.
     GiveValidityWithinAuthority,

@@ -31,6 +31,8 @@ pub struct Bounds {
     pub leaves: u8,
     /// Links that break though their steward has not been replaced.
     pub breaks: u8,
+    /// Looks at the store by a visitor that has no steward, and is not one of the mounts.
+    pub looks: u8,
     /// Joins that arrive after their mount has given up on them.
     pub abandoned_joins: u8,
     /// With one, a PUT lands as it is sent, though its writer still learns of that later.
@@ -80,6 +82,7 @@ impl Bounds {
             }
             Action::Disconnect { .. } => &mut self.breaks,
             Action::AbandonJoin { .. } => &mut self.abandoned_joins,
+            Action::BeginLook => &mut self.looks,
             _ => return,
         } -= 1;
     }
@@ -99,6 +102,7 @@ const CALM: Bounds = Bounds {
     folds: 0,
     leaves: 0,
     breaks: 0,
+    looks: 0,
     abandoned_joins: 0,
     puts_in_flight: 1,
     slow_links: [false; MOUNTS_MAX],
@@ -265,22 +269,34 @@ pub static SCENARIOS: &[Scenario] = &[
         },
         milestones: &[VisitorCarries],
     },
-    // It reads a volume that is closed, opened and written.
+    // It reads the store alone, while the volume is closed, opened, written and folded.
     Scenario {
         name: "vigil",
         is_large: false,
         bounds: Bounds {
-            mounts: 3,
-            newcomers: 2,
-            visitor: Some(2),
+            newcomers: 1,
+            looks: 1,
             writes: 1,
             takeovers: 1,
             folds: 1,
             leaves: 2,
-            shared_leases: true,
             ..CALM
         },
-        milestones: &[VigilOverWrites, VolumeReopened],
+        milestones: &[VigilOverLanes, VolumeReopened],
+    },
+    // The writers that it took for dead carry on, and one is sealed or takes over.
+    Scenario {
+        name: "wake",
+        is_large: false,
+        bounds: Bounds { looks: 1, seals: 1, takeovers: 1, ..CALM },
+        milestones: &[VigilOverLanes, BuiltOnCarriedBatch],
+    },
+    // It reads the lane of a mount that is leaving.
+    Scenario {
+        name: "last-look",
+        is_large: false,
+        bounds: Bounds { looks: 1, leaves: 1, puts_in_flight: 2, slow_links: SECOND, ..CALM },
+        milestones: &[VigilOverLanes, SegmentAfterLeaving],
     },
     // One of each kind of fault, between two mounts.
     Scenario {

@@ -68,20 +68,20 @@ impl Store {
 
     /// What a steward would find in the listed lanes if every mount died now.
     pub(crate) fn unfolded(&self) -> Batches {
-        let in_lane = |(member, lane): (&Option<Member>, &Lane)| {
-            let Member { folded_slots, end } = (*member)?;
-            let count = end.map_or(Slot::MAX, |end| end.slots - folded_slots);
-            Some(lane.read(folded_slots).take(count.into()).collect::<Batches>())
+        (0..MOUNTS_MAX).map(|lane| self.tail(&self.head, lane)).collect()
+    }
+
+    /// What `lane` now holds that `head` has not folded.
+    pub(crate) fn tail(&self, head: &Head, lane: MountId) -> Batches {
+        let Some(Member { folded_slots, end }) = head.members[lane] else {
+            return Batches::default();
         };
-        self.head.members.iter().zip(&self.lanes).filter_map(in_lane).collect()
+        let count = end.map_or(Slot::MAX, |end| end.slots - folded_slots);
+        self.lanes[lane].read(folded_slots).take(count.into()).collect()
     }
 }
 
 impl Head {
-    pub(crate) fn is_closed(&self) -> bool {
-        self.members == [None; MOUNTS_MAX]
-    }
-
     pub(crate) fn is_live(&self, writer: MountId) -> bool {
         self.members[writer].is_some_and(|member| member.end.is_none())
     }

@@ -10,6 +10,7 @@ use crate::mount::{Mount, Stage};
 use crate::network::{AbandonedJoin, Link, ToMount, ToSteward};
 use crate::steward::Steward;
 use crate::store::Member;
+use crate::vigil::Vigil;
 use crate::{Bounds, MOUNTS_MAX, MountId, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,6 +18,7 @@ pub(crate) struct World {
     pub(crate) mounts: [Mount; MOUNTS_MAX],
     /// By host.
     pub(crate) stewards: [Option<Steward>; MOUNTS_MAX],
+    pub(crate) vigil: Vigil,
     pub(crate) env: Environment,
     pub(crate) abandoned_join: Option<AbandonedJoin>,
     /// What is left of the bounds.
@@ -29,6 +31,7 @@ impl World {
         let mut world = Self {
             mounts: std::array::from_fn(|id| Mount::new(id, bounds.visitor == Some(id))),
             stewards: Default::default(),
+            vigil: Vigil::default(),
             env: Environment::default(),
             abandoned_join: None,
             left: Bounds { takeovers: 1, slow_links: [false; MOUNTS_MAX], ..bounds },
@@ -45,16 +48,13 @@ impl World {
 
     pub(crate) fn step(&mut self, action: Action) {
         self.left.spend(action, self.is_free(action));
-        if self.env.obeys(Rule::LookAtHeadForEveryCall) {
-            // A call that began before the read may be answered later, but as of this moment.
-            self.mounts.iter_mut().for_each(|mount| mount.vigil = None);
-        }
+        self.vigil.age(&self.env);
         self.perform(action);
         loop {
             self.stewards.iter_mut().flatten().for_each(|steward| steward.advance(&mut self.env));
             match self.prompt_delivery() {
                 Some(delivery) => self.perform(delivery),
-                None => return,
+                None => return self.vigil.abandon_if_doomed(&self.env),
             }
         }
     }
@@ -101,7 +101,6 @@ impl World {
                 mounts[mount].stage = Stage::Leaving;
                 env.tell_steward(mount, ToSteward::Leave);
             }
-            Action::KeepVigil { mount } => mounts[mount].vigil = Some(env.store.head.index),
             Action::TakeOver { mount } => self.take_over(mount),
             Action::TakeOverUnawares { mount } => self.claim_head(mount),
 
@@ -119,6 +118,9 @@ impl World {
                 mounts[steward].stage = Stage::Leaving;
                 self.disconnect(steward);
             }
+
+            Action::BeginLook => self.vigil.begin_look(env),
+            Action::LookAtLane { lane } => self.vigil.read_lane(env, lane),
 
             Action::DeliverToSteward { from } => {
                 let link = env.links[from].as_mut().expect("it has a message");

@@ -1,6 +1,6 @@
 //! The record of the run on this thread: its history, and all that the mounts logged.
 //!
-//! Three of the mounts' log events name batches. They tell the judge which changes to expect to
+//! Some of the mounts' log events name batches. They tell the judge which changes to expect to
 //! survive, which only saves it a search: a wrong hint makes a run fail, never pass.
 
 use std::cell::RefCell;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span;
 
-use crate::history::{Event, Fact, ProcessId};
+use crate::history::{Event, Fact, Glimpse, ProcessId};
 
 /// The process that the simulator's own events belong to.
 pub(crate) const NOBODY: ProcessId = 0;
@@ -37,6 +37,8 @@ pub(crate) struct Chronicle {
     polls: u64,
     /// The batch that took the latest change in this poll.
     last_batch: Option<BatchId>,
+    /// The part of a glimpse that has been logged so far.
+    listed: BTreeMap<WriterId, u64>,
     awaited: Vec<(&'static str, oneshot::Sender<ProcessId>)>,
 }
 
@@ -129,8 +131,13 @@ impl Chronicle {
                 let last = self.published.entry(batch.writer).or_default();
                 return *last = sequence.max(*last);
             }
+            "showing a writer's batches" => return self.listed.extend([(batch.writer, sequence)]),
+            "showing all of the writers before" => {
+                let (listed, next_writer) = (std::mem::take(&mut self.listed), batch.writer);
+                return self.record(process, Fact::Glimpsed(Glimpse { listed, next_writer }));
+            }
             text if text.starts_with("joined the volume") => self.record(process, Fact::Joined),
-            text if text.starts_with("the volume is paused") => {
+            text if text.contains("so every operation will read") => {
                 self.record(process, Fact::Unattended)
             }
             text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),

@@ -3,11 +3,12 @@
 //! A transaction takes effect in the same poll in which its call returns. So on one thread the
 //! order of returns is the only serial order that needs checking, and nothing is searched for.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{BatchId, Ino, Kind, Time};
+use tarn_format::{BatchId, Ino, Kind, Time, WriterId};
 use tarn_fs::{Errno, RenameMode};
 
 /// One run of the daemon. A node that mounts again does so as a new process.
@@ -95,6 +96,15 @@ pub(crate) struct Returned {
     pub(crate) batch: Option<BatchId>,
 }
 
+/// The batches that a visitor has found in the store.
+#[derive(Clone, Debug)]
+pub(crate) struct Glimpse {
+    /// The last of each listed writer.
+    pub(crate) listed: BTreeMap<WriterId, u64>,
+    /// It has all those of the other writers before this one.
+    pub(crate) next_writer: WriterId,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Fact {
     Returned(Returned),
@@ -104,6 +114,8 @@ pub(crate) enum Fact {
     Visiting,
     /// A visitor has found no steward, so nobody knows which files it has open.
     Unattended,
+    /// It is answering from what it found in the store.
+    Glimpsed(Glimpse),
     /// The mount has started from what is durable.
     Joined,
     /// The mount has said that it has lapsed, or has been paused for so long that it must have.

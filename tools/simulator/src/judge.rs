@@ -54,6 +54,20 @@ impl Chronicle {
         visits.map(|event| event.process).collect()
     }
 
+    /// Every change that a close, an fsync or an unmount answered for: where that returned, and
+    /// the change with its own position.
+    fn acknowledgements(&self) -> Vec<(usize, usize, &Returned)> {
+        let (mut pending, mut acknowledged) = (Vec::new(), Vec::new());
+        for (position, life, returned) in self.calls() {
+            pending.extend(returned.batch.map(|_| (life, position, returned)));
+            if let Some(before) = returned.acknowledges() {
+                let covered = pending.extract_if(.., |it| it.0 == life && it.1 < before);
+                acknowledged.extend(covered.map(|(_, made, change)| (position, made, change)));
+            }
+        }
+        acknowledged
+    }
+
     /// Every call with its position, and who made it.
     fn calls(&self) -> impl Iterator<Item = (usize, Life, &Returned)> {
         let mut revivals = BTreeMap::new();

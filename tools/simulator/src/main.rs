@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 16] = [
+const COUNTED: [&str; 17] = [
     "as a Visitor",
     "the volume is paused",
+    "will read the lanes",
     "its mount is leaving",
     "landed in a deleted slot",
     " strikes process",

@@ -89,13 +89,9 @@ async fn end_mounts(world: &Arc<World>) {
     join_all(clients(&writers).iter().map(show_recovery)).await;
     chronicle::record(NOBODY, Fact::Calm);
     join_all(clients(&writers).iter().map(survey)).await;
-    if !clients(&writers).is_empty() {
-        join_all(clients(&visitors).iter().map(survey)).await;
-    }
+    join_all(clients(&visitors).iter().map(survey)).await;
     leave(world, &writers).await;
-    if world.head().await.steward.is_none() {
-        join_all(clients(&visitors).iter().map(survey)).await;
-    }
+    join_all(clients(&visitors).iter().map(survey)).await;
     leave(world, &visitors).await;
 }
 

@@ -32,8 +32,9 @@ impl Mount {
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
         let (batches, feed) = mpsc::unbounded_channel();
         let (runs, changes) = self.shared.with_state(|state| {
-            state.taps.retain(|tap| !tap.batches.is_closed());
+            state.taps.retain(Tap::is_open);
             state.taps.push(Tap { batches, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) });
+            self.shared.progress.notify_waiters();
             (state.view.index.runs(), state.view.unfolded())
         });
         Ok((Merge::open(&self.shared.reader, &runs, changes).await?, Feed(feed)))
@@ -48,6 +49,10 @@ impl Feed {
 }
 
 impl Tap {
+    pub(super) fn is_open(&self) -> bool {
+        !self.batches.is_closed()
+    }
+
     /// False if the feed is over.
     pub(super) fn pass(&self, batches: &[DurableBatch]) -> bool {
         batches.iter().all(|DurableBatch { batch, .. }| {

@@ -221,7 +221,7 @@ impl Drop for Mount {
     fn drop(&mut self) {
         // These own tasks that refer back to the state.
         let mut state = self.shared.state.lock();
-        (state.writer, state.session, state.view.next) = (None, None, None);
+        (state.writer, state.session, state.vigil, state.view.next) = (None, None, None, None);
     }
 }
 

@@ -218,7 +218,7 @@ impl Shared {
     }
 
     /// Waits for something that only a steward can bring about, for as long as there is hope.
-    /// For a visitor, finding at `look` that there is no steward is as good.
+    /// For a visitor, taking `look` at the store is as good.
     async fn wait_for_steward(
         &self,
         look: Look,
@@ -227,8 +227,8 @@ impl Shared {
         // Counting waits, not time, gives a mount that has just woken from a pause a fair chance.
         let mut waits = 0;
         loop {
-            let ready = self
-                .until(|state| (is_ready(state) || self.was_paused_at(state, look)).then_some(()));
+            let ready =
+                self.until(|state| (is_ready(state) || self.has_looked(state, look)).then_some(()));
             if timeout(COMPLAINT, ready).await.is_ok() {
                 return Ok(());
             }

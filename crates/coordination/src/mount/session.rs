@@ -134,6 +134,8 @@ impl Shared {
                 session.recalls.push((recall, claims));
                 self.answer_recalls(state);
             }
+            // Its lane may have ended, so a visitor could find a batch there that is then lost.
+            ToMount::Carry(_) if session.has_asked_to_leave && !session.hosts_steward => {}
             ToMount::Carry(loose) => {
                 if state.view.apply_loose(&loose) {
                     let id = loose.batch.id;

@@ -30,7 +30,7 @@ const VALIDITY_LOW: Duration = Duration::from_millis(1400);
 /// How long the steward has to renew the head for a mount that was idle.
 const WAKING: Duration = Duration::from_millis(400);
 /// A lease this old has missed even an idle steward's renewals.
-pub(super) const LEASE_AGE_HIGH: Duration = Duration::from_secs(10);
+const LEASE_AGE_HIGH: Duration = Duration::from_secs(10);
 
 pub(super) struct State {
     /// The time when the lock was taken.
@@ -38,7 +38,7 @@ pub(super) struct State {
     pub(super) view: View,
     pub(super) writer: Option<Writer>,
     pub(super) session: Option<Session>,
-    /// What a visitor has instead of a session while the volume is paused.
+    /// What a visitor has instead of a session while no steward is at work.
     pub(super) vigil: Option<Vigil>,
     pub(super) last_look: Look,
     /// Rises whenever the link is given up, so that what still comes from an old one is ignored.
@@ -174,10 +174,7 @@ impl State {
 
     /// Whether the steward is giving this mount all that it should.
     pub(super) fn is_served(&self) -> bool {
-        if let Some(vigil) = &self.vigil {
-            return !vigil.is_awaited() && self.taps.is_empty();
-        }
-        let Some(session) = &self.session else { return false };
+        let Some(session) = &self.session else { return self.vigil.is_some() };
         let has_validity =
             session.valid_until - self.now > VALIDITY_LOW || self.now - self.in_use_since < WAKING;
         let has_lease =
@@ -204,9 +201,10 @@ impl Shared {
         }
     }
 
-    /// Gives up the link. What is not durable now goes to this mount's own lane.
+    /// Gives up the link, or the vigil. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
         state.link_number += 1;
+        state.vigil = None;
         if let (Some(session), Some(writer)) = (state.session.take(), &mut state.writer) {
             if self.setup.may_store {
                 writer.retained = Some((session.epoch, session.holdings));

@@ -8,7 +8,7 @@ mod linking;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Epoch, WriterId};
+use tarn_format::{Epoch, Head, WriterId};
 use tarn_host::Moment;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -16,7 +16,6 @@ use tokio::time::sleep;
 use self::linking::Attempt;
 use super::Shared;
 use super::takeover::{self, Sighting, Trouble};
-use super::vigil::Vigil;
 use crate::head::{self, Precedence, Versioned};
 use crate::message::{Sender, Whereabouts};
 use crate::steward::{Applicant, StewardHandle, Succession};
@@ -82,16 +81,11 @@ pub(super) async fn supervise(
     loop {
         let now = supervisor.now();
         supervisor.early.retain(|(arrived, _)| now - *arrived < Timing::PATIENCE);
-        let (is_served, has_left, is_awaited) = supervisor.shared.with_state(|state| {
-            let is_awaited = state.vigil.as_ref().is_some_and(Vigil::is_awaited);
-            (state.is_served(), state.is_leaving && state.writer.is_none(), is_awaited)
-        });
+        let (is_served, has_left) = (supervisor.shared)
+            .with_state(|state| (state.is_served(), state.is_leaving && state.writer.is_none()));
         let must_look = supervisor.steward.is_none() && !is_served && !has_left;
         if !must_look {
             supervisor.trouble = None;
-        }
-        if supervisor.trouble.is_none() && is_awaited {
-            supervisor.look_at = now;
         }
         tokio::select! {
             biased;
@@ -172,10 +166,7 @@ impl Supervisor {
             return;
         }
         // Only a head read after we were welcomed can show that we are no longer listed.
-        let writer = self.shared.with_state(|state| {
-            state.last_look = state.next_look();
-            state.writer_id()
-        });
+        let writer = self.shared.with_state(|state| state.writer_id());
         self.trouble();
         let read = head::read(&self.shared.setup, self.precedence()).await;
         self.take_in(read, writer).await;
@@ -205,15 +196,14 @@ impl Supervisor {
 
     async fn consider(&mut self, sighting: Sighting, writer: Option<WriterId>) {
         let (shared, now) = (self.shared.clone(), self.now());
-        let head = &sighting.current.head;
+        let head = sighting.current.head.clone();
         if let Some(writer) =
             writer.filter(|writer| !head.live_members().any(|member| member.writer == *writer))
         {
             return shared.with_state(|state| shared.evicted(state, writer));
         }
         if !shared.setup.may_store && head.steward.is_none() {
-            (self.link, self.trouble) = (None, None);
-            return shared.with_state(|state| shared.keep_vigil(state, head));
+            return self.begin_vigil(&head);
         }
         let steward = head
             .steward
@@ -222,7 +212,6 @@ impl Supervisor {
         let trouble = self.trouble();
         let grounds = shared.with_state(|state| {
             state.epoch = state.epoch.max(sighting.current.head.epoch);
-            state.vigil = None;
             trouble.note(sighting, state);
             takeover::grounds(trouble, state, &shared.setup.network.address())
         });
@@ -231,15 +220,18 @@ impl Supervisor {
             (Some(succession), _) if shared.setup.may_store => {
                 self.replace_sighted(succession).await
             }
-            (Some(_), _) if self.is_mounting() && self.trouble().nobody_took_over(now) => {
-                self.fail(MountError::Unrecovered)
-            }
+            (Some(_), _) if self.trouble().nobody_took_over(now) => self.begin_vigil(&head),
             (None, Some(steward)) if is_unreachable && self.is_mounting() => {
                 self.fail(MountError::StewardUnreachable(steward.address));
             }
             (_, Some(steward)) if self.should_dial(&steward) => self.dial(steward),
             _ => {}
         }
+    }
+
+    fn begin_vigil(&mut self, head: &Head) {
+        (self.link, self.look_at) = (None, self.now());
+        self.shared.with_state(|state| self.shared.begin_vigil(state, head));
     }
 
     /// Fails the mount if it is still starting. Later there is nothing for it but to keep trying.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tarn_format::{Epoch, Head, Steward, WriterId};
 use tarn_host::Moment;
 
-use super::state::{LEASE_AGE_HIGH, State};
+use super::state::State;
 use crate::Timing;
 use crate::head::Versioned;
 use crate::steward::{Succession, enrol};
@@ -113,15 +113,11 @@ impl Trouble {
             && waited > patience
     }
 
-    /// For a visitor, which has grounds to take over but cannot: whether any writer would have.
-    /// An idle one is the last to notice.
+    /// For a visitor, which has grounds to take over but cannot: whether by now every writer has
+    /// run out of validity, and stored what it did with that.
     pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
-        let takeover = Timing::PATIENCE + Timing::RENEWAL;
-        let has_stood = |seen: &Sighting| {
-            (now - seen.first_seen).max(seen.age(now)) > LEASE_AGE_HIGH + takeover
-        };
-        self.sighting.as_ref().is_some_and(has_stood)
-            && self.store_failed_at.is_none_or(|failed_at| now - failed_at > takeover)
+        let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
+        self.sighting.as_ref().is_some_and(|seen| stood(seen) > Timing::VALIDITY + Timing::FLUSH)
     }
 
     /// One renewal proves nothing: a steward may die with a swap on its way.

@@ -1,93 +1,164 @@
-//! Reading a paused volume with keys that cannot write.
+//! Reading a volume that has no working steward, with keys that cannot write.
 //!
-//! Such a *visitor* cannot become steward, nor leave word for the next one. But nothing changes
-//! while the head names no steward. So each operation waits for a look at the head that began
-//! after it did, and the kernel caches nothing. Once there is a steward, the visitor joins it.
+//! Such a *visitor* cannot become steward, seal a lane, or leave word that it exists. So each
+//! operation waits for a *look* that began after it did, and the kernel caches nothing. A look reads
+//! the lanes that the head lists, and then finds the head unchanged. That shows all that is durable
+//! and nothing else, whether their writers are dead or not. Any other head ends the vigil.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_format::{Head, Key, Seat, WriterId};
+use tarn_host::Task;
+use tarn_upkeep::Tails;
+use tokio::time::{sleep, timeout};
 
 use super::Shared;
+use super::feed::Tap;
 use super::holdings::Holdings;
 use super::state::{State, Writer};
 use super::supervisor::Signal;
+use crate::head::{self, Precedence};
 use crate::lease::{Lease, Mode};
-use crate::message::Roster;
+use crate::message::{Mark, Roster};
 
-/// The number of a read of the head, counted as they are sent.
+/// How often to look for the sake of a feed, or after a failure.
+const LOOK_INTERVAL: Duration = Duration::from_millis(300);
+
+/// The number of a look, counted as they begin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Look(u64);
 
 pub(super) struct Vigil {
-    /// The revision of the head that the view shows.
-    revision: u64,
-    /// The latest look that found it.
+    /// The latest look that the view shows.
     confirmed_by: Look,
     /// The latest look that an operation is waiting for.
     awaited: Look,
     /// What a transaction needs: the right to read everything, and somebody to be.
     pub(super) holdings: Holdings,
     pub(super) nobody: Writer,
-}
-
-impl Vigil {
-    pub(super) fn is_awaited(&self) -> bool {
-        self.awaited > self.confirmed_by
-    }
+    _looking: Task,
 }
 
 impl State {
-    /// The first look that will be sent from now on.
+    /// The first look that will begin from now on.
     pub(super) fn next_look(&self) -> Look {
         Look(self.last_look.0 + 1)
     }
 
-    /// The vigil, if `look` or a later one found the volume paused.
+    /// The vigil, if the view shows what `look` or a later one found.
     pub(super) fn vigil_since(&self, look: Look) -> Option<&Vigil> {
         self.vigil.as_ref().filter(|vigil| vigil.confirmed_by >= look)
     }
 }
 
 impl Shared {
-    /// Whether the volume was paused at `look`. If a vigil has yet to find out, asks it to.
-    pub(super) fn was_paused_at(&self, state: &mut State, look: Look) -> bool {
+    /// Whether the view shows what `look` found. If a vigil has yet to take it, asks it to.
+    pub(super) fn has_looked(&self, state: &mut State, look: Look) -> bool {
         if let Some(vigil) = state.vigil.as_mut().filter(|vigil| vigil.awaited < look) {
             vigil.awaited = look;
-            self.signal(Signal::Starving);
+            self.progress.notify_waiters();
         }
         state.vigil_since(look).is_some()
     }
 
-    /// Takes in a `head` with no steward, which the last look found.
-    pub(super) fn keep_vigil(&self, state: &mut State, head: &Head) {
-        if state.vigil.as_ref().is_none_or(|vigil| vigil.revision != head.revision) {
-            self.begin_vigil(state, head);
+    /// Answers from the store alone, for as long as `head` stands.
+    pub(super) fn begin_vigil(self: &Arc<Self>, state: &mut State, head: &Head) {
+        match head.steward {
+            None => tracing::info!("the volume is paused, so every operation will read its head"),
+            Some(_) => tracing::warn!(
+                "the steward is silent, so every operation will read the lanes until one is back"
+            ),
         }
-        state.vigil.as_mut().expect("it has begun").confirmed_by = state.last_look;
-        state.lease_until = Some(state.now);
-        self.progress.notify_waiters();
+        self.disconnect(state);
+        self.handle_roster(state, Roster::default());
+        let mut holdings = Holdings::default();
+        holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
+        let looking = self.clone().keep_vigil(head.clone(), state.link_number);
+        state.vigil = Some(Vigil {
+            confirmed_by: Look::default(),
+            awaited: state.next_look(),
+            holdings,
+            nobody: Writer::new(WriterId::default(), Seat(0)),
+            _looking: Task::spawn(&self.setup.host, looking),
+        });
     }
 
-    fn begin_vigil(&self, state: &mut State, head: &Head) {
-        tracing::info!("the volume is paused, so every operation will read its head");
-        self.disconnect(state);
+    async fn keep_vigil(self: Arc<Self>, head: Head, link_number: u64) {
+        let (mut tails, mut shown, mut complaint) = (Tails::of(&head), None, String::new());
+        loop {
+            let look = self.next_wanted_look().await;
+            let stands = match self.look(&head, &mut tails).await {
+                Ok(stands) => stands,
+                Err(why) => {
+                    if why != complaint {
+                        tracing::error!("cannot read the volume, and will keep trying: {why}");
+                    }
+                    complaint = why;
+                    sleep(self.setup.backed_off(LOOK_INTERVAL)).await;
+                    continue;
+                }
+            };
+            self.with_state(|state| {
+                // Dropping a task does not stop one that is running.
+                let is_current = state.link_number == link_number;
+                let Some(vigil) = state.vigil.as_mut().filter(|_| is_current) else { return };
+                if !stands {
+                    self.disconnect(state);
+                    return self.signal(Signal::Starving);
+                }
+                vigil.confirmed_by = look;
+                let count = tails.batches().count();
+                if shown.replace(count) != Some(count) {
+                    self.show(state, &head, &tails);
+                }
+                state.lease_until = Some(state.now);
+                self.progress.notify_waiters();
+            });
+        }
+    }
+
+    /// An idle visitor makes no requests.
+    async fn next_wanted_look(&self) -> Look {
+        let is_awaited =
+            |state: &State| state.vigil.as_ref().is_some_and(|it| it.awaited > it.confirmed_by);
+        let is_followed = |state: &State| state.taps.iter().any(Tap::is_open);
+        self.until(|state| (is_awaited(state) || is_followed(state)).then_some(())).await;
+        let _ = timeout(LOOK_INTERVAL, self.until(|state| is_awaited(state).then_some(()))).await;
+        self.with_state(|state| {
+            state.last_look = state.next_look();
+            state.last_look
+        })
+    }
+
+    /// Whether `head` still stands. If so, no slot was missed for having been folded and deleted.
+    async fn look(&self, head: &Head, tails: &mut Tails) -> Result<bool, String> {
+        tails.catch_up(&self.setup.store).await.map_err(|error| error.to_string())?;
+        for (object, body) in std::mem::take(&mut tails.segments) {
+            self.reader.remember(object, body);
+        }
+        let read = head::read(&self.setup, Precedence::First).await;
+        let (later, _) = read.map_err(|error| error.to_string())?;
+        match tails.flaws().next() {
+            Some(flaw) if later.head == *head => Err(flaw.to_string()),
+            _ => Ok(later.head == *head),
+        }
+    }
+
+    fn show(&self, state: &mut State, head: &Head, tails: &Tails) {
         state.taps.clear();
-        state.view.reset(&head.manifest, &[]);
-        self.handle_roster(state, Roster::default());
+        let marks: Vec<_> = head.members.iter().map(Mark::folded).collect();
+        state.view.reset(&head.manifest, &marks);
+        tails.batches().for_each(|durable| state.view.apply_durable(durable));
+        for (writer, sequence) in &state.view.applied {
+            tracing::trace!(writer = writer.0, sequence, "showing a writer's batches");
+        }
+        tracing::trace!(writer = head.next_writer.0, "showing all of the writers before");
         if let (None, Some(hint)) = (state.lease_until, head.manifest.hint) {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();
         self.setup.host.spawn(async move { index.warm().await }.boxed());
-
-        let mut holdings = Holdings::default();
-        holdings.add(Lease { range: Key::everything(), mode: Mode::Shared });
-        state.vigil = Some(Vigil {
-            revision: head.revision,
-            confirmed_by: Look::default(),
-            awaited: Look::default(),
-            holdings,
-            nobody: Writer::new(WriterId::default(), Seat(0)),
-        });
     }
 }

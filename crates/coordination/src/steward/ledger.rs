@@ -20,7 +20,7 @@ pub(super) struct Ledger {
 pub(super) struct Gap(WriterId);
 
 impl Mark {
-    pub(super) fn folded(member: &Member) -> Self {
+    pub(crate) fn folded(member: &Member) -> Self {
         Self { writer: member.writer, sequence: member.folded_sequence, slot: member.folded_slot }
     }
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
-use tarn_testbed::{Testbed, VOLUME};
+use tarn_testbed::{Signal, Testbed, VOLUME, wait_until};
 
 use crate::testbed;
 
@@ -58,18 +58,43 @@ fn a_visitor_is_passed_over_when_the_steward_leaves() {
 }
 
 #[test]
-fn a_visitor_leaves_a_crashed_volume_to_those_who_can_recover_it() {
+fn a_visitor_reads_a_crashed_volume_until_somebody_recovers_it() {
+    let testbed = testbed();
+    let [steward, writer] = testbed.mounts();
+    let present = testbed.mount_with(as_visitor);
+    steward.run("mkdir logs; echo one > logs/file");
+    writer.run("echo two >> logs/file; mv logs/file logs/moved; sync logs");
+    for mount in [&steward, &writer] {
+        mount.signal(Signal::STOP);
+    }
+    steward.crash();
+    writer.crash();
+    let newcomer = testbed.mount_with(as_visitor);
+    for visitor in [&present, &newcomer] {
+        assert_eq!(visitor.run("ls logs; cat logs/moved"), "moved\none\ntwo");
+        assert!(visitor.log().contains("will read the lanes"));
+    }
+    let rescuer = testbed.mount();
+    rescuer.run("echo three >> logs/moved");
+    for visitor in [&present, &newcomer] {
+        assert_eq!(visitor.run("cat logs/moved"), "one\ntwo\nthree");
+    }
+    testbed.fsck();
+}
+
+#[test]
+fn a_visitor_sees_what_a_writer_that_it_took_for_dead_does_next() {
     let testbed = testbed();
     let writer = testbed.mount();
-    writer.run("echo text > file");
-    writer.crash();
-    fs::create_dir(testbed.scratch().join("tree")).unwrap();
-    let mut mount = testbed.tarn();
-    mount.args(["mount", VOLUME, "tree", "--cache-size", "0", "--log-file", "log"]);
-    insta::assert_snapshot!(String::from_utf8(as_visitor(&mut mount).output().unwrap().stderr).unwrap(), @"
-    Error: cannot mount s3://bucket/volume: its last mounts crashed, and these keys may not write, so they cannot recover it
-    Hint: Run `tarn gc` on it once, with keys that may write.
-    ");
-    testbed.collect_garbage();
-    assert_eq!(testbed.mount_with(as_visitor).run("cat file"), "text");
+    let visitor = testbed.mount_with(as_visitor);
+    writer.run("echo before > file");
+    writer.signal(Signal::STOP);
+    wait_until("the visitor gives up on its steward", || {
+        assert_eq!(visitor.run("cat file"), "before");
+        visitor.log().contains("will read the lanes")
+    });
+    writer.signal(Signal::CONT);
+    writer.run("echo after > file");
+    assert_eq!(visitor.run("cat file"), "after");
+    testbed.fsck();
 }

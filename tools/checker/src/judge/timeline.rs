@@ -9,8 +9,6 @@ const LAPSING_PAUSE: Time = 39 * SECOND;
 const HARMLESS_PAUSE: Time = 3 * SECOND / 2;
 /// A 10 s outage, plus the error in measuring one. Every mount must outlive it.
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
-/// From a kill until a writer has been mounted again and has recovered the volume.
-const RECOVERY: Time = 10 * SECOND;
 
 pub(super) struct Timeline<'a> {
     history: &'a History,
@@ -41,10 +39,6 @@ impl<'a> Timeline<'a> {
         self.faults.iter().any(|fault| {
             let concurrent = fault.touches(failed.start, failed.end);
             match fault.kind {
-                // A visitor cannot recover a crashed volume, and must wait for a writer to.
-                FaultKind::Kill if matches!(failed.action, Action::Mount(mode) if mode.visitor) => {
-                    fault.touches(failed.start - RECOVERY, failed.end)
-                }
                 // Mounting may be refused while the store or a live steward cannot be reached.
                 kind if matches!(failed.action, Action::Mount(_)) => {
                     concurrent && kind != FaultKind::Kill

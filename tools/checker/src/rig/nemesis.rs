@@ -97,11 +97,11 @@ impl Nemesis<'_> {
             tracks.into_iter().try_for_each(|track| track.join().expect("a track panicked"))
         })?;
         sleep(Duration::from_millis(calm_ms));
-        // Visitors go first, since their calls fail once every writer is dead.
+        // Visitors go last, so that they also read a volume whose writers are all dead.
         let (visitors, others) =
             self.victims.into_iter().partition(|it| it.node.machine.mode().visitor);
-        finish(visitors);
         finish(others);
+        finish(visitors);
         Ok(())
     }
 

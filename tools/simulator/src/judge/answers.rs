@@ -2,7 +2,8 @@
 //!
 //! The changes that survive are replayed on the reference, in order. That covers freshness, atomic
 //! renames, whole commits and every byte. A mount that has seen changes which were later lost may
-//! instead answer from a copy of the reference that has those too, until it next joins.
+//! instead answer from a copy of the reference that has those too, until it next joins. A
+//! visitor with no steward may answer from a copy that lacks changes, until one is acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tarn_fs::Errno;
 
 use super::{Life, Verdict};
 use crate::chronicle::Chronicle;
-use crate::history::{Answer, Call, Event, Fact, ProcessId, Returned};
+use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned};
 use crate::reference::Reference;
 
 /// How long the kernel may repeat what a mount told it before joining again.
@@ -22,6 +23,8 @@ struct Replay<'a> {
     chronicle: &'a Chronicle,
     truth: Reference,
     illusions: Vec<Illusion>,
+    /// What each visitor found in the store, and the last position at which a call may begin.
+    glimpses: BTreeMap<ProcessId, (Reference, usize)>,
     lost: BTreeMap<BatchId, Vec<&'a Returned>>,
     visitors: BTreeSet<ProcessId>,
     /// Nothing is undurable or unannounced any more.
@@ -40,6 +43,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         chronicle,
         truth: Reference::new(),
         illusions: Vec::new(),
+        glimpses: BTreeMap::new(),
         lost: BTreeMap::new(),
         visitors: chronicle.visitors(),
         is_calm: false,
@@ -66,6 +70,15 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             let expected = replay.truth.answer(&returned.call, Ino(0));
             return Err((position, format!("expected {expected:x?}")));
         }
+        if let Fact::Glimpsed(glimpse) = &event.fact {
+            let is_lost = |(&writer, &sequence)| {
+                sequence > 0 && !chronicle.survives(BatchId { writer, sequence })
+            };
+            if glimpse.listed.iter().any(is_lost) {
+                return Err((position, "a visitor showed a batch that was then lost".into()));
+            }
+            replay.glimpses.insert(event.process, replay.tree_of(glimpse));
+        }
         replay.advance(event);
     }
     Ok(())
@@ -75,8 +88,26 @@ impl<'a> Replay<'a> {
     fn is_right(&self, process: ProcessId, returned: &Returned) -> bool {
         let survives = returned.batch.is_some_and(|batch| self.chronicle.survives(batch));
         let illusions = self.illusions.iter().filter(|it| it.process == process && !survives);
-        let mut trees = [&self.truth].into_iter().chain(illusions.map(|illusion| &illusion.tree));
-        trees.any(|tree| self.agrees(tree, returned))
+        let glimpse = self.glimpses.get(&process).filter(|(_, until)| returned.began.0 <= *until);
+        let others = illusions.map(|illusion| &illusion.tree).chain(glimpse.map(|(tree, _)| tree));
+        [&self.truth].into_iter().chain(others).any(|tree| self.agrees(tree, returned))
+    }
+
+    /// The tree that `glimpse` should show, and where a change that it lacks is first acknowledged.
+    fn tree_of(&self, glimpse: &Glimpse) -> (Reference, usize) {
+        let is_shown = |change: &Returned| {
+            change.batch.is_some_and(|batch| match glimpse.listed.get(&batch.writer) {
+                Some(last) => batch.sequence <= *last,
+                None => batch.writer < glimpse.next_writer && self.chronicle.survives(batch),
+            })
+        };
+        let mut tree = Reference::new();
+        for (_, _, change) in self.chronicle.calls().filter(|(_, _, change)| is_shown(change)) {
+            tree.apply(&change.call, new_inode(change));
+        }
+        let acknowledgements = self.chronicle.acknowledgements();
+        let missed = acknowledgements.iter().find(|(_, _, change)| !is_shown(change));
+        (tree, missed.map_or(usize::MAX, |(position, ..)| *position))
     }
 
     fn agrees(&self, tree: &Reference, returned: &Returned) -> bool {
@@ -123,6 +154,7 @@ impl<'a> Replay<'a> {
                 }
             }
             Fact::Joined => {
+                self.glimpses.remove(process);
                 for illusion in self.illusions.iter_mut().filter(|it| it.process == *process) {
                     illusion.ended.get_or_insert(*at);
                 }

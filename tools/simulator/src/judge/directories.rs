@@ -7,28 +7,22 @@ use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
-    let mut unacknowledged = Vec::new();
     // For each directory, its changes and when they were acknowledged.
     let mut acknowledged = BTreeMap::<_, Vec<(usize, usize)>>::new();
+    for (position, made, change) in chronicle.acknowledgements() {
+        if change.batch.is_some_and(|batch| chronicle.survives(batch)) {
+            for directory in change.call.changed_directories() {
+                acknowledged.entry(directory).or_default().push((made, position));
+            }
+        }
+    }
     let visitors = chronicle.visitors();
     let mut first_shown = BTreeMap::new();
     // A time that counted a lost change may come round again.
     let mut with_losses = BTreeSet::new();
     for (position, life, returned) in chronicle.calls() {
-        for directory in returned.call.changed_directories() {
-            match returned.batch {
-                Some(batch) if chronicle.survives(batch) => {
-                    unacknowledged.push((life, position, directory));
-                }
-                Some(_) => _ = with_losses.insert(directory),
-                None => {}
-            }
-        }
-        if let Some(before) = returned.acknowledges() {
-            let is_covered = |change: &mut (_, _, _)| change.0 == life && change.1 < before;
-            for (_, change, directory) in unacknowledged.extract_if(.., is_covered) {
-                acknowledged.entry(directory).or_default().push((change, position));
-            }
+        if returned.batch.is_some_and(|batch| !chronicle.survives(batch)) {
+            with_losses.extend(returned.call.changed_directories());
         }
         if let (Call::Stat(ino), Ok(Answer::Stat { modified, .. })) =
             (&returned.call, &returned.answer)

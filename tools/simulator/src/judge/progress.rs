@@ -19,12 +19,7 @@ const UNMOUNT_STALL_MAX: Duration = Duration::from_millis(9900);
 struct Excuses {
     harmed: BTreeSet<ProcessId>,
     leaving: BTreeSet<ProcessId>,
-    visitors: BTreeSet<ProcessId>,
     unattended: BTreeSet<ProcessId>,
-    /// The writers that have mounted, and are neither harmed nor leaving.
-    sound_writers: BTreeSet<ProcessId>,
-    /// Whether a fault may have left the volume with nobody who can recover it for the visitors.
-    visitors_are_stranded: bool,
     keys_were_refused: bool,
 }
 
@@ -71,30 +66,17 @@ impl Excuses {
     fn note(&mut self, Event { process, fact, .. }: &Event) {
         let process = *process;
         match fact {
-            Fact::Harmed => _ = (self.harmed.insert(process), self.sound_writers.remove(&process)),
-            Fact::Leaving => {
-                _ = (self.leaving.insert(process), self.sound_writers.remove(&process))
-            }
+            Fact::Harmed => _ = self.harmed.insert(process),
+            Fact::Leaving => _ = self.leaving.insert(process),
             Fact::KeysRefused => self.keys_were_refused = true,
-            Fact::Visiting => _ = self.visitors.insert(process),
             Fact::Unattended => _ = self.unattended.insert(process),
-            Fact::Returned(returned)
-                if matches!((&returned.call, &returned.answer), (Call::Mount, Ok(_)))
-                    && !self.harmed.contains(&process)
-                    && !self.visitors.contains(&process) =>
-            {
-                self.sound_writers.insert(process);
-            }
-            _ => return,
+            _ => {}
         }
-        self.visitors_are_stranded |=
-            self.sound_writers.is_empty() && !self.harmed.is_subset(&self.visitors);
     }
 
     fn cover(&self, process: ProcessId, call: &Call) -> bool {
         self.harmed.contains(&process)
             || (self.leaving.contains(&process) && !matches!(call, Call::Unmount))
-            || (self.visitors.contains(&process) && self.visitors_are_stranded)
             || (matches!(call, Call::CollectGarbage) && self.keys_were_refused)
     }
 }

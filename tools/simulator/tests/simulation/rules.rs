@@ -259,6 +259,24 @@ fn a_visitor_reads_the_head_for_every_call_until_there_is_a_steward() {
 }
 
 #[test]
+fn a_visitor_reads_the_lanes_of_a_crashed_volume_until_it_is_recovered() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors, plan.workload.rest_max_ms) = (1, 2, 300))
+        .strike(1500, Steward, Kill, 40_000)
+        .reaches(&["will read the lanes", "joined the volume epoch=2"]);
+}
+
+#[test]
+fn a_visitor_follows_the_lanes_of_writers_that_were_only_cut_off() {
+    Scenario::new()
+        .doing(&[Append, Replace, Create])
+        .with(|plan| (plan.mounts, plan.visitors, plan.workload.rest_max_ms) = (2, 2, 100))
+        .strike(1500, Steward, StoreCut(Outage::Silent), 9000)
+        .strike(1500, Member, StoreCut(Outage::Silent), 8000)
+        .reaches(&["will read the lanes"]);
+}
+
+#[test]
 fn a_visitor_shows_nothing_that_it_could_not_save() {
     Scenario::new()
         .doing(&[Append, Replace, Create])

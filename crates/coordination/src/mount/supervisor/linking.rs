@@ -136,7 +136,6 @@ impl Supervisor {
         let (shared, began) = (self.shared.clone(), self.now());
         let number = shared.with_state(|state| {
             shared.disconnect(state);
-            state.vigil = None;
             state.epoch = state.epoch.max(epoch);
             state.link_number
         });
