@@ -16,6 +16,7 @@ pub(crate) enum Action {
     LandSegment { mount: MountId, flight: usize },
     LearnOfSegment { mount: MountId },
     Disconnect { mount: MountId },
+    ForgetLease { mount: MountId, key: Key },
     Join { mount: MountId, steward: MountId },
     AbandonJoin { mount: MountId, steward: MountId },
     Leave { mount: MountId },
@@ -87,7 +88,7 @@ impl World {
                     allow(keep < held && left.grants > 0, Action::Release { mount, key, keep });
                 }
             }
-            allow(left.shared_lane && !session.secrets.is_empty(), Action::Offer { mount });
+            allow(left.shared_lane && !state.secrets.is_empty(), Action::Offer { mount });
         }
         let has_room = state.in_flight.len() < left.puts_in_flight.into();
         allow(has_room && !state.unsent().is_empty(), Action::SendSegment { mount });
@@ -104,6 +105,9 @@ impl World {
         if env.links[mount].is_some() {
             allow(self.is_superseded(mount) || left.breaks > 0, Action::Disconnect { mount });
         } else {
+            for key in (0..left.keys.into()).filter(|_| left.broken_releases) {
+                allow(state.guards_secret(env, key), Action::ForgetLease { mount, key });
+            }
             for target in self.stewards.iter().flatten() {
                 let steward = target.host;
                 let may_join = state.may_join(env, target.epoch())

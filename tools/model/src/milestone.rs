@@ -47,6 +47,18 @@ pub enum Milestone {
     AbandonedJoinLurks,
     /// A mount is writing under a lease from an earlier epoch, while new ones must wait for strays.
     LeaseOutlivesSteward,
+    /// A mount has joined a later steward with a batch that nobody else has seen.
+    SecretOutlivesSteward,
+    /// Two mounts have brought the same batch to a new steward.
+    OfferBroughtTwice,
+    /// A new steward has sealed a mount whose offers it has set aside.
+    BringerSealed,
+    /// A deposed steward has found a segment that its writer joined the next one without knowing of.
+    SegmentFoundUnsettled,
+    /// A slot has settled between a join and its welcome.
+    SlotSettledWhileJoining,
+    /// A mount still carries a batch whose writer is no longer listed.
+    CarriedOutlivesWriter,
     /// A visitor is showing a batch that is not yet durable.
     VisitorCarries,
     /// A visitor is showing a batch that it found in a lane, with no steward.
@@ -72,6 +84,8 @@ impl Milestone {
         };
         let is_writing = mount.serving().is_some_and(|it| it.leases.contains(&Mode::Exclusive));
         let end = head.members[id].and_then(|member| member.end);
+        let is_joining = env.links[id].is_some() && mount.session.is_none();
+        let set_aside = || steward.iter().flat_map(|it| &it.recovery).flat_map(|it| &it.offers);
         match self {
             Self::BuiltOnCarriedBatch => others_read().overlaps(mount.outbox),
             Self::EarlierOfferLeftBehind => world.stewards.iter().flatten().any(|steward| {
@@ -133,6 +147,25 @@ impl Milestone {
                 let host =
                     env.links[id].as_ref().and_then(|link| world.stewards[link.host].as_ref());
                 is_writing && host.is_some_and(|steward| steward.has_strays)
+            }
+            Self::SecretOutlivesSteward => {
+                mount.epoch > 1 && is_joining && !mount.secrets.is_empty()
+            }
+            Self::OfferBroughtTwice => set_aside().any(|(first, ours)| {
+                set_aside().any(|(second, theirs)| first != second && ours.overlaps(*theirs))
+            }),
+            Self::BringerSealed => set_aside()
+                .any(|(origin, _)| steward.is_some_and(|it| it.is(*origin, Standing::Sealed))),
+            Self::SegmentFoundUnsettled => world.stewards.iter().flatten().any(|steward| {
+                let found: Batches = steward.unpublished[id].iter().copied().collect();
+                mount.epoch > steward.epoch()
+                    && env.links[id].is_some()
+                    && found.overlaps(mount.outbox)
+            }),
+            Self::SlotSettledWhileJoining => mount.has_untold_slots(),
+            Self::CarriedOutlivesWriter => {
+                mount.outbox.iter().any(|batch| head.members[history.batch(batch).writer].is_none())
+                    && head.is_live(id)
             }
             Self::VisitorCarries => {
                 mount.is_visitor && mount.serving().is_some() && !mount.outbox.is_empty()

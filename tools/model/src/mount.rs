@@ -1,10 +1,13 @@
 //! One mount: its view, its leases, its outbox and its own lane.
 
+mod joining;
+
 use smallvec::SmallVec;
 
+use self::joining::Retained;
 use crate::environment::Environment;
 use crate::history::{Batch, Batches, Image};
-use crate::network::{Join, Mode, ToMount, ToSteward};
+use crate::network::{Mode, ToMount, ToSteward};
 use crate::store::{Object, Segments, Slot};
 use crate::{KEYS_MAX, Key, MountId, Rule};
 
@@ -22,6 +25,8 @@ pub(crate) struct Mount {
     stamp: u8,
     /// What it has made or carries, and does not know to be durable.
     pub(crate) outbox: Batches,
+    /// The part of the outbox that has never been on offer.
+    pub(crate) secrets: Batches,
     /// The part of the outbox that came too late for any program to see, or to wait for.
     carried_after_leaving: Batches,
     /// The part of the outbox that is in a segment already.
@@ -45,24 +50,21 @@ pub(crate) enum Stage {
 /// All that is lost with the link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Session {
-    epoch: u8,
-    /// The last index that it was told of.
-    index: Batches,
-    pub(crate) view: Image,
+    pub(crate) view: View,
     pub(crate) is_valid: bool,
     pub(crate) leases: [Mode; KEYS_MAX],
     grants_seen: u8,
-    /// The part of the outbox that the steward does not have.
-    pub(crate) secrets: Batches,
+    /// Whether a key has changed under its lease, which the kernel's cache would never notice.
+    pub(crate) was_surprised: bool,
 }
 
-/// What a mount brings from one session to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Retained {
-    epoch: u8,
-    leases: [Mode; KEYS_MAX],
-    /// Its view, and the index that it had.
-    progress: Option<(Image, Batches)>,
+pub(crate) struct View {
+    pub(crate) image: Image,
+    /// The last index that it was told of.
+    index: Batches,
+    /// The batches of writers that were gone when it was made. It would not know them again.
+    forgotten: Batches,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,22 +89,23 @@ impl Mount {
             .history
             .matching(|batch| batch.writer == self.id || session.leases[batch.key] != Mode::None);
         self.stamp += 1;
-        let built_on = session.view.batches & read;
+        let built_on = session.view.image.batches & read;
         let id = env.history.add(Batch { writer: self.id, key, stamp: self.stamp, built_on });
-        env.history.apply(&mut session.view, id);
-        session.secrets |= Batches::only(id);
+        env.history.apply(&mut session.view.image, id);
+        self.secrets |= Batches::only(id);
         self.outbox |= Batches::only(id);
     }
 
     pub(crate) fn offer_all(&mut self, env: &mut Environment) {
-        let secrets = std::mem::take(&mut self.session().secrets);
+        let secrets = std::mem::take(&mut self.secrets);
         env.tell_steward(self.id, ToSteward::Offer(secrets));
     }
 
     pub(crate) fn release(&mut self, env: &mut Environment, key: Key, keep: Mode) {
-        let Session { secrets, grants_seen, .. } = *self.session();
+        let grants_seen = self.session().grants_seen;
         self.session().leases[key] = keep;
-        if secrets.overlaps(env.history.writes_to(key)) && env.obeys(Rule::OfferBeforeRelease) {
+        if self.secrets.overlaps(env.history.writes_to(key)) && env.obeys(Rule::OfferBeforeRelease)
+        {
             self.offer_all(env);
         }
         env.tell_steward(self.id, ToSteward::Release { key, keep, grants_seen });
@@ -141,39 +144,11 @@ impl Mount {
         let (slot, Flight { batches, .. }) = (self.slot_of(0), self.in_flight.remove(0));
         self.settled.push(batches);
         self.note_durable(env, batches);
-        env.tell_steward(self.id, ToSteward::Stored { slot, batches });
-    }
-
-    pub(crate) fn end_session(&mut self, env: &Environment) {
-        let Some(Session { leases, epoch, view, index, .. }) = self.session.take() else { return };
-        self.retained = Retained { epoch, leases, progress: Some((view, index)) };
-        if self.is_visitor {
-            (self.outbox, self.carried_after_leaving, self.retained.progress) = Default::default();
+        if self.session.is_some() {
+            env.tell_steward(self.id, ToSteward::Stored { slot, batches });
+        } else if env.links[self.id].is_some() {
+            self.retained.untold_slots += 1;
         }
-        if (self.stage == Stage::Leaving && env.obeys(Rule::DeclareNothingAfterLeaving))
-            || (self.is_visitor && env.obeys(Rule::VisitorsDeclareNothing))
-        {
-            self.retained.leases = Default::default();
-        }
-    }
-
-    pub(crate) fn may_join(&self, env: &Environment, epoch: u8) -> bool {
-        self.stage != Stage::Registering
-            && (epoch >= self.epoch || !env.obeys(Rule::ShunOlderEpochs))
-            && (self.outbox.is_empty() || !env.obeys(Rule::FlushBeforeJoining))
-    }
-
-    pub(crate) fn join(&mut self, env: &Environment, epoch: u8) -> Join {
-        let is_newcomer = self.stage == Stage::New;
-        if is_newcomer {
-            self.stage = Stage::Registering;
-        }
-        self.epoch = epoch;
-        if self.retained.epoch + 1 < epoch && env.obeys(Rule::DeclareOnlyRecentLeases) {
-            self.retained = Retained::default();
-        }
-        let (segments, leases) = (self.settled.clone(), self.retained.leases);
-        Join { writer: self.id, is_newcomer, epoch, segments, leases }
     }
 
     pub(crate) fn may_leave(&self, env: &Environment) -> bool {
@@ -186,8 +161,8 @@ impl Mount {
 
     pub(crate) fn handle(&mut self, env: &mut Environment, message: ToMount) {
         match message {
-            ToMount::Welcome { view, index } => self.handle_welcome(env, view, index),
-            ToMount::Folded(index) => self.session().index = index,
+            ToMount::Welcome(welcome) => self.handle_welcome(env, welcome),
+            ToMount::Folded(index) => self.session().view.index = index,
             ToMount::Renewed => self.session().is_valid = true,
             ToMount::Grant { key, mode } => {
                 let session = self.session();
@@ -196,7 +171,7 @@ impl Mount {
             }
             ToMount::Carry(_) if self.refuses_to_carry(env) => {}
             ToMount::Carry(id) => {
-                let news = Batches::only(id) - self.session().view.batches;
+                let news = Batches::only(id) - self.session().view.recognised();
                 self.outbox |= news;
                 if self.stage == Stage::Leaving {
                     self.carried_after_leaving |= news;
@@ -215,29 +190,13 @@ impl Mount {
         self.stage == Stage::Leaving && is_guest && env.obeys(Rule::CarryNothingAfterLeaving)
     }
 
-    /// In the code it is the steward that compares the indexes, and it sends only what is needed.
-    fn handle_welcome(&mut self, env: &Environment, published: Image, index: Batches) {
-        if self.stage == Stage::Registering {
-            self.stage = Stage::Working;
-        }
-        let Retained { leases, progress, .. } = std::mem::take(&mut self.retained);
-        let is_current = |(_, known): &(Image, Batches)| {
-            *known == index || !env.obeys(Rule::KeepViewOnlyOnSameIndex)
-        };
-        let view = progress.filter(is_current).map_or(published, |(view, _)| view);
-        self.session =
-            Some(Session { epoch: self.epoch, index, view, leases, ..Session::default() });
-        self.see(env, published.batches - index);
-    }
-
     fn see(&mut self, env: &Environment, batches: Batches) {
-        for id in batches.iter() {
-            self.stamp = self.stamp.max(env.history.batch(id).stamp);
-            let view = &mut self.session().view;
-            if !view.batches.contains(id) {
-                env.history.apply(view, id);
-            }
-        }
+        let stamps = batches.iter().map(|id| env.history.batch(id).stamp);
+        self.stamp = stamps.fold(self.stamp, u8::max);
+        let session = self.session();
+        let news = batches - session.view.recognised();
+        news.iter().for_each(|id| env.history.apply(&mut session.view.image, id));
+        session.note_news(env, news);
     }
 
     /// An fsync waits for what its mount carries too, so those batches count as acknowledged.
@@ -246,12 +205,23 @@ impl Mount {
         self.outbox -= batches;
         self.carried_after_leaving -= batches;
         self.in_lane -= batches;
-        if let Some(session) = &mut self.session {
-            session.secrets -= batches;
-        }
+        self.secrets -= batches;
     }
 
     fn session(&mut self) -> &mut Session {
         self.session.as_mut().expect("a welcome comes first")
+    }
+}
+
+impl Session {
+    fn note_news(&mut self, env: &Environment, news: Batches) {
+        let is_leased = |id| self.leases[env.history.batch(id).key] != Mode::None;
+        self.was_surprised |= news.iter().any(is_leased);
+    }
+}
+
+impl View {
+    fn recognised(&self) -> Batches {
+        self.image.batches - self.forgotten
     }
 }

@@ -31,6 +31,15 @@ pub(crate) struct Join {
     pub(crate) epoch: u8,
     pub(crate) segments: Segments,
     pub(crate) leases: [Mode; KEYS_MAX],
+    pub(crate) offers: Batches,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Welcome {
+    pub(crate) published: Image,
+    pub(crate) index: Batches,
+    /// The batches of writers that the head no longer lists.
+    pub(crate) unlisted: Batches,
 }
 
 /// A join on a link that its mount has given up. It may still arrive.
@@ -52,10 +61,7 @@ pub(crate) enum ToSteward {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum ToMount {
-    Welcome {
-        view: Image,
-        index: Batches,
-    },
+    Welcome(Welcome),
     Folded(Batches),
     /// Validity until this term ends.
     Renewed,

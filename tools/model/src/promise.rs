@@ -11,7 +11,8 @@ use crate::world::World;
 pub enum Promise {
     /// If every mount died now, the store alone would give back every acknowledged batch.
     Durable,
-    /// A mount that may answer for a key has every acknowledged write to it.
+    /// A mount that may answer for a key has every acknowledged write to it, and no other
+    /// mount's write reaches it while it holds the lease.
     Fresh,
     /// No batch is applied without what it was built on, or over a write that it had not seen:
     /// not in a recovery, nor in the steward's ledger, nor in the view of a mount that may answer.
@@ -32,17 +33,18 @@ impl Promise {
             Self::Fresh => {
                 glimpse.is_none_or(|(image, owed)| image.batches.includes(owed))
                     && serving.all(|session| {
-                        let unseen = history.acknowledged - session.view.batches;
+                        let unseen = history.acknowledged - session.view.image.batches;
                         let mut leased =
                             (0..KEYS_MAX).filter(|key| session.leases[*key] != Mode::None);
                         leased.all(|key| !unseen.overlaps(history.writes_to(key)))
+                            && !session.was_surprised
                     })
             }
             Self::Ordered => {
                 let mut stewards = world.stewards.iter().flatten();
                 !recovered(world).is_garbled
                     && glimpse.is_none_or(|(image, _)| !image.is_garbled)
-                    && serving.all(|session| !session.view.is_garbled)
+                    && serving.all(|session| !session.view.image.is_garbled)
                     && stewards.all(|it| it.is_deposed(env) || !it.published.is_garbled)
             }
             Self::Exclusive => {

@@ -20,6 +20,10 @@ pub enum Rule {
     RegisterBeforeWelcome,
     /// A sealed writer's locks count until a committed head records the seal.
     RecordSealBeforeLocksMove,
+    /// Nor is anything that was found in its lane published before then.
+    RecordSealBeforePublishing,
+    /// Nor does a recovery end, even if that lane was empty.
+    RecordSealBeforeServing,
     /// Only what a committed head calls garbage is deleted.
     DeleteOnlyCommittedGarbage,
 
@@ -40,8 +44,6 @@ pub enum Rule {
     /// A release does not undo a grant that it crossed.
     CrossedGrantsStand,
 
-    /// A mount joins only with nothing undurable in its outbox.
-    FlushBeforeJoining,
     /// A new steward welcomes nobody until every listed writer has joined or been sealed.
     AccountForEveryLane,
     /// It applies what it found in the order of the batches' stamps.
@@ -52,12 +54,35 @@ pub enum Rule {
     RefuseJoinsOfOtherEpochs,
     /// A steward ignores a join that a later one from the same mount has overtaken.
     RefuseOvertakenJoins,
-    /// A join declares leases only if they are of its epoch or the one before.
-    DeclareOnlyRecentLeases,
-    /// It declares none once its mount has asked to leave.
+    /// A join declares no leases once its mount has asked to leave.
     DeclareNothingAfterLeaving,
     /// A mount keeps its view across a link only if nothing has been folded meanwhile.
     KeepViewOnlyOnSameIndex,
+
+    /// A join brings those of its mount's batches that had been on offer.
+    BringOwnOffers,
+    /// It brings what its mount carries, too.
+    BringWhatIsCarried,
+    /// A batch stays secret only if the join declares the leases that it was written under.
+    OfferUnguardedSecrets,
+    /// A new steward sets offers aside until it has published all that is durable.
+    SetOffersAside,
+    /// It keeps them even if the mount that brought them is lost or sealed meanwhile.
+    KeepOffersOfAbsent,
+    /// An offer that the steward already has keeps its place in the order.
+    KeepPlaceOfKnownOffers,
+    /// The next offer of the mount that brought it again still depends on it.
+    BurdenWithKnownOffers,
+    /// The steward takes a batch of an unlisted writer to be published.
+    IgnoreOffersOfUnlisted,
+    /// So does a mount that is being welcomed.
+    DropBatchesOfUnlisted,
+    /// Slots that settle between a join and its welcome are reported afterwards.
+    ReportUntoldSlots,
+    /// A view that is made afresh gets the batches of those slots.
+    ReapplyUntoldSlots,
+    /// It then gets the outbox.
+    ReapplyOutbox,
 
     /// A visitor declares none at all: it drops what it carries, and may be ended unawares.
     VisitorsDeclareNothing,

@@ -43,6 +43,8 @@ pub struct Bounds {
     pub shared_leases: bool,
     /// Whether mounts offer batches at will, and not only when they give a key back.
     pub shared_lane: bool,
+    /// Whether a link can break when a key has been given up, and its writes not yet offered.
+    pub broken_releases: bool,
     /// Whether a swap for a new epoch can land without its sender ever learning so.
     pub unaware_takeovers: bool,
 }
@@ -108,6 +110,7 @@ const CALM: Bounds = Bounds {
     slow_links: [false; MOUNTS_MAX],
     shared_leases: false,
     shared_lane: false,
+    broken_releases: false,
     unaware_takeovers: false,
 };
 const SECOND: [bool; MOUNTS_MAX] = [false, true, false];
@@ -234,7 +237,36 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "catching-up",
         is_large: false,
         bounds: Bounds { takeovers: 1, folds: 1, breaks: 1, slow_links: SECOND, ..CALM },
-        milestones: &[WorkResumedAfterTakeover],
+        milestones: &[WorkResumedAfterTakeover, SlotSettledWhileJoining],
+    },
+    // Mounts join with batches that are not yet durable, and may be sealed just before or after.
+    Scenario {
+        name: "bringing",
+        is_large: false,
+        bounds: Bounds {
+            seals: 1,
+            takeovers: 1,
+            breaks: 1,
+            shared_leases: true,
+            shared_lane: true,
+            broken_releases: true,
+            ..CALM
+        },
+        milestones: &[SecretOutlivesSteward, BringerSealed, SegmentFoundUnsettled],
+    },
+    // Three of them bring parts of one chain.
+    Scenario {
+        name: "reunion",
+        is_large: false,
+        bounds: Bounds { mounts: 3, grants: 3, takeovers: 1, ..CALM },
+        milestones: &[OfferBroughtTwice, BuiltOnCarriedBatch],
+    },
+    // One comes back with a batch whose writer has left and been forgotten.
+    Scenario {
+        name: "latecomer",
+        is_large: false,
+        bounds: Bounds { mounts: 3, writes: 1, grants: 3, folds: 1, leaves: 1, breaks: 2, ..CALM },
+        milestones: &[CarriedOutlivesWriter],
     },
     // A mount misses a whole epoch, whose steward seals it but never gets to record that.
     Scenario {
@@ -371,6 +403,27 @@ pub static SCENARIOS: &[Scenario] = &[
         bounds: Bounds { mounts: 3, writes: 1, seals: 2, takeovers: 2, terms: 1, ..CALM },
         milestones: &[StraysInherited, TwoEpochsServing, SwapReplacedUnseen],
     },
+    // Undurable batches are brought through two recoveries, over a slow link.
+    Scenario {
+        name: "two-recoveries",
+        is_large: true,
+        bounds: Bounds {
+            seals: 2,
+            takeovers: 2,
+            folds: 1,
+            slow_links: SECOND,
+            shared_leases: true,
+            shared_lane: true,
+            broken_releases: true,
+            ..CALM
+        },
+        milestones: &[
+            SecretOutlivesSteward,
+            BringerSealed,
+            SegmentFoundUnsettled,
+            SlotSettledWhileJoining,
+        ],
+    },
     // Three offers, related or not, pass between three mounts.
     Scenario {
         name: "long-chains",
@@ -383,7 +436,7 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "broken-chains",
         is_large: true,
         bounds: Bounds { mounts: 3, keys: 2, grants: 3, seals: 1, takeovers: 1, ..CALM },
-        milestones: &[EarlierOfferLeftBehind, WorkResumedAfterTakeover],
+        milestones: &[EarlierOfferLeftBehind, OfferBroughtTwice, WorkResumedAfterTakeover],
     },
     // A new steward gathers a chain of batches from the lanes that carried them.
     Scenario {

@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 
 use self::offers::{Burden, Offer};
 use crate::environment::Environment;
-use crate::history::{Batches, Image};
+use crate::history::{BatchId, Batches, Image};
 use crate::network::{Mode, ToMount};
-use crate::store::{Garbage, Head, Member, Slot};
+use crate::store::{Garbage, Head, Member, Segments, Slot};
 use crate::{KEYS_MAX, MOUNTS_MAX, MountId, Rule};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,14 +27,26 @@ pub(crate) struct Steward {
     /// Whether mounts that it never met may be using that validity.
     pub(crate) has_strays: bool,
     pub(crate) peers: [Option<Peer>; MOUNTS_MAX],
-    /// Until every lane of the last epoch is accounted for: the batches found so far.
-    pub(crate) recovery: Option<Batches>,
+    /// Until every lane of the last epoch is accounted for.
+    pub(crate) recovery: Option<Recovery>,
+    /// What was read from each sealed lane, until a committed head records the seal.
+    pub(crate) unpublished: [Segments; MOUNTS_MAX],
     pub(crate) published: Image,
     /// In order of arrival.
     pub(crate) offers: SmallVec<[Offer; 4]>,
+    /// The last offer to write each key.
+    last_writes: [Option<BatchId>; KEYS_MAX],
     /// These two are for the next head.
     index: Image,
     pub(crate) garbage: [Garbage; MOUNTS_MAX],
+}
+
+/// What has been found so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Recovery {
+    pub(crate) durable: Batches,
+    /// What each join brought.
+    pub(crate) offers: SmallVec<[(MountId, Batches); 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -92,6 +92,7 @@ impl World {
             Action::LandSegment { mount, flight } => mounts[mount].land(env, flight),
             Action::LearnOfSegment { mount } => mounts[mount].settle(env),
             Action::Disconnect { mount } => self.disconnect(mount),
+            Action::ForgetLease { mount, key } => mounts[mount].forget_lease(key),
             Action::Join { mount, steward } => self.join(mount, steward),
             Action::AbandonJoin { mount, steward: host } => {
                 let join = mounts[mount].join(env, at(stewards, host).epoch());
@@ -144,7 +145,7 @@ impl World {
     fn disconnect(&mut self, mount: MountId) {
         self.mounts[mount].end_session(&self.env);
         if let Some(link) = self.env.links[mount].take().filter(|link| link.is_attended) {
-            at(&mut self.stewards, link.host).note_absence(mount);
+            at(&mut self.stewards, link.host).note_absence(&self.env, mount);
         }
         if self.stewards[mount].take().is_some() {
             let links = self.env.links.iter_mut().flatten();
@@ -170,7 +171,7 @@ impl World {
             && (!is_overtaken || !env.obeys(Rule::RefuseOvertakenJoins))
         {
             steward.attach(env, &join);
-            steward.note_absence(join.writer);
+            steward.note_absence(env, join.writer);
         }
     }
 

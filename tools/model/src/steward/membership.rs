@@ -2,10 +2,10 @@
 
 use smallvec::SmallVec;
 
-use super::{Peer, Standing, Steward};
+use super::{Peer, Recovery, Standing, Steward};
 use crate::environment::Environment;
 use crate::history::Batches;
-use crate::network::{Join, ToMount};
+use crate::network::{Join, ToMount, Welcome};
 use crate::store::{LaneEnd, Member, Object, Segments};
 use crate::{MOUNTS_MAX, MountId, Rule};
 
@@ -28,9 +28,11 @@ impl Steward {
             inherited_validity,
             has_strays: inherited_validity && head.stray_validity,
             peers: head.members.map(|member| member.map(inherit)),
-            recovery: Some(Batches::default()),
+            recovery: Some(Recovery::default()),
             published: head.index,
             offers: SmallVec::new(),
+            last_writes: Default::default(),
+            unpublished: Default::default(),
             index: head.index,
             garbage: head.garbage,
         }
@@ -64,17 +66,23 @@ impl Steward {
         let peer = self.peer(writer);
         let (may_be_valid, leases) = (peer.may_be_valid, join.leases);
         *peer = Peer { may_be_valid, leases, ..peer.stripped(Standing::Joined) };
+        self.take_offers(env, writer, join.offers);
     }
 
     /// The writer keeps its leases.
     pub(crate) fn drop_link(&mut self, env: &mut Environment, writer: MountId) {
         if self.is(writer, Standing::Joined) || self.is(writer, Standing::Present) {
             env.links[writer].iter_mut().for_each(|link| link.drop_at_steward());
-            self.note_absence(writer);
+            self.note_absence(env, writer);
         }
     }
 
-    pub(crate) fn note_absence(&mut self, writer: MountId) {
+    pub(crate) fn note_absence(&mut self, env: &Environment, writer: MountId) {
+        if let Some(recovery) =
+            self.recovery.as_mut().filter(|_| !env.obeys(Rule::KeepOffersOfAbsent))
+        {
+            recovery.offers.retain(|(origin, _)| *origin != writer);
+        }
         let peer = self.peer(writer);
         (peer.last_grants, peer.burden) = Default::default();
         peer.standing = Standing::Absent;
@@ -121,26 +129,48 @@ impl Steward {
         if usize::from(end - first) > segments.len() {
             return;
         }
-        for (slot, batches) in (first..end).zip(segments) {
-            self.take_slot(env, writer, slot, batches);
-        }
-        self.peer(writer).is_accounted_for = true;
+        self.unpublished[writer] = segments[..(end - first).into()].into();
         if standing == Standing::Sealing {
             if self.recovery.is_some() {
                 self.has_strays = self.inherited_validity;
                 self.peer(writer).may_be_valid = false;
             }
-            self.peer(writer).record.end = Some(LaneEnd { slots: end, is_sealed: true });
-            self.peer(writer).standing = Standing::Sealed;
+            let peer = self.peer(writer);
+            peer.record.end = Some(LaneEnd { slots: end, is_sealed: true });
+            peer.standing = Standing::Sealed;
+        }
+        let is_hasty = match self.recovery {
+            None => !env.obeys(Rule::RecordSealBeforePublishing),
+            Some(_) => segments.is_empty() && !env.obeys(Rule::RecordSealBeforeServing),
+        };
+        if standing == Standing::Ended || is_hasty {
+            self.take_lane(env, writer);
+        }
+    }
+
+    fn take_lane(&mut self, env: &mut Environment, writer: MountId) {
+        let segments = std::mem::take(&mut self.unpublished[writer]);
+        let peer = self.peer(writer);
+        peer.is_accounted_for = true;
+        for (slot, batches) in (peer.known_slots..).zip(segments) {
+            self.take_slot(env, writer, slot, batches);
         }
     }
 
     pub(super) fn advance_membership(&mut self, env: &mut Environment) {
+        for writer in 0..MOUNTS_MAX {
+            let has_ended = self.committed.members[writer].is_some_and(|it| it.end.is_some());
+            if has_ended && self.is(writer, Standing::Sealed) {
+                self.take_lane(env, writer);
+            }
+        }
         let is_known = self.peers.iter().flatten().all(|peer| peer.is_accounted_for)
             || !env.obeys(Rule::AccountForEveryLane);
-        if let Some(found) = self.recovery.take_if(|_| is_known) {
+        if let Some(Recovery { durable, offers }) = self.recovery.take_if(|_| is_known) {
             let listed = self.listed(env);
-            env.recover(&mut self.published, found & listed);
+            env.recover(&mut self.published, durable & listed);
+            self.forget_offers(durable);
+            offers.into_iter().for_each(|(origin, offers)| self.take_offers(env, origin, offers));
         }
         for writer in 0..MOUNTS_MAX {
             let Some(peer) = self.peers[writer] else { continue };
@@ -165,7 +195,9 @@ impl Steward {
     fn welcome(&mut self, env: &mut Environment, writer: MountId) {
         self.peer(writer).standing = Standing::Present;
         let index = self.committed.index.batches;
-        self.tell(env, writer, ToMount::Welcome { view: self.published, index });
+        let unlisted = env.history.matching(|batch| self.committed.members[batch.writer].is_none());
+        let welcome = Welcome { published: self.published, index, unlisted };
+        self.tell(env, writer, ToMount::Welcome(welcome));
         self.renew(env, writer);
     }
 

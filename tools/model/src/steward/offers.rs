@@ -27,20 +27,39 @@ impl Steward {
     }
 
     pub(super) fn take_offers(&mut self, env: &Environment, origin: MountId, batches: Batches) {
-        for batch in (batches - self.published.batches).iter() {
-            let (burden, itself) = (&mut self.peer(origin).burden, Batches::only(batch));
-            let depends_on = burden.depends_on | itself;
-            burden.sent |= itself;
-            if env.obeys(Rule::DependOnEarlierOffers) {
-                burden.depends_on = depends_on;
-            }
+        if let Some(recovery) = self.recovery.as_mut().filter(|_| env.obeys(Rule::SetOffersAside)) {
+            return recovery.offers.extend((!batches.is_empty()).then_some((origin, batches)));
+        }
+        let listed = self.listed(env);
+        let news = match env.obeys(Rule::IgnoreOffersOfUnlisted) {
+            true => (batches & listed) - self.published.batches,
+            false => batches - (self.published.batches & listed),
+        };
+        news.iter().for_each(|batch| self.take_offer(env, origin, batch));
+    }
+
+    fn take_offer(&mut self, env: &Environment, origin: MountId, batch: BatchId) {
+        let is_known = self.offered().contains(batch);
+        if is_known && !env.obeys(Rule::BurdenWithKnownOffers) {
+            return;
+        }
+        let (burden, itself) = (&mut self.peer(origin).burden, Batches::only(batch));
+        let depends_on = burden.depends_on | itself;
+        burden.sent |= itself;
+        if env.obeys(Rule::DependOnEarlierOffers) {
+            burden.depends_on = depends_on;
+        }
+        if !is_known || !env.obeys(Rule::KeepPlaceOfKnownOffers) {
+            self.offers.retain(|offer| offer.batch != batch);
             self.offers.push(Offer { batch, depends_on });
+            self.last_writes[env.history.batch(batch).key] = Some(batch);
         }
     }
 
     /// The code leaves durable batches in its frontiers, where they have no effect.
     pub(super) fn forget_offers(&mut self, durable: Batches) {
         self.offers.retain(|offer| !durable.contains(offer.batch));
+        self.last_writes = self.last_writes.map(|last| last.filter(|id| !durable.contains(*id)));
         self.offers.iter_mut().for_each(|offer| offer.depends_on -= durable);
         for peer in self.peers.iter_mut().flatten() {
             peer.burden.depends_on -= durable;
@@ -51,7 +70,7 @@ impl Steward {
     /// Sends what `to` must have before it may use `key`: the last offer to write that, and
     /// whatever that offer depends on. Other offers stay behind, however much earlier they are.
     pub(super) fn carry_for(&mut self, env: &mut Environment, to: MountId, key: Key) {
-        let last = self.offers.iter().rfind(|offer| env.history.batch(offer.batch).key == key);
+        let last = self.offers.iter().find(|offer| Some(offer.batch) == self.last_writes[key]);
         if let Some(&Offer { depends_on, .. }) = last {
             if env.obeys(Rule::DependOnGrantedOffers) {
                 self.peer(to).burden.depends_on |= depends_on;

@@ -36,8 +36,8 @@ impl Steward {
         }
         let skips_a_slot = std::mem::replace(known_slots, slot + 1) < slot;
         self.published.is_garbled |= skips_a_slot;
-        if let Some(found) = &mut self.recovery {
-            *found |= batches;
+        if let Some(recovery) = &mut self.recovery {
+            recovery.durable |= batches;
             return;
         }
         let mut news = batches & self.listed(env);
