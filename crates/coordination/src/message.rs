@@ -20,7 +20,7 @@ use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::Preview;
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,7 +35,8 @@ pub(crate) enum Greeting {
     Census,
 }
 
-/// A mount presents itself. It holds no lease but `leases`, and has no batch that is not durable.
+/// A mount presents itself. It holds no lease but `leases`, and any batch of its that is neither
+/// durable nor among `offers` writes only under those.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Join {
     /// Who it was until now, if anybody.
@@ -51,6 +52,8 @@ pub(crate) struct Join {
     pub(crate) progress: Option<Progress>,
     /// What it keeps from its last link.
     pub(crate) leases: Vec<Lease>,
+    /// Its own batches and those that it carries, each after all that it depends on.
+    pub(crate) offers: Vec<LooseBatch>,
     /// Keys that its kernel may still serve, though it may have given them up itself.
     pub(crate) kept: Vec<Key>,
     /// Why it will only read, for a census to show.
@@ -65,7 +68,7 @@ pub(crate) struct Join {
 pub(crate) struct Progress {
     /// It has the index of this revision of the head, or of a later one.
     pub(crate) revision: u64,
-    /// The last batch of each writer that it has.
+    /// The last batch of each writer that it has, and knows to be durable.
     pub(crate) applied: BTreeMap<WriterId, u64>,
 }
 
@@ -133,6 +136,8 @@ pub(crate) enum ToSteward {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToMount {
+    /// The first answer to a [`Join`]: this epoch now vouches for the leases that it declared.
+    Admitted,
     Welcome(Box<Welcome>),
     /// The answer to a [`Join`] from a writer whose lane has been sealed.
     Evicted,
@@ -241,7 +246,10 @@ impl Message for u32 {}
 impl Message for Greeting {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Join(join) => join.leases.iter().all(|lease| !lease.range.is_empty()),
+            Self::Join(join) => {
+                join.leases.iter().all(|lease| !lease.range.is_empty())
+                    && join.offers.iter().all(has_its_frames)
+            }
             _ => true,
         }
     }
@@ -252,7 +260,7 @@ impl Message for ToSteward {
         match self {
             Self::Acquire { claims, .. } => claims.iter().all(Claim::is_well_formed),
             Self::Release { ranges, .. } => ranges.iter().all(|given| !given.range.is_empty()),
-            Self::Offer(loose) => loose.frames.len() == loose.batch.chunks.len(),
+            Self::Offer(loose) => has_its_frames(loose),
             _ => true,
         }
     }
@@ -263,10 +271,14 @@ impl Message for ToMount {
         match self {
             Self::Recall { claims, .. } => claims.iter().all(Claim::is_well_formed),
             Self::Grant { leases, .. } => leases.iter().all(|lease| !lease.range.is_empty()),
-            Self::Carry(loose) => loose.frames.len() == loose.batch.chunks.len(),
+            Self::Carry(loose) => has_its_frames(loose),
             _ => true,
         }
     }
+}
+
+fn has_its_frames(loose: &LooseBatch) -> bool {
+    loose.frames.len() == loose.batch.chunks.len()
 }
 
 /// The sending half of a link. Sending cannot fail: a broken link shows at the receiving half.

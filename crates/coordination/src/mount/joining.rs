@@ -4,19 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{Epoch, WriterId};
-use tarn_host::Moment;
+use tarn_format::{BatchId, DurableBatch, Epoch, Key, LooseBatch, WriterId};
+use tarn_host::{Link, Moment};
 
 use super::Shared;
+use super::holdings::Holdings;
 use super::session::Session;
 use super::state::{State, Writer};
-use crate::lease::Lease;
+use super::view::View;
+use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
-use crate::previews::Previews;
+use crate::previews::{Preview, Previews};
+
+/// The most that is not durable when a mount joins, since it may all have to go in one message.
+const UNDURABLE_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 2;
 
 /// A link on which a [`Join`] has been sent.
 pub(super) struct Joining {
     pub(super) link_number: u64,
+    pub(super) epoch: Epoch,
     pub(super) hosts_steward: bool,
     pub(super) heartbeat: Heartbeat,
     /// The last slot that the join told of.
@@ -24,15 +30,15 @@ pub(super) struct Joining {
 }
 
 impl Shared {
-    /// Waits until all that this mount has is durable, and describes it. `reserved` is the id that it gave
-    /// itself, if it took over as a newcomer.
+    /// Describes all that this mount has. `reserved` is the id that it gave itself, if it took over
+    /// as a newcomer.
     pub(super) async fn prepare_join(
         self: &Arc<Self>,
         link_number: u64,
         hosts_steward: bool,
         reserved: Option<WriterId>,
     ) -> (Join, Joining) {
-        let (kept, forgetting) = self.with_state(|state| {
+        let (mut kept, forgetting) = self.with_state(|state| {
             self.dispatch(state);
             state.forgettings += 1;
             self.setup.kernel.forget_most()
@@ -44,34 +50,54 @@ impl Shared {
         };
         self.setup.host.spawn(forgetting.map(note_done).boxed());
         self.until(|state| {
-            let is_stored = state.writer.as_ref().is_none_or(|writer| writer.outbox.is_empty());
-            (is_stored && state.forgettings == 0).then_some(())
+            let may_join = state.writer.as_mut().is_none_or(|writer| writer.may_join(state.epoch));
+            (may_join && state.forgettings == 0).then(|| {
+                self.describe(
+                    state,
+                    link_number,
+                    hosts_steward,
+                    reserved,
+                    std::mem::take(&mut kept),
+                )
+            })
         })
-        .await;
-        self.with_state(|state| {
-            if let Some(writer) = state.writer.as_mut().filter(|_| state.is_leaving) {
-                // If it has asked to leave, its keys may have gone to others with no record of that.
-                writer.retained = None;
-            }
-            let leases = state.writer.as_mut().map(|writer| writer.leases_for(state.epoch));
-            let lane = state.writer.as_ref().map(|writer| &writer.lane);
-            let heartbeat = state.first_heartbeat();
-            let join = Join {
-                writer: state.writer_id().or(reserved),
-                address: self.setup.network.address(),
-                epoch: state.epoch,
-                number: link_number,
-                segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
-                progress: state.progress().filter(|_| self.setup.may_store),
-                leases: leases.unwrap_or_default(),
-                kept,
-                lapse: state.lapse.clone().filter(|_| !state.may_revive),
-                may_store: self.setup.may_store,
-                heartbeat,
-            };
-            let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
-            (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })
-        })
+        .await
+    }
+
+    fn describe(
+        &self,
+        state: &mut State,
+        link_number: u64,
+        hosts_steward: bool,
+        reserved: Option<WriterId>,
+        kept: Vec<Key>,
+    ) -> (Join, Joining) {
+        let mut retained = state.writer.as_mut().and_then(|writer| writer.retained.as_mut());
+        if let Some((_, holdings)) = retained.as_mut().filter(|_| state.is_leaving) {
+            // If it has asked to leave, its keys may have gone to others with no record of that.
+            *holdings = Holdings::default();
+        }
+        let leases = retained.iter().flat_map(|(_, holdings)| holdings.leases()).collect();
+        state.writer.iter_mut().for_each(Writer::announce_afresh);
+        let offers = state.writer.as_mut().map(Writer::offer_afresh).unwrap_or_default();
+        let lane = state.writer.as_ref().map(|writer| &writer.lane);
+        let (epoch, heartbeat) = (state.epoch, state.first_heartbeat());
+        let join = Join {
+            writer: state.writer_id().or(reserved),
+            address: self.setup.network.address(),
+            epoch,
+            number: link_number,
+            segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
+            progress: state.progress().filter(|_| self.setup.may_store),
+            leases,
+            offers,
+            kept,
+            lapse: state.lapse.clone().filter(|_| !state.may_revive),
+            may_store: self.setup.may_store,
+            heartbeat,
+        };
+        let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
+        (join, Joining { link_number, epoch, hosts_steward, heartbeat, settled_slot })
     }
 
     pub(super) fn handle_welcome(
@@ -89,14 +115,13 @@ impl Shared {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.marks),
         }
-        welcome.tail.iter().for_each(|durable| state.view.apply_durable(durable));
-        state.view.add_previews(welcome.previews);
-
         let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
         assert_eq!(
             writer.id, welcome.writer,
             "a steward welcomes a writer under its own id, or not at all"
         );
+        writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
+        state.view.add_previews(welcome.previews);
         writer.note_folded(&welcome.marks, &self.setup);
         writer.lane.note_welcome(state.now, welcome.epoch);
         writer
@@ -136,6 +161,7 @@ impl Shared {
         let index = state.view.index.clone();
         self.setup.host.spawn(async move { index.warm().await }.boxed());
         self.rearm.notify_one();
+        self.progress.notify_waiters();
     }
 }
 
@@ -145,21 +171,79 @@ impl State {
         Heartbeat { sent: self.now.0, in_use: self.is_in_use(), grants_settled: 0 }
     }
 
-    /// A writer with an empty outbox has only durable batches in its view.
+    pub(super) fn note_admission(&mut self, joining: &Joining) {
+        if let Some((vouched_in, _)) = self.writer.as_mut().and_then(|it| it.retained.as_mut()) {
+            *vouched_in = joining.epoch;
+        }
+    }
+
     fn progress(&self) -> Option<Progress> {
-        let (revision, _) = self.revision.filter(|_| self.writer.is_some())?;
-        Some(Progress { revision, applied: self.view.applied.clone() })
+        let (writer, (revision, _)) = self.writer.as_ref().zip(self.revision)?;
+        let mut applied = self.view.applied.clone();
+        for BatchId { writer, sequence } in writer.outbox.closed().rev().map(|it| it.loose.batch.id)
+        {
+            applied.insert(writer, sequence - 1);
+        }
+        Some(Progress { revision, applied })
     }
 }
 
 impl Writer {
-    /// The leases that it may bring to the steward of `epoch`.
+    /// Drops the leases that it may not bring to the steward of `epoch`, and says whether it may
+    /// bring its outbox. It need not wait for the store, unless that is huge or the leases are gone.
     ///
     /// Those of one epoch never conflict, so a steward can rebuild its table from what the mounts
     /// say. Older ones might: a steward grants shared leases on a sealed writer's keys before the
-    /// head records the seal, and if it dies then, that writer is still listed.
-    fn leases_for(&mut self, epoch: Epoch) -> Vec<Lease> {
+    /// head records the seal, and if it dies then, that writer is still listed. Its batches would
+    /// change those keys under their readers, so it must find out from its lane whether they count.
+    fn may_join(&mut self, epoch: Epoch) -> bool {
         self.retained.take_if(|(vouched_in, _)| vouched_in.0 + 1 < epoch.0);
-        self.retained.iter().flat_map(|(_, holdings)| holdings.leases()).collect()
+        self.outbox.is_empty()
+            || (self.retained.is_some() && self.outbox.bytes() <= UNDURABLE_BYTES_MAX)
+    }
+
+    /// What a steward must have before it frees the keys that this writer does not declare: all that
+    /// was on offer, and its secrets too if the link broke in the middle of a release.
+    fn offer_afresh(&mut self) -> Vec<LooseBatch> {
+        let Some((_, holdings)) = &self.retained else { return Vec::new() };
+        let secrets = self.outbox.closed().filter(|pending| !pending.offered);
+        let are_held = (secrets.flat_map(|pending| &pending.loose.batch.changes))
+            .all(|(key, _)| !is_leased(key) || holdings.covers(&key.alone(), Mode::Exclusive));
+        self.outbox.closed_mut().for_each(|pending| pending.offered |= !are_held);
+        let offered = self.outbox.closed().filter(|pending| pending.offered);
+        offered.map(|pending| pending.loose.clone()).collect()
+    }
+
+    /// A new steward knows of no previews, and a batch may land before it hears of that.
+    fn announce_afresh(&mut self) {
+        let own = (self.outbox.closed().map(|pending| &pending.loose.batch))
+            .filter(|batch| batch.id.writer == self.id)
+            .map(|batch| (batch.id.sequence, Preview::all_in(batch)))
+            .filter(|(_, previews)| !previews.is_empty());
+        let all: BTreeMap<_, _> = self.unannounced.drain(..).chain(own).collect();
+        self.unannounced.extend(all);
+    }
+
+    /// Brings `view` and the outbox up to date with a welcome. The steward has yet to hear of the
+    /// slots after `told_slot`.
+    fn catch_up(&mut self, view: &mut View, welcome: &Welcome, told_slot: u64) {
+        let mut published: BTreeMap<_, _> =
+            welcome.marks.iter().map(|mark| (mark.writer, mark.sequence)).collect();
+        for durable in &welcome.tail {
+            view.apply_durable(durable);
+            published.insert(durable.batch.id.writer, durable.batch.id.sequence);
+        }
+        // A writer is listed until all its batches are folded.
+        let is_published =
+            |id: &BatchId| published.get(&id.writer).is_none_or(|last| id.sequence <= *last);
+        let ids = self.outbox.closed().map(|pending| pending.loose.batch.id);
+        let done: Vec<_> = ids.filter(is_published).collect();
+        done.into_iter().for_each(|id| _ = self.outbox.remove(id));
+        if !welcome.keeps_view {
+            let untold = self.lane.unfolded_after(told_slot).flat_map(|stored| stored.batches);
+            let is_news = |durable: &DurableBatch| !is_published(&durable.batch.id);
+            untold.filter(is_news).for_each(|durable| view.apply_durable(&durable));
+            self.outbox.closed().for_each(|pending| _ = view.apply_loose(&pending.loose));
+        }
     }
 }

@@ -71,6 +71,11 @@ impl Shared {
                     self.handle_welcome(state, *welcome, sender, &joining);
                     ControlFlow::Continue(())
                 }
+                (ToMount::Admitted, Some(unused)) => {
+                    state.note_admission(&joining);
+                    sender = Some(unused);
+                    ControlFlow::Continue(())
+                }
                 (message, _) => self.handle_message(state, message),
             });
             if flow.is_break() {

@@ -77,7 +77,8 @@ impl Steward {
         writer: WriterId,
         Applicant { join, sender, mut receiver, is_host }: Applicant,
     ) -> Result<(), End> {
-        tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), "a mount has joined");
+        tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
+        sender.send(&ToMount::Admitted);
         self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, events, now) = (self.links_opened, self.events.clone(), self.now);
@@ -110,6 +111,7 @@ impl Steward {
         let seat = peer.record.seat;
         // Only a writer that was listed all along has kept its leases all along.
         self.table.reset(seat, &join.leases, if join.writer.is_some() { &join.kept } else { &[] });
+        self.take_offers(writer, join.offers);
         self.rounds.excuse(writer);
         Ok(())
     }

@@ -61,10 +61,7 @@ impl Steward {
             return;
         };
         match outcome {
-            Summoned::Coming => {
-                peer.heard_at = self.now;
-                peer.is_coming = true;
-            }
+            Summoned::Coming => peer.heard_at = self.now,
             Summoned::Refused if !peer.is_presumed_dead => {
                 peer.grace = REFUSED_GRACE;
                 peer.has_refused = true;

@@ -4,7 +4,6 @@ use tarn_format::{LaneEnd, WriterId};
 
 use super::peer::{Peer, Standing};
 use super::{End, Steward};
-use crate::Timing;
 use crate::message::{Roster, ToMount};
 
 impl Steward {
@@ -29,12 +28,6 @@ impl Steward {
     }
 
     pub(super) fn advance_membership(&mut self) -> Result<(), End> {
-        for peer in self.peers.values_mut().filter(|peer| peer.is_coming) {
-            // It must store its batches before it can join, and may be meeting the same 503s.
-            if self.setup.store.is_throttling() {
-                peer.grace = Timing::VALIDITY;
-            }
-        }
         self.register_newcomers()?;
         self.advance_recovery()?;
         let has_strays = self.now < self.strays_until;

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{DurableBatch, Manifest, Place, WriterId};
+use tarn_format::{Manifest, Place, WriterId};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::Upkeep;
 use tokio::sync::mpsc;
@@ -39,6 +39,7 @@ use self::garbage::GarbageList;
 use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
+use self::recovery::Recovery;
 pub(crate) use self::recovery::Succession;
 use self::renewal::Renewal;
 use self::retirement::Retirement;
@@ -132,8 +133,8 @@ struct Steward {
     /// Newcomers that wait for a seat.
     lobby: VecDeque<Applicant>,
     links_opened: u64,
-    /// Until every lane of the last epoch is accounted for: the batches found so far.
-    recovery: Option<Vec<DurableBatch>>,
+    /// Until every lane of the last epoch is accounted for.
+    recovery: Option<Recovery>,
     succession: Succession,
     inherited_validity: Moment,
     /// Until then, mounts that this steward never met may answer from cache.
@@ -213,7 +214,7 @@ impl Steward {
             host_writer: term.host_writer,
             lobby: VecDeque::new(),
             links_opened: 0,
-            recovery: Some(Vec::new()),
+            recovery: Some(Recovery::default()),
             succession: term.succession,
             inherited_validity: term.inherited_validity,
             strays_until: if head.stray_validity {

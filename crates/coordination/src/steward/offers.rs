@@ -40,11 +40,14 @@ struct Offer {
 }
 
 impl Offers {
-    /// Takes a batch from the mount whose burden is `origin`.
+    /// Takes a batch from the mount whose burden is `origin`. Mounts that join may bring the same one.
     pub(super) fn insert(&mut self, loose: LooseBatch, origin: &mut Burden) {
         let id = loose.batch.id;
         for frontier in [&mut origin.depends_on, &mut origin.sent, &mut self.all] {
             frontier.add(id);
+        }
+        if self.by_id.contains_key(&id) {
+            return;
         }
         let leased = loose.batch.changes.iter().filter(|(key, _)| is_leased(key));
         self.last_writes.extend(leased.map(|(key, _)| (key.clone(), id)));

@@ -36,8 +36,6 @@ pub(super) struct Peer {
     pub(super) grace: Duration,
     /// Whether a closed port is proof enough that it is gone.
     pub(super) is_presumed_dead: bool,
-    /// Whether it has answered a summons, and has yet to join.
-    pub(super) is_coming: bool,
     /// Whether its port has turned a summons away.
     pub(super) has_refused: bool,
     /// Why it only reads.
@@ -97,7 +95,6 @@ impl Peer {
             demands: BTreeMap::new(),
             grace: Timing::VALIDITY,
             is_presumed_dead: false,
-            is_coming: false,
             has_refused: false,
             lapse: None,
             may_store: true,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{Head, WriterId};
+use tarn_format::{DurableBatch, Head, LooseBatch, WriterId};
 use tarn_host::Moment;
 
 use super::peer::{Peer, Standing};
@@ -27,6 +27,14 @@ pub(crate) enum Succession {
     Desertion,
     /// The head has stood for so long that every writer in it has lapsed.
     Abandonment,
+}
+
+/// What has been found so far.
+#[derive(Default)]
+pub(super) struct Recovery {
+    pub(super) durable: Vec<DurableBatch>,
+    /// What each join brought. Some of it may turn out to be durable, and older than the rest.
+    pub(super) offers: Vec<(WriterId, Vec<LooseBatch>)>,
 }
 
 impl Steward {
@@ -62,10 +70,11 @@ impl Steward {
     /// Merges what the lanes held, once all are known. Stamps order a batch after all it saw.
     pub(super) fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.values().all(|peer| peer.accounted_for);
-        if let Some(mut batches) = self.recovery.take_if(|_| is_complete) {
-            tracing::debug!(batches = batches.len(), "every lane is accounted for");
-            batches.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
-            self.ledger.publish(batches)?;
+        if let Some(Recovery { mut durable, offers }) = self.recovery.take_if(|_| is_complete) {
+            tracing::debug!(batches = durable.len(), "every lane is accounted for");
+            durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
+            self.ledger.publish(durable)?;
+            offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tarn_format::{Seat, WriterId};
+use tarn_format::{LooseBatch, Seat, WriterId};
 
 use super::handover::Candidacy;
 use super::peer::{Demand, Peer, Standing};
@@ -43,10 +43,7 @@ impl Steward {
                 self.take_slots(writer, vec![stored])?;
             }
             ToSteward::Offer(loose) => {
-                if !self.ledger.is_published(loose.batch.id) {
-                    let origin = self.peers.get_mut(&writer).expect("it has just spoken");
-                    self.offers.insert(loose, &mut origin.burden);
-                }
+                self.take_offers(writer, vec![loose]);
                 self.count_commit(writer);
             }
             ToSteward::Announce { sequence, previews } => {
@@ -71,8 +68,8 @@ impl Steward {
     /// Takes in durable slots of `writer`'s lane, and tells every mount what is new in them.
     pub(super) fn take_slots(&mut self, writer: WriterId, slots: Vec<Stored>) -> Result<(), End> {
         let batches = self.ledger.advance_lane(writer, slots)?;
-        if let Some(found) = &mut self.recovery {
-            found.extend(batches);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.durable.extend(batches);
             return Ok(());
         }
         let published = self.ledger.publish(batches)?;
@@ -82,6 +79,17 @@ impl Steward {
             self.broadcast(&ToMount::Publish(published));
         }
         Ok(())
+    }
+
+    /// Takes in batches that `writer` has made or carries, and does not know to be durable.
+    pub(super) fn take_offers(&mut self, writer: WriterId, offers: Vec<LooseBatch>) {
+        if let Some(recovery) = &mut self.recovery {
+            return recovery.offers.push((writer, offers));
+        }
+        let origin = self.peers.get_mut(&writer).expect("only listed writers make offers");
+        for loose in offers.into_iter().filter(|loose| !self.ledger.is_published(loose.batch.id)) {
+            self.offers.insert(loose, &mut origin.burden);
+        }
     }
 
     pub(super) fn advance_leases(&mut self) {

@@ -149,11 +149,10 @@ impl Steward {
         };
         let waited = |since: Moment| self.now - since.max(self.renewal.steady_since);
         // Until it has joined nobody is served, so there is no reason to be lenient.
-        let is_late = match host.standing {
+        match host.standing {
             Standing::Absent => waited(host.heard_at) > Timing::VALIDITY,
             _ => host.demands.values().any(|since| waited(*since) > HOST_GRACE),
-        };
-        is_late && !self.setup.store.is_throttling()
+        }
     }
 
     pub(super) fn next_head(&self) -> Head {
