@@ -25,7 +25,7 @@ const PROTOCOL_VERSION: u32 = 5;
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {
-    Join(Join),
+    Join(Box<Join>),
     /// From a steward that misses `writer`. The reply says whether that is who listens here.
     Summons {
         writer: WriterId,
@@ -91,6 +91,8 @@ pub(crate) struct Heartbeat {
     pub(crate) sent: Duration,
     /// Whether it wants validity, or only to keep its lease.
     pub(crate) in_use: bool,
+    /// False if the steward has said nothing for too long, which it could not otherwise tell.
+    pub(crate) hears_steward: bool,
     /// No release that is still to come was decided before this many grants had arrived.
     pub(crate) grants_settled: u64,
 }
@@ -141,6 +143,8 @@ pub(crate) enum ToMount {
     Welcome(Box<Welcome>),
     /// The answer to a [`Join`] from a writer whose lane has been sealed.
     Evicted,
+    /// The steward wants a heartbeat now, welcomed or not.
+    RollCall,
     /// Both durations count from when the heartbeat was `sent`.
     Renewed {
         sent: Duration,

@@ -165,9 +165,7 @@ impl World {
             }
             Fault::Reset => self.switch.break_connections(process, 0.7),
             Fault::Cut(kind) => {
-                let is_steward = self.steward().await.is_some_and(|it| it.process.id == process);
-                let _excuse =
-                    (!self.cut_has_a_wrong_side(kind, is_steward)).then(|| Disaster::new(self));
+                let _excuse = (!self.cut_has_a_wrong_side(kind)).then(|| Disaster::new(self));
                 self.cut(Cut { process, kind }, duration).await;
             }
             Fault::StoreCut(outage) => {
@@ -191,17 +189,11 @@ impl World {
 
     /// Whether the mount that is cut off is plainly the one that should suffer: it is alone against
     /// the rest, and nothing else goes wrong.
-    fn cut_has_a_wrong_side(&self, kind: CutKind, is_steward: bool) -> bool {
+    fn cut_has_a_wrong_side(&self, kind: CutKind) -> bool {
         let mut strikes = self.plan.strikes.iter().filter(|strike| strike.fault != Fault::Flood);
         let target = strikes.next().map(|strike| strike.target).filter(|_| strikes.count() == 0);
         let is_at_work = |node: &Arc<Node>| node.role == Role::Visitor || node.client().is_some();
-        let is_plain = match kind {
-            CutKind::Partial | CutKind::Laggy => false,
-            // A steward that hears everybody cannot tell that it is not heard. Over real TCP it
-            // would soon hear nothing either, for want of its acknowledgements.
-            CutKind::Mute => !is_steward,
-            _ => true,
-        };
+        let is_plain = !matches!(kind, CutKind::Partial | CutKind::Laggy);
         let has_one_victim = !matches!(target, None | Some(Target::Some | Target::All));
         is_plain && has_one_victim && self.plan.mounts >= 3 && self.living().iter().all(is_at_work)
     }

@@ -23,7 +23,7 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
             match greeting {
                 Greeting::Join(join) => {
                     shared.signal(Signal::Applied(Box::new(Applicant {
-                        join,
+                        join: *join,
                         sender,
                         receiver,
                         is_host: false,

@@ -168,7 +168,12 @@ impl Shared {
 impl State {
     /// For a link that has brought no grant yet.
     pub(super) fn first_heartbeat(&self) -> Heartbeat {
-        Heartbeat { sent: self.now.0, in_use: self.is_in_use(), grants_settled: 0 }
+        Heartbeat {
+            sent: self.now.0,
+            in_use: self.is_in_use(),
+            hears_steward: true,
+            grants_settled: 0,
+        }
     }
 
     pub(super) fn note_admission(&mut self, joining: &Joining) {

@@ -55,6 +55,13 @@ pub(super) struct Session {
     pub(super) heard_at: Moment,
 }
 
+impl Session {
+    /// A steward answers every heartbeat, so even an idle mount can tell.
+    pub(super) fn hears_steward(&self, now: Moment) -> bool {
+        now - self.heard_at < Timing::IDLE_HEARTBEAT * 3 / 2
+    }
+}
+
 impl Shared {
     /// Follows a steward until the link breaks or is given up.
     pub(super) async fn follow(
@@ -63,40 +70,26 @@ impl Shared {
         sender: Sender,
         receiver: &mut Receiver,
     ) {
-        let mut sender = Some(sender);
-        while let Some(message) = self.next_message(receiver, sender.as_ref()).await {
-            let flow = self.with_state(|state| match (message, sender.take()) {
-                _ if state.link_number != joining.link_number => ControlFlow::Break(()),
-                (ToMount::Welcome(welcome), Some(sender)) if welcome.epoch >= state.epoch => {
-                    self.handle_welcome(state, *welcome, sender, &joining);
-                    ControlFlow::Continue(())
+        let mut unwelcomed = Some(sender);
+        while let Some(message) = receiver.next().await {
+            let flow = self.with_state(|state| {
+                match (message, &unwelcomed) {
+                    _ if state.link_number != joining.link_number => return ControlFlow::Break(()),
+                    (ToMount::Admitted, Some(_)) => state.note_admission(&joining),
+                    (ToMount::RollCall, Some(sender)) => {
+                        sender.send(&ToSteward::Heartbeat(state.first_heartbeat()))
+                    }
+                    (ToMount::Welcome(welcome), Some(_)) if welcome.epoch >= state.epoch => {
+                        let sender = unwelcomed.take().expect("just seen");
+                        self.handle_welcome(state, *welcome, sender, &joining);
+                    }
+                    (message, _) => return self.handle_message(state, message),
                 }
-                (ToMount::Admitted, Some(unused)) => {
-                    state.note_admission(&joining);
-                    sender = Some(unused);
-                    ControlFlow::Continue(())
-                }
-                (message, _) => self.handle_message(state, message),
+                ControlFlow::Continue(())
             });
             if flow.is_break() {
                 return;
             }
-        }
-    }
-
-    /// A mount that `awaits_welcome` on this sender keeps speaking, or a steward that was cut off
-    /// while recovering could not tell, and would seal those whose joins had yet to arrive.
-    async fn next_message(
-        &self,
-        receiver: &mut Receiver,
-        awaits_welcome: Option<&Sender>,
-    ) -> Option<ToMount> {
-        let Some(sender) = awaits_welcome else { return receiver.next().await };
-        loop {
-            if let Ok(message) = tokio::time::timeout(Timing::HEARTBEAT, receiver.next()).await {
-                return message;
-            }
-            sender.send(&ToSteward::Heartbeat(self.with_state(|state| state.first_heartbeat())));
         }
     }
 
@@ -171,6 +164,7 @@ impl Shared {
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
+            ToMount::RollCall => self.send_heartbeat(state),
             ToMount::Nominate => self.handle_nomination(state),
             farewell => {
                 self.handle_farewell(state, farewell);

@@ -180,8 +180,7 @@ impl State {
         let has_lease =
             self.lease_until.is_some_and(|until| until - self.now > Timing::LEASE - LEASE_AGE_HIGH);
         // A steward that is cut off stands aside only briefly, so even an idle mount must notice.
-        let is_heard = self.now - session.heard_at < Timing::IDLE_HEARTBEAT * 3 / 2;
-        has_lease && if self.is_in_use() { has_validity } else { is_heard }
+        has_lease && if self.is_in_use() { has_validity } else { session.hears_steward(self.now) }
     }
 
     pub(super) fn wake_watchers(&mut self, range: &KeyRange) {

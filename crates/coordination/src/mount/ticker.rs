@@ -63,8 +63,12 @@ impl Shared {
     pub(super) fn send_heartbeat(&self, state: &mut State) {
         let (sent, in_use) = (state.now.0, state.is_in_use());
         if let Some(session) = &mut state.session {
-            session.heartbeat =
-                Heartbeat { sent, in_use, grants_settled: session.grants_settled() };
+            session.heartbeat = Heartbeat {
+                sent,
+                in_use,
+                hears_steward: session.hears_steward(state.now),
+                grants_settled: session.grants_settled(),
+            };
             session.sender.send(&ToSteward::Heartbeat(session.heartbeat));
         }
     }

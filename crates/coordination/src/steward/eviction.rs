@@ -6,7 +6,7 @@ use tarn_chunks::ReadError;
 use tarn_format::{LaneEnd, WriterId};
 use tarn_host::{Channel, DialError, Moment};
 
-use super::peer::{Demand, Peer, Standing};
+use super::peer::{Demand, Standing};
 use super::{End, Event, Steward};
 use crate::Timing;
 use crate::lane::Lane;
@@ -62,22 +62,22 @@ impl Steward {
         };
         match outcome {
             Summoned::Coming => peer.heard_at = self.now,
-            Summoned::Refused if !peer.is_presumed_dead => {
-                peer.grace = REFUSED_GRACE;
-                peer.has_refused = true;
-            }
+            Summoned::Refused if !peer.is_presumed_dead => peer.grace = REFUSED_GRACE,
             Summoned::Refused | Summoned::Gone => self.evict(writer, "it is gone"),
         }
     }
 
-    /// Silence counts only while the store is answering us: otherwise it may be waiting for it too.
-    pub(super) fn grounds_for_eviction(&self, peer: &Peer) -> Option<String> {
-        let waited = |since: Moment| self.now - since.max(self.renewal.steady_since);
+    /// Silence counts only while the store is answering us: a fault that wide may be the network's.
+    pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
+        let peer = &self.peers[&writer];
+        let overdue = peer.demands.iter().find(|(_, since)| self.waited(**since) > peer.grace);
         if self.now - peer.heard_at > Timing::LEASE + Timing::VALIDITY {
-            return Some("its lease has run out".into());
+            self.evict(writer, "its lease has run out");
+        } else if let Some((&demand, _)) = overdue
+            && self.may_blame()
+        {
+            self.evict(writer, &format!("it did not answer in time ({demand:?})"));
         }
-        let (demand, _) = peer.demands.iter().find(|(_, since)| waited(**since) > peer.grace)?;
-        self.renewal.may_evict(self.now).then(|| format!("it did not answer in time ({demand:?})"))
     }
 
     pub(super) fn evict(&mut self, writer: WriterId, reason: &str) {

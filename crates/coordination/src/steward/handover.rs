@@ -69,9 +69,7 @@ impl Steward {
         // The silent will be sealed, which may leave this mount alone to close the volume.
         let silent = self.peers.values_mut().filter(|peer| peer.is_silent(now));
         silent.for_each(|peer| peer.demand(Demand::SignOfLife, now));
-        let waited = |since: Moment| now - since.max(self.renewal.steady_since);
-        if last_nomination.is_some_and(|at| waited(at) > Timing::VALIDITY)
-            && self.renewal.may_evict(now)
+        if last_nomination.is_some_and(|at| self.waited(at) > Timing::VALIDITY) && self.may_blame()
         {
             // Sealing them would turn their outage into lost work.
             tracing::warn!(

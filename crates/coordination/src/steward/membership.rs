@@ -47,11 +47,7 @@ impl Steward {
                 // Until the head lists it, its id may yet go to another mount: no seal may be made.
                 _ if !is_recorded || Some(writer) == self.host_writer => {}
                 Standing::Absent if peer.job.is_none() => self.summon(writer),
-                _ if peer.is_live() => {
-                    if let Some(reason) = self.grounds_for_eviction(peer) {
-                        self.evict(writer, &reason);
-                    }
-                }
+                _ if peer.is_live() => self.evict_if_overdue(writer),
                 _ => {}
             }
         }

@@ -5,6 +5,7 @@
 //! Anything slow runs as a job, which reports back with an event.
 
 mod admission;
+mod backing;
 mod chores;
 mod contention;
 mod eviction;
@@ -33,6 +34,7 @@ use tarn_upkeep::Upkeep;
 use tokio::sync::mpsc;
 
 pub(crate) use self::admission::{Applicant, enrol};
+use self::backing::Backing;
 use self::chores::{Chores, Finished};
 use self::eviction::Summoned;
 use self::garbage::GarbageList;
@@ -51,6 +53,9 @@ use crate::Setup;
 use crate::head::{Swap, Versioned};
 use crate::message::{Message, Sender, Stored, ToMount, ToSteward};
 use crate::previews::Previews;
+
+/// A delay of up to this much says nothing about a process or a network.
+const HICCUP: Duration = Duration::from_millis(500);
 
 /// How a mount came to be steward.
 pub(crate) struct Term {
@@ -127,6 +132,7 @@ struct Steward {
     manifest: Manifest,
     garbage: GarbageList,
     renewal: Renewal,
+    backing: Backing,
 
     /// The mount in this process, whose lane stores what is on offer.
     host_writer: Option<WriterId>,
@@ -211,6 +217,7 @@ impl Steward {
             manifest: head.manifest.clone(),
             garbage: GarbageList::inherited(head),
             renewal: Renewal::new(term.sent, now),
+            backing: Backing::default(),
             host_writer: term.host_writer,
             lobby: VecDeque::new(),
             links_opened: 0,
@@ -241,7 +248,6 @@ impl Steward {
 
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) -> End {
         const EVENTS_AT_ONCE: usize = 256;
-        const OVERSLEPT: Duration = Duration::from_millis(500);
         let mut events = Vec::new();
         loop {
             if let Err(end) = events
@@ -254,7 +260,7 @@ impl Steward {
             let nap = self.nap();
             let _ = tokio::time::timeout(nap, inbox.recv_many(&mut events, EVENTS_AT_ONCE)).await;
             let before = std::mem::replace(&mut self.now, self.setup.host.now());
-            if self.now - before > nap + OVERSLEPT {
+            if self.now - before > nap + HICCUP {
                 // It was this process that fell silent, not the others.
                 self.renewal.steady_since = self.now;
             }
@@ -284,6 +290,7 @@ impl Steward {
     }
 
     fn advance(&mut self) -> Result<(), End> {
+        self.advance_backing();
         if !self.is_closing_volume() {
             self.advance_membership()?;
             if self.recovery.is_none() {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tarn_format::{LooseBatch, Member};
 use tarn_host::{Moment, Task};
 
+use super::HICCUP;
 use super::handover::Candidacy;
 use super::offers::Burden;
 use crate::Timing;
@@ -36,8 +37,6 @@ pub(super) struct Peer {
     pub(super) grace: Duration,
     /// Whether a closed port is proof enough that it is gone.
     pub(super) is_presumed_dead: bool,
-    /// Whether its port has turned a summons away.
-    pub(super) has_refused: bool,
     /// Why it only reads.
     pub(super) lapse: Option<String>,
     /// False if it has said that it is a visitor.
@@ -95,7 +94,6 @@ impl Peer {
             demands: BTreeMap::new(),
             grace: Timing::VALIDITY,
             is_presumed_dead: false,
-            has_refused: false,
             lapse: None,
             may_store: true,
             candidacy: Candidacy::default(),
@@ -120,8 +118,7 @@ impl Peer {
     /// Whether it has missed a heartbeat by a clear margin.
     pub(super) fn is_silent(&self, now: Moment) -> bool {
         let interval = if self.is_in_use() { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
-        self.is_live()
-            && (self.has_refused || now - self.heard_at > interval + Duration::from_millis(500))
+        self.is_live() && now - self.heard_at > interval + HICCUP
     }
 
     pub(super) fn demand(&mut self, demand: Demand, now: Moment) {

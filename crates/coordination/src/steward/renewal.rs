@@ -7,20 +7,14 @@ use parking_lot::Mutex;
 use tarn_format::{Head, WriterId};
 use tarn_host::{Moment, Task};
 
-use super::peer::{Demand, Peer, Standing};
-use super::{End, Event, Steward, Succession};
+use super::peer::{Demand, Standing};
+use super::{End, Event, Steward};
 use crate::Timing;
 use crate::head::{self, Precedence, Swap};
 use crate::message::ToMount;
 
 /// A mount that sits on a recall for this long gets no more validity until it answers.
 const RECALL_PATIENCE: Duration = Duration::from_millis(600);
-/// How long a steward that hears few of its peers gives them to replace it.
-const ABSTENTION: Duration = Duration::from_millis(3500);
-/// When a cut heals, one mount is heard first. This is how long the rest get to follow.
-const MENDING: Duration = Duration::from_millis(1500);
-/// More than another mount gets, since replacing the steward stalls everybody.
-const HOST_GRACE: Duration = Duration::from_secs(5);
 
 pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
@@ -34,10 +28,6 @@ pub(super) struct Renewal {
     /// Whether somebody is waiting for that.
     is_wanted: bool,
     in_flight: Option<Task>,
-    /// Since when most of the other mounts have been silent, or its own has been stuck.
-    unfit_since: Option<Moment>,
-    /// When that last ended while it was standing aside.
-    mended_at: Option<Moment>,
 }
 
 impl Renewal {
@@ -49,24 +39,11 @@ impl Renewal {
             head_has_changed: false,
             is_wanted: false,
             in_flight: None,
-            unfit_since: None,
-            mended_at: None,
         }
     }
 
     pub(super) fn is_in_flight(&self) -> bool {
         self.in_flight.is_some()
-    }
-
-    /// Only a steward that is sure of the store, and is not itself the one cut off, blames others.
-    pub(super) fn may_evict(&self, now: Moment) -> bool {
-        let is_mending = self.mended_at.is_some_and(|at| now - at < MENDING);
-        now < self.renewed_at + Timing::VALIDITY && !self.is_abstaining(now) && !is_mending
-    }
-
-    /// If the silent majority is alive, it is better off with one of its own as steward.
-    fn is_abstaining(&self, now: Moment) -> bool {
-        self.unfit_since.is_some_and(|since| now - since < ABSTENTION)
     }
 }
 
@@ -96,63 +73,21 @@ impl Steward {
     }
 
     pub(super) fn advance_renewal(&mut self) {
-        let holds_others_up = self.host_is_stuck() && self.live_others().any(|peer| peer.may_store);
-        if holds_others_up {
-            // It cannot carry on if nobody takes over, and a mount that can may have come since.
-            self.renewal
-                .unfit_since
-                .take_if(|since| self.now - *since > ABSTENTION + Timing::RENEWAL);
-        }
-        if holds_others_up && self.renewal.unfit_since.is_none() {
-            tracing::warn!("the steward stands aside, since its own mount is stuck");
-        }
-        if self.is_isolated() || holds_others_up {
-            self.renewal.unfit_since.get_or_insert(self.now);
-        } else {
-            if self.renewal.is_abstaining(self.now) {
-                self.renewal.mended_at = Some(self.now);
-            }
-            self.renewal.unfit_since = None;
-        }
-
         let interval = if self.wants_authority() { Timing::RENEWAL } else { Timing::IDLE_RENEWAL };
         let is_due = self.renewal.is_wanted || self.now - self.renewal.renewed_at >= interval;
-        if is_due
-            && !self.renewal.is_in_flight()
-            && !self.renewal.is_abstaining(self.now)
-            && !self.is_closing_volume()
-        {
+        if is_due && !self.renewal.is_in_flight() && !self.is_closing_volume() && self.is_backed() {
             self.swap(self.next_head());
         }
     }
 
-    fn live_others(&self) -> impl Iterator<Item = &Peer> {
-        self.others().filter(|peer| peer.is_live())
+    /// Only a steward that is sure of the store, and is not itself the one cut off, blames others.
+    pub(super) fn may_blame(&mut self) -> bool {
+        self.now < self.renewal.renewed_at + Timing::VALIDITY && self.is_backed()
     }
 
-    fn is_isolated(&self) -> bool {
-        let count = self.live_others().count();
-        let silent = self.live_others().filter(|peer| peer.is_silent(self.now)).count();
-        // A successor stands aside only if it hears nobody, or the survivors of a disaster would
-        // pass the office round for ever.
-        silent >= 2
-            && match self.recovery {
-                Some(_) => silent == count && self.succession != Succession::Desertion,
-                None => silent * 2 > count,
-            }
-    }
-
-    /// A steward cannot seal its own mount, so it must let a successor do that.
-    fn host_is_stuck(&self) -> bool {
-        let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
-            return false;
-        };
-        let waited = |since: Moment| self.now - since.max(self.renewal.steady_since);
-        // Until it has joined nobody is served, so there is no reason to be lenient.
-        match host.standing {
-            Standing::Absent => waited(host.heard_at) > Timing::VALIDITY,
-            _ => host.demands.values().any(|since| waited(*since) > HOST_GRACE),
-        }
+    /// How much of the time `since` counts against another mount.
+    pub(super) fn waited(&self, since: Moment) -> Duration {
+        self.now - since.max(self.renewal.steady_since)
     }
 
     pub(super) fn next_head(&self) -> Head {
@@ -189,7 +124,7 @@ impl Steward {
         };
         // A gap that a successor chose is no reason to give the silent their time all over again.
         let stood_aside = self.recovery.is_some()
-            && self.renewal.unfit_since.is_some()
+            && self.backing.is_in_doubt()
             && self.now - sent < Timing::RENEWAL;
         if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;

@@ -47,11 +47,15 @@ fn a_successor_that_stood_aside_does_not_wait_all_over_again() {
 
 #[test]
 fn mounts_follow_whoever_wins_an_epoch_that_was_meant_for_another() {
-    Scenario::new()
-        .doing(&[Locked, Append])
-        .with(|plan| plan.mounts = 4)
-        .strike(1000, Steward, Leave, 0)
-        .strike(1000, Member, StoreCut(Outage::Failing), 10_000)
+    let losing_store = |victim| {
+        Scenario::new()
+            .doing(&[Locked, Append])
+            .with(|plan| plan.mounts = 4)
+            .strike(1000, Steward, Leave, 0)
+            .strike(1000, victim, StoreCut(Outage::Failing), 10_000)
+    };
+    losing_store(Member).reaches(&["its mount is leaving"]);
+    losing_store(Bystander("its mount is leaving"))
         .reaches(&["its mount is leaving", "cannot read the head"]);
 }
 
@@ -193,5 +197,36 @@ fn a_successor_that_is_cut_off_while_mounts_are_joining_seals_nobody() {
         let successor = says("now the steward epoch=2").next().and_then(speaker);
         let has_sealed = says("sealing a mount").any(|line| speaker(line) == successor);
         assert!(outcome.violations.is_empty() && !has_sealed, "{transcript}seed {seed}");
+    }
+}
+
+#[test]
+fn a_takeover_seals_no_writer_for_being_slow_to_store() {
+    let working = || {
+        Scenario::new().with(|plan| {
+            (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (5, 0.1, 100);
+        })
+    };
+    let sealed = ["sealing a mount's lane", "has lapsed"];
+    working()
+        .strike(1000, Member, StoreCut(Outage::Stalled), 9000)
+        .strike(1000, Steward, StoreCut(Outage::Stalled), 9000)
+        .never(&sealed)
+        .reaches(&["joined the volume epoch=2"]);
+    working()
+        .strike(1000, Member, StoreCut(Outage::Silent), 9000)
+        .strike(1100, Steward, Leave, 100)
+        .never(&sealed)
+        .reaches(&["joined the volume epoch=2"]);
+}
+
+#[test]
+fn a_steward_that_hears_but_is_not_heard_is_replaced_before_it_can_seal() {
+    for rest_max_ms in [100, 60_000] {
+        Scenario::new()
+            .with(|plan| (plan.mounts, plan.workload.rest_max_ms) = (5, rest_max_ms))
+            .strike(3000, Steward, Cut(CutKind::Mute), 20_000)
+            .never(&["did not answer in time (Recall"])
+            .reaches(&["another mount has taken over"]);
     }
 }

@@ -84,11 +84,16 @@ fn an_offered_batch_outlives_its_writer_and_is_applied_once() {
 
 #[test]
 fn a_carried_batch_is_stored_ahead_of_what_depends_on_it() {
-    Scenario::new()
-        .doing(&[Append, Rename, Replace, Read])
-        .strike(1000, Steward, StoreCut(Outage::Silent), 5000)
-        .strike(1000, Member, StoreCut(Outage::Silent), 5000)
-        .strike(2000, Member, Kill, 0)
+    let without_store = || {
+        Scenario::new()
+            .doing(&[Append, Rename, Replace, Read])
+            .strike(1000, Steward, StoreCut(Outage::Silent), 5000)
+            .strike(1000, Member, StoreCut(Outage::Silent), 5000)
+            .strike(2000, Member, Kill, 0)
+    };
+    without_store().reaches(&["another mount's batch first"]);
+    without_store()
+        .strike(2500, Steward, Cut(CutKind::Both), 5000)
         .reaches(&["another mount's batch first", "this mount has lapsed"]);
 }
 
@@ -278,10 +283,15 @@ fn a_visitor_follows_the_lanes_of_writers_that_were_only_cut_off() {
 
 #[test]
 fn a_visitor_shows_nothing_that_it_could_not_save() {
-    Scenario::new()
-        .doing(&[Append, Replace, Create])
-        .with(|plan| (plan.visitors, plan.workload.rest_max_ms) = (2, 200))
-        .strike(1000, Steward, StoreCut(Outage::Silent), 7000)
+    let without_store = || {
+        Scenario::new()
+            .doing(&[Append, Replace, Create])
+            .with(|plan| (plan.visitors, plan.workload.rest_max_ms) = (2, 200))
+            .strike(1000, Steward, StoreCut(Outage::Silent), 7000)
+    };
+    without_store().reaches(&["dropping what this visitor carried"]);
+    without_store()
+        .strike(2500, Steward, Cut(CutKind::Both), 5500)
         .reaches(&["dropping what this visitor carried", "this mount has lapsed"]);
 }
 

@@ -61,7 +61,7 @@ impl Supervisor {
                 split(dialled.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?);
             shared.signal(Signal::Connected { link_number });
             let (join, joining) = shared.prepare_join(link_number, false, None).await;
-            sender.send(&Greeting::Join(join));
+            sender.send(&Greeting::Join(Box::new(join)));
             shared.follow(joining, sender, &mut receiver).await;
             if let Some(error) = receiver.mismatch() {
                 shared.signal(Signal::Failed(error));

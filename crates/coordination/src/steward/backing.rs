@@ -1,0 +1,116 @@
+//! Finding out whether it is the steward that is in trouble, before it renews or blames anybody.
+//!
+//! A steward does either only when it has just heard from half of the mounts. Otherwise it stands
+//! aside for long enough to be replaced, and carries on if it is not. Safety does not rest on this.
+
+use std::time::Duration;
+
+use tarn_host::Moment;
+
+use super::peer::{Peer, Standing};
+use super::{HICCUP, Steward, Succession};
+use crate::Timing;
+use crate::message::ToMount;
+
+/// Whoever spoke this recently need not be asked.
+const JUST_NOW: Duration = Duration::from_millis(100);
+/// Time for a mount that is in use to take over. One that is idle takes longer to notice.
+const ABSTENTION: Duration = Duration::from_secs(3);
+const IDLE_ABSTENTION: Duration = Duration::from_secs(5);
+/// More than another mount gets, since replacing the steward stalls everybody.
+const HOST_GRACE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Backing {
+    confirmed_at: Option<Moment>,
+    /// When it called a roll that too few have answered.
+    called_at: Option<Moment>,
+}
+
+impl Backing {
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.called_at.is_some()
+    }
+}
+
+impl Steward {
+    /// Whether it may act now. If it cannot tell, it asks, and may be able to in a moment.
+    pub(super) fn is_backed(&mut self) -> bool {
+        let now = self.now;
+        if let Some(called_at) = self.backing.called_at {
+            return now - called_at > self.abstention();
+        }
+        let is_backed = self.backing.confirmed_at.is_some_and(|at| now - at < JUST_NOW)
+            || self.has_support_since(now);
+        if !is_backed {
+            self.call_roll();
+        }
+        is_backed
+    }
+
+    pub(super) fn advance_backing(&mut self) {
+        let Some(called_at) = self.backing.called_at else { return };
+        let waited = self.now - called_at;
+        if self.has_support_since(called_at) {
+            self.backing = Backing { confirmed_at: Some(self.now), called_at: None };
+            if (HICCUP..self.abstention()).contains(&waited) {
+                // When a cut heals, some are heard before the rest.
+                self.renewal.steady_since = self.now;
+            }
+        } else if waited > self.abstention() + Timing::RENEWAL && self.holds_others_up() {
+            // It cannot carry on if nobody takes over, and a mount that can may have come since.
+            self.call_roll();
+        }
+    }
+
+    fn call_roll(&mut self) {
+        if self.holds_others_up() {
+            tracing::warn!("the steward stands aside, since its own mount is stuck");
+        }
+        self.backing.called_at = Some(self.now);
+        let links = self.rivals().filter_map(|peer| peer.link.as_ref());
+        links.for_each(|link| link.sender.send(&ToMount::RollCall));
+    }
+
+    fn has_support_since(&self, since: Moment) -> bool {
+        let supports = |peer: &&Peer| {
+            since - peer.heard_at < JUST_NOW
+                && peer.heartbeat.is_none_or(|(heartbeat, _)| heartbeat.hears_steward)
+        };
+        let (rivals, supporters) = (self.rivals().count(), self.rivals().filter(supports).count());
+        let needed = match (&self.recovery, self.succession) {
+            // It counts itself, and wins a tie.
+            (None, _) => rivals / 2,
+            // They have had their chance.
+            (Some(_), Succession::Desertion) => 0,
+            // Or the survivors of a disaster would pass the office round for ever.
+            (Some(_), _) => (rivals / 2).min(1),
+        };
+        supporters >= needed && !self.holds_others_up()
+    }
+
+    /// The mounts that could replace it. A predecessor that has yet to show itself is not one.
+    fn rivals(&self) -> impl Iterator<Item = &Peer> {
+        self.others().filter(|peer| {
+            let is_predecessor = self.succession == Succession::Silence(peer.record.writer);
+            peer.is_live() && peer.may_store && (peer.accounted_for || !is_predecessor)
+        })
+    }
+
+    fn abstention(&self) -> Duration {
+        if self.rivals().all(Peer::is_in_use) { ABSTENTION } else { IDLE_ABSTENTION }
+    }
+
+    /// A steward cannot seal its own mount, so it must let a successor do that.
+    fn holds_others_up(&self) -> bool {
+        let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
+            return false;
+        };
+        let is_stuck = match host.standing {
+            // Until it has joined nobody is served, so there is no reason to be lenient.
+            Standing::Absent => self.waited(host.heard_at) > Timing::VALIDITY,
+            _ => host.demands.values().any(|since| self.waited(*since) > HOST_GRACE),
+        };
+        is_stuck && self.rivals().next().is_some()
+    }
+}
