@@ -138,8 +138,6 @@ pub(crate) enum ToSteward {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToMount {
-    /// The first answer to a [`Join`]: this epoch now vouches for the leases that it declared.
-    Admitted,
     Welcome(Box<Welcome>),
     /// The answer to a [`Join`] from a writer whose lane has been sealed.
     Evicted,

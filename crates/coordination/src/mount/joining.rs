@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Epoch, Key, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Key, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::Shared;
@@ -22,7 +22,6 @@ const UNDURABLE_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 2;
 /// A link on which a [`Join`] has been sent.
 pub(super) struct Joining {
     pub(super) link_number: u64,
-    pub(super) epoch: Epoch,
     pub(super) hosts_steward: bool,
     pub(super) heartbeat: Heartbeat,
     /// The last slot that the join told of.
@@ -50,8 +49,8 @@ impl Shared {
         };
         self.setup.host.spawn(forgetting.map(note_done).boxed());
         self.until(|state| {
-            let may_join = state.writer.as_mut().is_none_or(|writer| writer.may_join(state.epoch));
-            (may_join && state.forgettings == 0).then(|| {
+            let bytes = state.writer.as_ref().map_or(0, |writer| writer.outbox.bytes());
+            (bytes <= UNDURABLE_BYTES_MAX && state.forgettings == 0).then(|| {
                 self.describe(
                     state,
                     link_number,
@@ -72,20 +71,21 @@ impl Shared {
         reserved: Option<WriterId>,
         kept: Vec<Key>,
     ) -> (Join, Joining) {
-        let mut retained = state.writer.as_mut().and_then(|writer| writer.retained.as_mut());
-        if let Some((_, holdings)) = retained.as_mut().filter(|_| state.is_leaving) {
-            // If it has asked to leave, its keys may have gone to others with no record of that.
-            *holdings = Holdings::default();
+        let (mut leases, mut offers) = Default::default();
+        if let Some(writer) = &mut state.writer {
+            if state.is_leaving {
+                // If it has asked to leave, its keys may have gone to others with no record of that.
+                writer.retained = Holdings::default();
+            }
+            writer.announce_afresh();
+            (leases, offers) = (writer.retained.leases().collect(), writer.offer_afresh());
         }
-        let leases = retained.iter().flat_map(|(_, holdings)| holdings.leases()).collect();
-        state.writer.iter_mut().for_each(Writer::announce_afresh);
-        let offers = state.writer.as_mut().map(Writer::offer_afresh).unwrap_or_default();
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
-        let (epoch, heartbeat) = (state.epoch, state.first_heartbeat());
+        let heartbeat = state.first_heartbeat();
         let join = Join {
             writer: state.writer_id().or(reserved),
             address: self.setup.network.address(),
-            epoch,
+            epoch: state.epoch,
             number: link_number,
             segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
             progress: state.progress().filter(|_| self.setup.may_store),
@@ -97,7 +97,7 @@ impl Shared {
             heartbeat,
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
-        (join, Joining { link_number, epoch, hosts_steward, heartbeat, settled_slot })
+        (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })
     }
 
     pub(super) fn handle_welcome(
@@ -140,10 +140,9 @@ impl Shared {
         state.shares_lane = welcome.share_lane;
         state.session = Some(Session {
             sender,
-            epoch: welcome.epoch,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
-            holdings: writer.retained.take().map(|(_, holdings)| holdings).unwrap_or_default(),
+            holdings: std::mem::take(&mut writer.retained),
             requests: BTreeMap::new(),
             recalls: Vec::new(),
             grants_seen: 0,
@@ -176,12 +175,6 @@ impl State {
         }
     }
 
-    pub(super) fn note_admission(&mut self, joining: &Joining) {
-        if let Some((vouched_in, _)) = self.writer.as_mut().and_then(|it| it.retained.as_mut()) {
-            *vouched_in = joining.epoch;
-        }
-    }
-
     fn progress(&self) -> Option<Progress> {
         let (writer, (revision, _)) = self.writer.as_ref().zip(self.revision)?;
         let mut applied = self.view.applied.clone();
@@ -194,26 +187,12 @@ impl State {
 }
 
 impl Writer {
-    /// Drops the leases that it may not bring to the steward of `epoch`, and says whether it may
-    /// bring its outbox. It need not wait for the store, unless that is huge or the leases are gone.
-    ///
-    /// Those of one epoch never conflict, so a steward can rebuild its table from what the mounts
-    /// say. Older ones might: a steward grants shared leases on a sealed writer's keys before the
-    /// head records the seal, and if it dies then, that writer is still listed. Its batches would
-    /// change those keys under their readers, so it must find out from its lane whether they count.
-    fn may_join(&mut self, epoch: Epoch) -> bool {
-        self.retained.take_if(|(vouched_in, _)| vouched_in.0 + 1 < epoch.0);
-        self.outbox.is_empty()
-            || (self.retained.is_some() && self.outbox.bytes() <= UNDURABLE_BYTES_MAX)
-    }
-
     /// What a steward must have before it frees the keys that this writer does not declare: all that
     /// was on offer, and its secrets too if the link broke in the middle of a release.
     fn offer_afresh(&mut self) -> Vec<LooseBatch> {
-        let Some((_, holdings)) = &self.retained else { return Vec::new() };
         let secrets = self.outbox.closed().filter(|pending| !pending.offered);
         let are_held = (secrets.flat_map(|pending| &pending.loose.batch.changes))
-            .all(|(key, _)| !is_leased(key) || holdings.covers(&key.alone(), Mode::Exclusive));
+            .all(|(key, _)| !is_leased(key) || self.retained.covers(&key.alone(), Mode::Exclusive));
         self.outbox.closed_mut().for_each(|pending| pending.offered |= !are_held);
         let offered = self.outbox.closed().filter(|pending| pending.offered);
         offered.map(|pending| pending.loose.clone()).collect()

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tarn_chunks::Peer;
-use tarn_format::{DurableBatch, Epoch, Key, Manifest};
+use tarn_format::{DurableBatch, Key, Manifest};
 use tarn_host::{Moment, Task};
 use tarn_store::Version;
 
@@ -34,7 +34,6 @@ const WARMING: Duration = Duration::from_secs(1);
 /// All that is lost with the link.
 pub(super) struct Session {
     pub(super) sender: Sender,
-    pub(super) epoch: Epoch,
     /// Whether the steward is in this process, so that this mount's lane is the shared one.
     pub(super) hosts_steward: bool,
     pub(super) has_asked_to_leave: bool,
@@ -75,7 +74,6 @@ impl Shared {
             let flow = self.with_state(|state| {
                 match (message, &unwelcomed) {
                     _ if state.link_number != joining.link_number => return ControlFlow::Break(()),
-                    (ToMount::Admitted, Some(_)) => state.note_admission(&joining),
                     (ToMount::RollCall, Some(sender)) => {
                         sender.send(&ToSteward::Heartbeat(state.first_heartbeat()))
                     }

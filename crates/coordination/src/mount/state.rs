@@ -85,8 +85,8 @@ pub(super) struct Writer {
     pub(super) inodes_created: u32,
     pub(super) outbox: Outbox,
     pub(super) lane: OwnLane,
-    /// Between two links: the leases that it held, and the epoch that last vouched for them.
-    pub(super) retained: Option<(Epoch, Holdings)>,
+    /// Between two links: the leases that it held. They are good for as long as the head lists it.
+    pub(super) retained: Holdings,
     /// The previews of each batch that not every mount has been shown.
     pub(super) unannounced: VecDeque<(u64, Vec<Preview>)>,
 }
@@ -99,7 +99,7 @@ impl Writer {
             inodes_created: 0,
             outbox: Outbox::new(id),
             lane: OwnLane::default(),
-            retained: None,
+            retained: Holdings::default(),
             unannounced: VecDeque::new(),
         }
     }
@@ -206,7 +206,7 @@ impl Shared {
         state.vigil = None;
         if let (Some(session), Some(writer)) = (state.session.take(), &mut state.writer) {
             if self.setup.may_store {
-                writer.retained = Some((session.epoch, session.holdings));
+                writer.retained = session.holdings;
             } else {
                 // It cannot store what it carries, so it gives up the leases that came with that.
                 writer.outbox.abandon_carried();

@@ -78,7 +78,6 @@ impl Steward {
         Applicant { join, sender, mut receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
-        sender.send(&ToMount::Admitted);
         self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, events, now) = (self.links_opened, self.events.clone(), self.now);

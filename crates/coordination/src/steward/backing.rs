@@ -14,8 +14,8 @@ use crate::message::ToMount;
 
 /// Whoever spoke this recently need not be asked.
 const JUST_NOW: Duration = Duration::from_millis(100);
-/// Time for a mount that is in use to take over. One that is idle takes longer to notice.
-const ABSTENTION: Duration = Duration::from_secs(3);
+/// Time for a mount that is on the alert to take over. One that is idle takes longer to notice.
+const ABSTENTION: Duration = Duration::from_millis(3500);
 const IDLE_ABSTENTION: Duration = Duration::from_secs(5);
 /// More than another mount gets, since replacing the steward stalls everybody.
 const HOST_GRACE: Duration = Duration::from_secs(5);
@@ -98,7 +98,8 @@ impl Steward {
     }
 
     fn abstention(&self) -> Duration {
-        if self.rivals().all(Peer::is_in_use) { ABSTENTION } else { IDLE_ABSTENTION }
+        let are_alert = self.recovery.is_some() || self.rivals().all(Peer::is_in_use);
+        if are_alert { ABSTENTION } else { IDLE_ABSTENTION }
     }
 
     /// A steward cannot seal its own mount, so it must let a successor do that.

@@ -128,23 +128,29 @@ impl Steward {
                 return Ok(());
             }
         };
-        self.take_slots(writer, slots)?;
-        let last_slot = self.ledger.mark(writer).slot;
-        self.peer(writer).accounted_for = true;
-        if self.peer(writer).standing == Standing::Sealing {
-            // Nothing moves until the head records this: a successor must not readmit the writer.
-            let revision = self.record_promptly();
-            if self.recovery.is_some() {
-                tracing::debug!(%writer, "writes must wait for a sealed mount's validity");
-                self.strays_until = self.inherited_validity;
-                self.recovery_revision = revision;
-                self.peer(writer).valid_until = Moment::default();
-            }
-            let peer = self.peer(writer);
-            peer.record.end = Some(LaneEnd { last_slot, sealed: true });
-            peer.standing = Standing::Sealed;
-            peer.recorded_in = revision;
+        if self.peer(writer).standing != Standing::Sealing {
+            return self.account_for(writer, slots);
         }
+        // Nothing comes of a seal until the head records it, since a successor would take the writer
+        // back: its keys do not move, and what it may not know to have landed is not published.
+        let revision = self.record_promptly();
+        if self.recovery.is_some() {
+            tracing::debug!(%writer, "writes must wait for a sealed mount's validity");
+            self.strays_until = self.inherited_validity;
+            self.peer(writer).valid_until = Moment::default();
+        }
+        let last_slot = slots.last().map_or(self.ledger.mark(writer).slot, |last| last.slot);
+        let peer = self.peer(writer);
+        peer.record.end = Some(LaneEnd { last_slot, sealed: true });
+        peer.standing = Standing::Sealed;
+        peer.recorded_in = revision;
+        peer.last_slots = Some(slots);
         Ok(())
+    }
+
+    /// Takes in the rest of a lane whose end the head records.
+    pub(super) fn account_for(&mut self, writer: WriterId, slots: Vec<Stored>) -> Result<(), End> {
+        self.peer(writer).accounted_for = true;
+        self.take_slots(writer, slots)
     }
 }

@@ -29,12 +29,17 @@ impl Steward {
 
     pub(super) fn advance_membership(&mut self) -> Result<(), End> {
         self.register_newcomers()?;
+        let revision = self.committed.head.revision;
+        let recorded = self.peers.iter_mut().filter(|(_, peer)| peer.recorded_in <= revision);
+        let sealed: Vec<_> = recorded
+            .filter_map(|(writer, peer)| Some((*writer, peer.last_slots.take()?)))
+            .collect();
+        sealed.into_iter().try_for_each(|(writer, slots)| self.account_for(writer, slots))?;
         self.advance_recovery()?;
         let has_strays = self.now < self.strays_until;
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast(&ToMount::Roster(self.roster()));
         }
-        let revision = self.committed.head.revision;
         let writers: Vec<_> = self.peers.keys().copied().collect();
         for writer in writers {
             let peer = &self.peers[&writer];

@@ -147,8 +147,6 @@ struct Steward {
     strays_until: Moment,
     /// What the roster last said of that.
     has_strays: bool,
-    /// The revision that records the seals made in recovery.
-    recovery_revision: u64,
 
     table: LeaseTable,
     ledger: Ledger,
@@ -230,7 +228,6 @@ impl Steward {
                 Moment::default()
             },
             has_strays: false,
-            recovery_revision: 0,
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),

@@ -11,7 +11,7 @@ use super::HICCUP;
 use super::handover::Candidacy;
 use super::offers::Burden;
 use crate::Timing;
-use crate::message::{Heartbeat, Message, Progress, Sender, ToMount};
+use crate::message::{Heartbeat, Message, Progress, Sender, Stored, ToMount};
 
 pub(super) struct Peer {
     /// Its entry in the next head.
@@ -21,6 +21,8 @@ pub(super) struct Peer {
     pub(super) recorded_in: u64,
     /// Whether all that it wrote before this epoch is known.
     pub(super) accounted_for: bool,
+    /// What sealing its lane found, until the head records the seal.
+    pub(super) last_slots: Option<Vec<Stored>>,
     /// The number of its latest join.
     pub(super) last_join: u64,
     /// What that join said of its view, until it is welcomed.
@@ -85,6 +87,7 @@ impl Peer {
             standing: Standing::Absent,
             recorded_in: 0,
             accounted_for: false,
+            last_slots: None,
             last_join: 0,
             progress: None,
             link: None,

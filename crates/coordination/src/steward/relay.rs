@@ -121,9 +121,7 @@ impl Steward {
 
     /// Whether nobody can still be relying on a lease from an earlier epoch.
     pub(super) fn may_write(&self) -> bool {
-        self.recovery.is_none()
-            && self.now >= self.strays_until
-            && self.committed.head.revision >= self.recovery_revision
+        self.recovery.is_none() && self.now >= self.strays_until
     }
 
     /// A lone mount asks once, and then pays nothing for the protocol.

@@ -109,10 +109,10 @@ fn a_mount_that_has_asked_to_leave_brings_no_leases() {
     assert_eq!(outcome.lines_of(2, "asking to leave"), 2, "{}", outcome.transcript());
 }
 
-/// The second steward seals a writer and lets another mount read its file, but never records the
-/// seal. So the third takes that writer back.
+/// The second steward seals a writer but never records the seal, so it must let nobody read that
+/// writer's file. The third takes the writer back, with its leases.
 #[test]
-fn a_mount_that_missed_an_epoch_brings_no_leases() {
+fn nothing_comes_of_a_seal_that_no_head_records() {
     let mut seen = None;
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (first, writer) = (mount(world).await, mount(world).await);
@@ -124,17 +124,20 @@ fn a_mount_that_missed_an_epoch_brings_no_leases() {
         for client in [&writer, &second] {
             chronicle::record(client.process.id, Fact::Harmed);
         }
+        let third_epoch = async {
+            sleep(Duration::from_millis(500)).await;
+            world.kill(&world.node(second.process.id).unwrap());
+            chronicle::next_mention("this mount is now the steward").await;
+            sleep(Duration::from_millis(200)).await;
+            world.switch.mend(cut);
+            world.bucket.outages.lock().clear();
+        };
         let silencing = async {
             chronicle::next_mention("sealing a mount's lane").await;
             world.bucket.outages.lock().push((Some(second.process.id), Outage::Headless));
+            join(reader.call(Call::Stat(ino)), third_epoch).await.0.unwrap();
         };
         join(world.leave(&world.node(first.process.id).unwrap()), silencing).await;
-        reader.call(Call::Stat(ino)).await.unwrap();
-        world.kill(&world.node(second.process.id).unwrap());
-        chronicle::next_mention("this mount is now the steward").await;
-        sleep(Duration::from_millis(200)).await;
-        world.switch.mend(cut);
-        world.bucket.outages.lock().clear();
         writer.call(Call::SetMode(ino, 0)).await.unwrap();
         seen = reader.call(Call::Stat(ino)).await.ok();
         sleep(Duration::from_secs(10)).await;
@@ -142,6 +145,8 @@ fn a_mount_that_missed_an_epoch_brings_no_leases() {
     assert_sound(&outcome);
     assert!(matches!(seen, Some(Answer::Stat { mode: 0, .. })), "{}", outcome.transcript());
     assert_eq!(outcome.lines_of(2, "joined the volume epoch=3 writer=2"), 1);
+    assert_eq!(outcome.lines_of(4, "sending a seal"), 1);
+    assert_eq!(outcome.mentions("joined the volume epoch=2"), 0);
 }
 
 /// The successor that is named loses the store just after it has shown that it had it.
