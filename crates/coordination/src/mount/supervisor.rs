@@ -53,6 +53,8 @@ struct Supervisor {
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
     trouble: Option<Trouble>,
+    /// Newcomers that a firewall keeps apart would otherwise depose each other without end.
+    has_held_office: bool,
     looked_at: Moment,
     look_at: Moment,
 }
@@ -74,6 +76,7 @@ pub(super) async fn supervise(
         steward: None,
         early: Vec::new(),
         trouble: None,
+        has_held_office: false,
         looked_at: now,
         look_at: now,
     };
@@ -136,6 +139,7 @@ impl Supervisor {
                     // writes must wait out the old validity anyway.
                     if was_refused
                         && self.is_mounting()
+                        && !self.has_held_office
                         && self.shared.setup.may_store
                         && self.trouble().may_have_crashed(ended.epoch)
                     {

@@ -104,7 +104,7 @@ impl Supervisor {
         let steward =
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
         self.early.drain(..).for_each(|(_, applicant)| steward.admit(applicant));
-        self.steward = Some((epoch, steward));
+        (self.steward, self.has_held_office) = (Some((epoch, steward)), true);
         let reserved = host_writer.filter(|_| writer.is_none());
         self.start_link(
             Whereabouts { epoch, address: network.address() },
