@@ -18,6 +18,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
+| [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
 | [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 
 ## The wait for a close

@@ -72,4 +72,5 @@ that way. The four seconds should count from the last 503.
 steward was replaced 40 s into the throttling. Closes were taking several seconds by then, a writer must
 store its commits before it joins, and it is given three. Seven of ten were sealed, and lapsed. The new
 steward should go on waiting for a writer that has answered its summons, for as long as the store is
-throttling. That changes when a writer is sealed, so it needs the simulator first.
+throttling. That changes when a writer is sealed, so it needs the simulator first. (In the end we
+[took the store out of joining](joining-without-the-store.md) instead.)

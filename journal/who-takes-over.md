@@ -64,3 +64,21 @@ seconds, about half the time. We kept the slack.
 **A successor that was cut off while mounts were joining** sealed the one whose join had not arrived,
 again in the history checker. Mounts that had joined and were waiting for a welcome sent nothing, so
 they never counted as silent, and it believed that it could hear them. They now send heartbeats too.
+
+## One question instead of many timers
+
+Most of the above are one mistake: a steward that was itself cut off blamed the others. We had inferred
+that from missed heartbeats, which took about a second to notice, so it renewed once more and put off
+its own replacement. A steward cut from its peers alone stalled them for 5.4 to 6.1 s, against 3.2 to 3.6
+when it lost the store too. One that could hear but not be heard never noticed, and sealed everybody.
+
+Now it asks (`steward/backing.rs`). Before each swap and each seal it must have heard from half of the
+mounts in the last 100 ms. Busy mounts have always just spoken, and quiet ones are sent a roll call. If
+too few answer it stands aside, as before. So its last renewal comes before the cut, and not after. If
+the answers come late, everybody's time to answer starts again, which covers a cut that heals. That
+replaced the count of silent peers, the 1.5 s for mending, the heartbeats before a welcome, and both
+exceptions for a throttling store, which [joins no longer need](joining-without-the-store.md).
+
+We first meant to count only answers to the roll call itself, which proves both directions at once. But
+a steward that is behind with its messages would then renew late, and be deposed for being busy. So any
+message counts, and a heartbeat says whether its sender has heard the steward lately.
