@@ -55,6 +55,7 @@ without() {
 
 without "close waits for the store" coordination 's/(is_durable && is_shown)/(is_durable | true \&\& is_shown)/'
 without "close waits for previews" coordination 's/(is_durable && is_shown)/(is_durable \&\& is_shown | true)/'
+without "close waits for previews of a directory that others read" coordination 's/covers(&attributes, Mode::Exclusive)/covers(\&attributes, Mode::Shared)/'
 without "slots are acknowledged in order" coordination 's/lane.in_flight\[(slot/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
 without "a grant follows the offers that wrote its keys" coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" coordination 's/writer.outbox.push(now, loose);//'

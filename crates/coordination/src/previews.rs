@@ -1,7 +1,8 @@
 //! Directory tallies that are shown ahead of the batch that holds them.
 //!
 //! Tallies take no lease, so no recall makes them fresh. Yet Python and git trust a directory's
-//! mtime. So a mount announces them while its PUT is in flight, and close waits for both.
+//! mtime. So a mount announces them while its PUT is in flight, and close waits for both,
+//! unless the directory is one that no other mount has a lease on.
 
 use std::collections::BTreeMap;
 

@@ -15,6 +15,7 @@ use super::pacing::Role;
 use super::state::State;
 use super::{Mount, Shared};
 use crate::Unavailable;
+use crate::lease::Mode;
 use crate::message::ToSteward;
 use crate::previews::Preview;
 
@@ -114,7 +115,10 @@ impl Barrier {
         }
         let is_durable =
             writer.outbox.closed().next().is_none_or(|oldest| oldest.ticket > self.ticket);
-        let is_shown = writer.unannounced.front().is_none_or(|(oldest, _)| *oldest > self.sequence);
+        let mut unannounced = (writer.unannounced.iter())
+            .take_while(|(sequence, _)| *sequence <= self.sequence)
+            .flat_map(|(_, previews)| previews);
+        let is_shown = unannounced.all(|preview| state.is_alone_in(preview.key.ino()));
         (is_durable && is_shown).then_some(Ok(()))
     }
 }
@@ -223,6 +227,13 @@ impl Shared {
 }
 
 impl State {
+    /// Whether no other mount can read `directory`'s times without a lease from this one, which
+    /// would come after every durable batch. Then a close need not wait for anybody to be shown them.
+    fn is_alone_in(&self, directory: Ino) -> bool {
+        let attributes = Key::first_of(directory).alone();
+        self.session.as_ref().is_some_and(|it| it.holdings.covers(&attributes, Mode::Exclusive))
+    }
+
     fn should_offer(&self) -> bool {
         let (Some(writer), Some(session)) = (&self.writer, &self.session) else { return false };
         let mut secret = writer.outbox.closed().filter(|pending| !pending.offered);

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, mount};
 use crate::client::Finish;
 use crate::history::{Answer, Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::run::simulate;
-use crate::{Plan, chronicle};
+use crate::{Plan, chronicle, workload};
 
 /// The history does not describe a commit inside another call, so this checks for itself.
 #[test]
@@ -54,4 +54,25 @@ fn a_close_waits_for_the_directory_time_under_another_mounts_change() {
     });
     assert_sound(&outcome);
     assert!(outcome.mentions("previews have waited out") > 0, "{}", outcome.transcript());
+}
+
+/// Unpacking an archive goes at the pace of the store, however slow the steward's machine is.
+#[test]
+fn a_close_in_a_directory_that_nobody_else_has_seen_waits_for_no_other_mount() {
+    let mut was_answered = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, maker) = (mount(world).await, mount(world).await);
+        let directory = Call::Make((Ino::ROOT, "directory".into()), Kind::Directory);
+        let directory = maker.find(directory).await.unwrap();
+        maker.call(Call::Stat(directory)).await.unwrap();
+        workload::sync(&maker).await.unwrap();
+        let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        maker.call(Call::Make((directory, "file".into()), Kind::File)).await.unwrap();
+        was_answered = timeout(Duration::from_millis(500), workload::sync(&maker)).await.is_ok();
+        world.switch.mend(cut);
+        steward.call(Call::Stat(directory)).await.unwrap();
+    });
+    assert!(was_answered, "{}", outcome.transcript());
+    assert_sound(&outcome);
 }
