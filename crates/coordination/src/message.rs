@@ -183,7 +183,7 @@ pub(crate) enum ToMount {
     },
     /// The steward is leaving: could this mount succeed it?
     Nominate,
-    /// The steward is leaving, and this mount is to succeed it.
+    /// The steward is leaving, and this mount is to succeed it. The link lasts until it has.
     Succeed {
         head: Box<Head>,
         version: String,

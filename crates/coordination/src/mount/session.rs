@@ -164,6 +164,10 @@ impl Shared {
             }
             ToMount::RollCall => self.send_heartbeat(state),
             ToMount::Nominate => self.handle_nomination(state),
+            ToMount::Succeed { head, version } => {
+                let current = Versioned { head: *head, version: Version(version) };
+                self.signal(Signal::Succeed(Box::new(current)));
+            }
             farewell => {
                 self.handle_farewell(state, farewell);
                 return ControlFlow::Break(());
@@ -179,12 +183,6 @@ impl Shared {
             (ToMount::Redirect(successor), _) => {
                 state.epoch = state.epoch.max(successor.epoch);
                 self.signal(Signal::Redirect(successor));
-            }
-            (ToMount::Succeed { head, version }, _) => {
-                self.signal(Signal::Succeed(Box::new(Versioned {
-                    head: *head,
-                    version: Version(version),
-                })));
             }
             _ => tracing::warn!("the steward said something out of turn"),
         }

@@ -1,9 +1,9 @@
 //! Finding a successor for a steward whose mount is leaving.
 //!
-//! The steward merely stops, and names the successor. Its mount then joins that successor and
-//! leaves like any other, so there is no second way to recover. A successor that cannot swap the
-//! head would stall everybody for seconds, so a mount is named only once it has shown that it can
-//! write to the store.
+//! The steward merely invites a mount to depose it, and serves until that has happened. Its mount
+//! then joins the successor and leaves like any other, so there is no second way to recover. A
+//! successor that cannot swap the head would stall everybody for seconds, so a mount is named only
+//! once it has shown that it can write to the store.
 
 use std::time::Duration;
 
@@ -17,6 +17,14 @@ use crate::message::{ToMount, Whereabouts};
 
 /// How long one nominee has before the next is asked too.
 const NOMINATION: Duration = Duration::from_millis(250);
+/// How long a steward waits to be deposed. Its last renewal must still give validity.
+const INTERREGNUM_MAX: Duration = Duration::from_millis(500);
+
+/// The mount that has been handed the head. From then on the steward can record nothing.
+pub(super) struct Heir {
+    writer: WriterId,
+    named_at: Moment,
+}
 
 /// How far a mount has got towards succeeding the steward.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,7 +44,10 @@ impl Steward {
                 self.record_promptly();
                 Ok(())
             }
-            Some(successor) => self.name_successor(successor),
+            Some(successor) => {
+                self.name_heir(successor);
+                Ok(())
+            }
             None => self.canvass(),
         }
     }
@@ -93,14 +104,23 @@ impl Steward {
         unasked.get(choice).map(|peer| peer.record.writer)
     }
 
-    fn name_successor(&self, successor: WriterId) -> Result<(), End> {
-        let (successor, head) = (&self.peers[&successor], Box::new(self.committed.head.clone()));
-        let whereabouts = Whereabouts {
-            epoch: Epoch(head.epoch.0 + 1),
-            address: successor.record.address.clone(),
-        };
-        successor.send(&ToMount::Succeed { head, version: self.committed.version.0.clone() });
-        self.broadcast(&ToMount::Redirect(whereabouts));
+    fn name_heir(&mut self, writer: WriterId) {
+        tracing::debug!(%writer, "naming a successor");
+        let (head, version) = (self.committed.head.clone(), self.committed.version.0.clone());
+        self.peer(writer).send(&ToMount::Succeed { head: Box::new(head), version });
+        self.heir = Some(Heir { writer, named_at: self.now });
+    }
+
+    /// The heir drops its link once it has swapped the head, and only then do the others move.
+    pub(super) fn await_heir(&mut self) -> Result<(), End> {
+        let Some(Heir { writer, named_at }) = self.heir else { return Ok(()) };
+        if self.peer(writer).link.is_some() && self.now - named_at < INTERREGNUM_MAX {
+            return Ok(());
+        }
+        self.peer(writer).link = None;
+        let address = self.peer(writer).record.address.clone();
+        let epoch = Epoch(self.committed.head.epoch.0 + 1);
+        self.broadcast(&ToMount::Redirect(Whereabouts { epoch, address }));
         Err(End::Retired)
     }
 }

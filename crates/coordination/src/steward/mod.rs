@@ -38,6 +38,7 @@ use self::backing::Backing;
 use self::chores::{Chores, Finished};
 use self::eviction::Summoned;
 use self::garbage::GarbageList;
+use self::handover::Heir;
 use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
@@ -156,6 +157,7 @@ struct Steward {
     traffic: Traffic,
     chores: Chores,
     retirement: Option<Retirement>,
+    heir: Option<Heir>,
     evictions: VecDeque<Eviction>,
 }
 
@@ -236,6 +238,7 @@ impl Steward {
             traffic: Traffic::new(now, term.shares_lane),
             chores: Chores::new(now),
             retirement: None,
+            heir: None,
             evictions: VecDeque::new(),
             committed: term.current,
         };
@@ -287,6 +290,11 @@ impl Steward {
     }
 
     fn advance(&mut self) -> Result<(), End> {
+        if self.heir.is_some() {
+            self.advance_leases();
+            self.advance_rounds();
+            return self.await_heir();
+        }
         self.advance_backing();
         if !self.is_closing_volume() {
             self.advance_membership()?;

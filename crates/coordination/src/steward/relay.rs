@@ -59,6 +59,8 @@ impl Steward {
             ToSteward::Willing => peer.candidacy = Candidacy::Willing,
             ToSteward::CollectGarbage => self.chores.collect_for(writer),
             ToSteward::Reads(reads) => self.reader.note_reads(reads),
+            // The heir will wait for every mount in its head, so this one must ask there.
+            ToSteward::Leave if self.heir.is_some() => {}
             ToSteward::Leave if Some(writer) == self.host_writer => self.begin_retirement(),
             ToSteward::Leave => self.handle_leave(writer),
         }

@@ -5,14 +5,14 @@ use std::time::Duration;
 use futures::future::join;
 use tarn_format::Ino;
 use tarn_fs::RenameMode;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
 use crate::history::{Answer, Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
-use crate::{Plan, chronicle};
+use crate::{Plan, chronicle, workload};
 
 /// A mount tells a new steward of a name that it is only waiting for, and dies. The name's holder
 /// joins after it, and must still count as its only holder.
@@ -149,17 +149,19 @@ fn nothing_comes_of_a_seal_that_no_head_records() {
     assert_eq!(outcome.mentions("joined the volume epoch=2"), 0);
 }
 
-/// The successor that is named loses the store just after it has shown that it had it.
+/// The successor that is named loses the store just after it has shown that it had it, and may be
+/// sealed. Or it does after its swap, and then cannot record that its predecessor has gone.
 #[test]
 fn mounts_that_went_to_the_wrong_successor_are_not_sealed() {
-    for seed in 0..16 {
+    let cases = [("naming a successor", 5), ("no longer the steward", 1)];
+    for (seed, (moment, missing)) in (0..16).flat_map(|seed| cases.map(|case| (seed, case))) {
         let outcome = simulate(&Plan::calm(), seed, async |world| {
             let mut clients = Vec::new();
             for _ in 0..5 {
                 clients.push(mount(world).await);
             }
             let mishap = async {
-                chronicle::next_mention("no longer the steward").await;
+                chronicle::next_mention(moment).await;
                 chronicle::record(5, Fact::Harmed);
                 world.outage((Some(5), Outage::Silent), Duration::from_secs(12)).await;
             };
@@ -167,8 +169,36 @@ fn mounts_that_went_to_the_wrong_successor_are_not_sealed() {
         });
         assert_sound(&outcome);
         let sealed = outcome.mentions("sealing a mount's lane");
-        assert_eq!(sealed, outcome.mentions("in time (Join) writer=5"), "{}", outcome.transcript());
+        let excused = outcome.mentions(&format!("in time (Join) writer={missing}"));
+        assert_eq!(sealed, excused, "{}", outcome.transcript());
     }
+}
+
+/// The successor's swap is slow. Meanwhile one mount needs a lease, and another asks to leave.
+#[test]
+fn a_steward_that_leaves_serves_until_it_has_been_replaced() {
+    let mut was_served = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, leaver) = (mount(world).await, mount(world).await);
+        let (worker, heir) = (mount(world).await, mount(world).await);
+        let ino = make_file(&leaver, "file").await;
+        worker.call(Call::Stat(ino)).await.unwrap();
+        let swap = Duration::from_millis(400);
+        let work = async {
+            was_served = timeout(swap / 2, worker.call(Call::SetMode(ino, 0))).await.is_ok();
+            world.leave(&world.node(leaver.process.id).unwrap()).await;
+        };
+        let meanwhile = async {
+            chronicle::next_mention("naming a successor").await;
+            join(world.outage((Some(heir.process.id), Outage::Stalled), swap), work).await;
+        };
+        join(world.leave(&world.node(steward.process.id).unwrap()), meanwhile).await;
+        workload::sync(&worker).await.unwrap();
+        heir.call(Call::Stat(ino)).await.unwrap();
+    });
+    assert!(was_served, "{}", outcome.transcript());
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("sealing a mount's lane"), 0, "{}", outcome.transcript());
 }
 
 /// Having stood aside, in case it was the one cut off, it has given the dead time enough.
