@@ -136,7 +136,9 @@ impl Chronicle {
                 let (listed, next_writer) = (std::mem::take(&mut self.listed), batch.writer);
                 return self.record(process, Fact::Glimpsed(Glimpse { listed, next_writer }));
             }
-            text if text.starts_with("joined the volume") => self.record(process, Fact::Joined),
+            text if text.starts_with("joined the volume") => {
+                self.record(process, Fact::Joined(batch.writer))
+            }
             text if text.contains("so every operation will read") => {
                 self.record(process, Fact::Unattended)
             }
@@ -170,6 +172,9 @@ impl Visit for Fields {
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if field.name() == "writer" {
+            self.writer = format!("{value:?}").parse().unwrap_or_default();
+        }
         let _ = match field.name() {
             "message" => write!(self.text, "{value:?}"),
             name => write!(self.text, " {name}={value:?}"),

@@ -214,14 +214,21 @@ impl World {
     async fn store_down(&self, outage: Outage, duration: Duration) {
         tracing::info!("the store is down ({outage:?}) for {duration:?}");
         let total = |strike: &Strike| match strike.fault {
-            Fault::StoreDown(_) => strike.duration,
+            Fault::StoreDown(outage) if !outage.is_bearable() => strike.duration,
             _ => Duration::ZERO,
         };
         let is_long = self.plan.strikes.iter().map(total).sum::<Duration>() > OUTAGE_HARMLESS;
         let is_misleading = matches!(outage, Outage::Forbidden | Outage::Misdated);
         let _excuse = (is_long || is_misleading).then(|| Disaster::new(self));
         chronicle::record(NOBODY, Fact::Disturbed);
-        self.outage((None, outage), duration).await;
+        let slowing = async {
+            while outage.is_bearable() {
+                sleep(Duration::from_secs(1)).await;
+                chronicle::record(NOBODY, Fact::Disturbed);
+            }
+            std::future::pending::<()>().await;
+        };
+        select(pin!(self.outage((None, outage), duration)), pin!(slowing)).await;
         chronicle::record(NOBODY, Fact::Disturbed);
     }
 

@@ -116,8 +116,10 @@ pub(crate) enum Fact {
     Unattended,
     /// It is answering from what it found in the store.
     Glimpsed(Glimpse),
-    /// The mount has started from what is durable.
-    Joined,
+    /// The mount has been welcomed. Under a new id, it starts from what is durable.
+    Joined(WriterId),
+    /// A seal has been sent to this writer's lane.
+    Sealing(WriterId),
     /// The mount has said that it has lapsed, or has been paused for so long that it must have.
     Lapsed,
     /// It is being unmounted, so a kernel would send it nothing more.

@@ -38,6 +38,10 @@ const HANDOVER_CUES: [&str; 5] = [
     "asking to leave",
 ];
 
+/// The outages in which batches stay undurable for long, while the head can still be swapped.
+const SLOWDOWNS: [Outage; 4] =
+    [Outage::WriteStorm, Outage::Sluggish, Outage::Crawling, Outage::Laneless];
+
 /// Everything about a run but its luck.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -120,6 +124,9 @@ impl Plan {
         if dice.chance(0.25) {
             aim_at_handover(&mut strikes, &dice, dice.millis(0, span_ms));
         }
+        if dice.chance(0.25) {
+            slow_the_store(&mut strikes, &dice, span_ms);
+        }
         let aftermath = dice.millis(200, 4000);
         let length = strikes.iter().map(|strike| strike.at + strike.duration).max();
         let length = length.unwrap_or_default() + aftermath;
@@ -197,7 +204,8 @@ fn strikes(dice: &Dice, span_ms: u64) -> Vec<Strike> {
     let outage = || {
         use Outage::*;
         let usual = [Silent, Failing, Unanswered, Storm, Stalled, Headless];
-        dice.pick(if dice.chance(0.85) { &usual } else { &[Forbidden, Misdated] })
+        let usual = [&usual[..], &SLOWDOWNS].concat();
+        dice.pick(if dice.chance(0.85) { &usual[..] } else { &[Forbidden, Misdated] })
     };
     let cut = || {
         use CutKind::*;
@@ -244,4 +252,17 @@ fn aim_at_handover(strikes: &mut Vec<Strike>, dice: &Dice, at: Duration) {
     }
     let duration = dice.millis(0, dice.pick(&[200, 5000]));
     strikes.insert(0, Strike { at, target: Target::Steward, fault: Fault::Leave, duration });
+}
+
+/// Has the store struggling when the first strike listed comes.
+fn slow_the_store(strikes: &mut Vec<Strike>, dice: &Dice, span_ms: u64) {
+    let outage = dice.pick(&SLOWDOWNS);
+    let first = strikes.first().map_or(dice.millis(0, span_ms), |strike| strike.at);
+    let longest = if outage.is_bearable() { dice.pick(&[10_000, 45_000]) } else { 10_000 };
+    strikes.push(Strike {
+        at: first.saturating_sub(dice.millis(0, 1500)),
+        target: Target::All,
+        fault: Fault::StoreDown(outage),
+        duration: dice.millis(longest / 3, longest),
+    });
 }

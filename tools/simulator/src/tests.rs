@@ -2,6 +2,7 @@
 
 mod commits;
 mod handovers;
+mod joins;
 mod newcomers;
 mod operations;
 mod orphans;

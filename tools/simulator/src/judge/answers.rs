@@ -2,13 +2,13 @@
 //!
 //! The changes that survive are replayed on the reference, in order. That covers freshness, atomic
 //! renames, whole commits and every byte. A mount that has seen changes which were later lost may
-//! instead answer from a copy of the reference that has those too, until it next joins. A
+//! instead answer from a copy of the reference that has those too, until it has a new id. A
 //! visitor with no steward may answer from a copy that lacks changes, until one is acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tarn_format::{BatchId, Ino};
+use tarn_format::{BatchId, Ino, WriterId};
 use tarn_fs::Errno;
 
 use super::{Life, Verdict};
@@ -27,6 +27,7 @@ struct Replay<'a> {
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
     lost: BTreeMap<BatchId, Vec<&'a Returned>>,
     visitors: BTreeSet<ProcessId>,
+    ids: BTreeMap<ProcessId, WriterId>,
     /// Nothing is undurable or unannounced any more.
     is_calm: bool,
 }
@@ -46,6 +47,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         glimpses: BTreeMap::new(),
         lost: BTreeMap::new(),
         visitors: chronicle.visitors(),
+        ids: BTreeMap::new(),
         is_calm: false,
     };
     // These take their snapshot at some point before they return, so they are tried at every one.
@@ -153,8 +155,11 @@ impl<'a> Replay<'a> {
                     self.illusion(*process).apply(&returned.call, new_inode(returned));
                 }
             }
-            Fact::Joined => {
+            Fact::Joined(id) => {
                 self.glimpses.remove(process);
+                if self.ids.insert(*process, *id) == Some(*id) {
+                    return;
+                }
                 for illusion in self.illusions.iter_mut().filter(|it| it.process == *process) {
                     illusion.ended.get_or_insert(*at);
                 }

@@ -1,6 +1,6 @@
-//! A mount that no fault was aimed at gives no errors, and waits only a bounded time.
+//! A mount that no fault was aimed at is not sealed, gives no errors, and waits only a bounded time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tarn_fs::Errno;
@@ -25,11 +25,15 @@ struct Excuses {
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let (mut excuses, mut disturbed_at) = (Excuses::default(), Duration::ZERO);
-    let mut made = BTreeSet::new();
+    let (mut made, mut owners) = (BTreeSet::new(), BTreeMap::new());
     for (position, event) in chronicle.history.iter().enumerate() {
         excuses.note(event);
         match &event.fact {
             Fact::Disturbed => disturbed_at = event.at,
+            Fact::Joined(writer) => _ = owners.insert(writer, event.process),
+            Fact::Sealing(writer) if owners.get(writer).is_some_and(|it| !excuses.is_away(*it)) => {
+                return Err((position, "an unharmed mount was sealed".into()));
+            }
             Fact::Returned(returned) => {
                 if let (Ok(Answer::Inode(ino)), Some(batch)) = (&returned.answer, returned.batch)
                     && chronicle.survives(batch)
@@ -67,11 +71,15 @@ impl Excuses {
         let process = *process;
         match fact {
             Fact::Harmed => _ = self.harmed.insert(process),
-            Fact::Leaving => _ = self.leaving.insert(process),
+            Fact::Leaving | Fact::Killed => _ = self.leaving.insert(process),
             Fact::KeysRefused => self.keys_were_refused = true,
             Fact::Unattended => _ = self.unattended.insert(process),
             _ => {}
         }
+    }
+
+    fn is_away(&self, process: ProcessId) -> bool {
+        [&self.harmed, &self.leaving, &self.unattended].iter().any(|set| set.contains(&process))
     }
 
     fn cover(&self, process: ProcessId, call: &Call) -> bool {

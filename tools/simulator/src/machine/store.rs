@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::chronicle;
 use crate::dice::Dice;
-use crate::history::ProcessId;
+use crate::history::{Fact, ProcessId};
 
 /// The longest that a stray copy of a write can take to arrive.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(20);
@@ -49,10 +49,18 @@ pub enum Outage {
     Unanswered,
     /// Half are answered with 503.
     Storm,
+    /// Nine writes in ten are, and no read.
+    WriteStorm,
+    /// They take up to a second longer.
+    Sluggish,
+    /// They take up to five.
+    Crawling,
     /// They are held up, and all arrive when it ends, even those that their sender has given up.
     Stalled,
     /// Those for the head vanish, and the others work.
     Headless,
+    /// Segments are held up as if it had stalled, and the others work, even seals.
+    Laneless,
     /// They are refused, as when keys have expired.
     Forbidden,
     /// They work, but the store's clock has jumped, so that the head looks long abandoned.
@@ -75,10 +83,25 @@ pub(crate) struct Wire {
     pub(crate) may_write: bool,
 }
 
+/// What a request is, as far as any outage cares.
+#[derive(Clone, Copy, Default)]
+struct Request {
+    is_write: bool,
+    is_for_head: bool,
+    is_segment: bool,
+}
+
 #[derive(Clone)]
 enum Write {
     Put(String, Bytes, Condition),
     Delete(Vec<String>),
+}
+
+impl Outage {
+    /// Whether enough gets through for every mount to outlast it, however long it goes on.
+    pub(crate) fn is_bearable(self) -> bool {
+        matches!(self, Self::WriteStorm | Self::Sluggish)
+    }
 }
 
 impl Bucket {
@@ -99,6 +122,13 @@ impl Bucket {
     fn delay(&self) -> Duration {
         let longest = self.service.lock().delay_max_ms;
         self.dice.millis(longest / 4, longest) * if self.happens(|it| it.slow) { 10 } else { 1 }
+    }
+
+    /// What an outage adds to the delay, each way.
+    fn queueing(&self, process: ProcessId) -> Duration {
+        let longest = [(Outage::Crawling, 2500), (Outage::Sluggish, 500)];
+        let longest = longest.into_iter().find(|(outage, _)| self.has_outage(process, *outage));
+        longest.map_or(Duration::ZERO, |(_, longest)| self.dice.millis(0, longest))
     }
 
     fn has_outage(&self, process: ProcessId, outage: Outage) -> bool {
@@ -134,14 +164,14 @@ impl Wire {
     /// Sends a request, which takes its course even if the sender is paused or killed.
     async fn exchange<T: Send + 'static, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
-        is_for_head: bool,
+        Request { is_write, is_for_head, is_segment }: Request,
         serve: impl FnOnce(Arc<Bucket>) -> F + Send + 'static,
     ) -> Result<T, RequestError> {
         let (bucket, process) = (self.bucket.clone(), self.process);
         let exchange = tokio::spawn(async move {
-            sleep(bucket.delay()).await;
+            sleep(bucket.delay() + bucket.queueing(process)).await;
             let has = |outage| bucket.has_outage(process, outage);
-            while has(Outage::Stalled) {
+            while has(Outage::Stalled) || (is_segment && has(Outage::Laneless)) {
                 sleep(STALL_POLL).await;
             }
             if has(Outage::Silent) || (is_for_head && has(Outage::Headless)) {
@@ -150,11 +180,13 @@ impl Wire {
                 return Some(Err(RequestError::Unknown("connection refused".into())));
             } else if has(Outage::Forbidden) {
                 return Some(Err(forbidden()));
-            } else if bucket.happens(|it| if has(Outage::Storm) { 0.5 } else { it.throttled }) {
+            } else if bucket.happens(|it| if has(Outage::Storm) { 0.5 } else { it.throttled })
+                || (is_write && has(Outage::WriteStorm) && bucket.dice.chance(0.9))
+            {
                 return Some(Err(RequestError::Throttled));
             }
             let reply = serve(bucket.clone()).await;
-            sleep(bucket.delay()).await;
+            sleep(bucket.delay() + bucket.queueing(process)).await;
             if bucket.happens(|it| it.lost_reply) {
                 return bucket.dice.chance(0.5).then(|| Err(reset()));
             }
@@ -171,7 +203,11 @@ impl Wire {
             chronicle::violation(format!("visitors: process {} tried to write", self.process));
             return Err(forbidden());
         }
-        let is_for_head = matches!(&write, Write::Put(key, ..) if key == Head::KEY);
+        let request = Request {
+            is_write: true,
+            is_for_head: matches!(&write, Write::Put(key, ..) if key == Head::KEY),
+            is_segment: matches!(&write, Write::Put(key, body, _) if is_slot(key) && !body.is_empty()),
+        };
         let serve = async move |bucket: Arc<Bucket>| {
             if bucket.happens(|it| it.late) {
                 bucket.apply_late(write);
@@ -181,12 +217,16 @@ impl Wire {
             }
             bucket.apply(write).await
         };
-        self.exchange(is_for_head, serve).await
+        self.exchange(request, serve).await
     }
 }
 
 fn is_seal(key: &str, body: &Bytes) -> bool {
-    body.is_empty() && matches!(ObjectId::parse(key), Some(ObjectId::Segment { .. }))
+    body.is_empty() && is_slot(key)
+}
+
+fn is_slot(key: &str) -> bool {
+    matches!(ObjectId::parse(key), Some(ObjectId::Segment { .. }))
 }
 
 fn forbidden() -> RequestError {
@@ -207,7 +247,7 @@ impl Backend for Wire {
             let jump = bucket.has_outage(process, Outage::Misdated).then_some(CLOCK_JUMP);
             Ok(Object { age: Some(age + jump.unwrap_or_default()), ..object })
         };
-        self.exchange(is_for_head, serve).await
+        self.exchange(Request { is_for_head, ..Request::default() }, serve).await
     }
 
     async fn put(
@@ -217,7 +257,10 @@ impl Backend for Wire {
         condition: Condition,
     ) -> Result<Version, RequestError> {
         match ObjectId::parse(key) {
-            _ if is_seal(key, &body) => tracing::info!("sending a seal"),
+            Some(ObjectId::Segment { writer, .. }) if body.is_empty() => {
+                tracing::info!("sending a seal");
+                chronicle::record(self.process, Fact::Sealing(writer));
+            }
             Some(ObjectId::Pack { .. }) => tracing::info!("sending a pack"),
             Some(ObjectId::Repack { .. }) => tracing::info!("sending moved chunks"),
             Some(ObjectId::Run { .. }) => tracing::info!("sending a run of the index"),
@@ -238,7 +281,7 @@ impl Backend for Wire {
             listing.extend(bucket.objects.list(&prefix, reached.as_deref()).await?);
             Ok(listing)
         };
-        self.exchange(false, serve).await
+        self.exchange(Request::default(), serve).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
