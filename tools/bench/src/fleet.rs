@@ -8,10 +8,12 @@ mod report;
 mod storm;
 mod volumes;
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 
 use self::storm::Storm;
-use self::volumes::{Pool, Templates};
+use self::volumes::{Fleet, Pool};
 use crate::testbed::Testbed;
 
 #[derive(clap::Args)]
@@ -23,6 +25,10 @@ pub(crate) struct Options {
     /// Paused copies of the workspace that have been used once.
     #[arg(long, default_value_t = 24)]
     used_volumes: usize,
+    /// A list of the volumes. If it exists they are used instead of new ones, so the store must be
+    /// as it was when the list was written. With `--seconds 0`, they are only made.
+    #[arg(long, value_name = "FILE", requires = "endpoint")]
+    volumes: Option<PathBuf>,
     /// Every other one is of a used volume, if one is paused at that moment.
     #[arg(long, default_value_t = 120.0)]
     resumes_per_minute: f64,
@@ -35,20 +41,23 @@ pub(crate) struct Options {
     /// The percentage of resumes that save a file and are then killed.
     #[arg(long, default_value_t = 5)]
     crash_percent: usize,
+    /// How many cold mounts join a third of the way through, and each read a whole workspace.
+    #[arg(long, default_value_t = 0)]
+    cold_readers: usize,
 }
 
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     let mut hosts = testbed.crew.meet_hosts("fleet")?;
     for &target in &testbed.targets {
-        let templates = testbed.crew.leads().then(|| Templates::make(testbed, target));
-        let templates = hosts.gather(&templates.transpose()?)?.swap_remove(0);
-        let pool = Pool::fill(testbed, options, &templates.expect("worker 0 made them"))?;
+        let fleet = testbed.crew.leads().then(|| Fleet::load_or_make(testbed, options, target));
+        let fleet = hosts.gather(&fleet.transpose()?)?.swap_remove(0);
+        let pool = Pool::share_of(testbed, &fleet.expect("worker 0 made it"))?;
         hosts.wait()?;
         eprintln!("{}: the storm begins", target.name());
         let account = Storm::new(testbed, options, pool).rage()?;
         eprintln!("{}: the storm is over", target.name());
         let accounts = hosts.gather(&account)?;
-        report::record(&testbed.figures.column("fleet", target.name()), &accounts)?;
+        report::record(&testbed.figures.column("fleet", target.name()), options, &accounts)?;
     }
     Ok(())
 }

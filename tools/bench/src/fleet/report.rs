@@ -2,9 +2,13 @@
 
 use anyhow::{Result, bail, ensure};
 
+use super::Options;
 use super::storm::{Account, Resumed};
 use crate::figures::Column;
 use crate::testbed::Traffic;
+
+/// The storm is also reported in this many equal parts, to show a trouble coming and going.
+const PERIODS: u32 = 9;
 
 type Kind = (&'static str, fn(&Resumed) -> bool);
 
@@ -16,11 +20,19 @@ const KINDS: [Kind; 4] = [
 ];
 
 /// Fails, once it has recorded everything, if a resume did or a mount lapsed.
-pub(super) fn record(column: &Column, accounts: &[Account]) -> Result<()> {
+pub(super) fn record(column: &Column, options: &Options, accounts: &[Account]) -> Result<()> {
     let resumes = || accounts.iter().flat_map(|account| &account.resumes);
     for (prefix, is_of_kind) in KINDS {
         record_kind(column, prefix, &Vec::from_iter(resumes().filter(|it| is_of_kind(it))));
     }
+    for period in 0..PERIODS {
+        let [from, to] =
+            [period, period + 1].map(|n| options.seconds * f64::from(n) / f64::from(PERIODS));
+        let waits = resumes().filter(|it| (from..to).contains(&it.due)).flat_map(|it| &it.waits);
+        let row = format!("due from {from:.0} s: mount, stat and read");
+        column.extend(&row, "ms", waits.map(|wait| wait.has_read));
+    }
+    column.extend("a cold reader", "s", accounts.iter().flat_map(|it| it.cold_reads.clone()));
     let used = resumes().filter(|resume| resume.is_used).count();
     column.add("resumes of used volumes, crashed or not", "", used as f64);
     let traffic = resumes().fold(Traffic::default(), |sum, resume| sum + resume.traffic);

@@ -18,11 +18,14 @@ use crate::timeline::Timeline;
 use crate::workspace::SmallFile;
 
 const MOUNTS_MAX: usize = 25;
+const COLD_READER_THREADS: usize = 64;
 
 /// What one host saw.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Account {
     pub(super) resumes: Vec<Resumed>,
+    /// How many seconds each cold reader took.
+    pub(super) cold_reads: Vec<f64>,
     pub(super) failures: Vec<String>,
     pub(super) upsets: Upsets,
     /// All that the machine did meanwhile, this program included.
@@ -33,6 +36,8 @@ pub(super) struct Account {
 /// A resume that gave the right answers. Times are in milliseconds.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Resumed {
+    /// In seconds from the start.
+    pub(super) due: f64,
     pub(super) is_used: bool,
     pub(super) had_crashed: bool,
     pub(super) lateness: f64,
@@ -73,7 +78,14 @@ impl<'a> Storm<'a> {
     pub(super) fn rage(self) -> Result<Account> {
         let (log, cpu_before) = (Log::from_now(self.testbed), machine_cpu_seconds()?);
         let (resumes, failures) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+        let cold_reads = Mutex::new(Vec::new());
         thread::scope(|scope| {
+            for _ in self.testbed.crew.local_workers(self.options.cold_readers) {
+                scope.spawn(|| match self.read_everything() {
+                    Ok(seconds) => cold_reads.lock().push(seconds),
+                    Err(error) => failures.lock().push(format!("a cold reader: {error:#}")),
+                });
+            }
             for resume in self.schedule() {
                 self.timeline.sleep_until(resume.due);
                 let (storm, resumes, failures) = (&self, &resumes, &failures);
@@ -92,7 +104,8 @@ impl<'a> Storm<'a> {
             resume.prefetches = reads.sum();
         }
         let (failures, cpu_share) = (failures.into_inner(), cpu_seconds / capacity);
-        Ok(Account { resumes, failures, upsets, cpu_seconds, cpu_share })
+        let cold_reads = cold_reads.into_inner();
+        Ok(Account { resumes, cold_reads, failures, upsets, cpu_seconds, cpu_share })
     }
 
     fn schedule(&self) -> impl Iterator<Item = Resume> {
@@ -135,7 +148,30 @@ impl<'a> Storm<'a> {
         let so_far = self.testbed.traffic(&paused.volume)?.unwrap_or_default();
         let traffic = so_far - paused.traffic;
         self.pool.lock().put_back(Paused { saved_before_crash, traffic: so_far, ..paused });
-        Ok(Resumed { is_used, had_crashed, lateness, waits, traffic, prefetches: 0, prefetchers })
+        Ok(Resumed {
+            due: resume.due,
+            is_used,
+            had_crashed,
+            lateness,
+            waits,
+            traffic,
+            prefetches: 0,
+            prefetchers,
+        })
+    }
+
+    /// Gives the seconds that it took.
+    fn read_everything(&self) -> Result<f64> {
+        let (workspace, due) = (&self.testbed.workspace, self.options.seconds / 3.0);
+        self.timeline.sleep_until(due);
+        let paused = self.pool.lock().take(true)?;
+        ensure!(paused.is_used, "every used volume is mounted: make more of them");
+        let mount = self.testbed.mount(&paused.volume)?;
+        let files = Vec::from_iter(0..workspace.dependency_files());
+        let read = |&index: &usize| workspace.dependency(index).verify(&mount.root);
+        parallel::map(&files, COLD_READER_THREADS, read)?;
+        let seconds = self.timeline.now() - due;
+        mount.unmount().map(|()| seconds)
     }
 
     fn first_file(&self, paused: &Paused, mount: &str) -> SmallFile {

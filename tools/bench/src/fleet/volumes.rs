@@ -1,6 +1,7 @@
 //! The paused volumes: one small and one used are made, and the rest are copies of those.
 
 use std::collections::VecDeque;
+use std::fs;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -13,9 +14,9 @@ use crate::workspace::SmallFile;
 pub(super) const SMALL_VOLUME_FILES: usize = 40;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Templates {
-    small: Volume,
-    used: Volume,
+pub(super) struct Fleet {
+    small: Vec<Volume>,
+    used: Vec<Volume>,
 }
 
 /// A volume that nobody has mounted.
@@ -31,30 +32,46 @@ pub(super) struct Paused {
 /// This host's paused volumes, small and used, in the order in which they will be resumed.
 pub(super) struct Pool([VecDeque<Paused>; 2]);
 
-impl Templates {
-    pub(super) fn make(testbed: &Testbed, target: Target) -> Result<Self> {
+impl Fleet {
+    pub(super) fn load_or_make(
+        testbed: &Testbed,
+        options: &Options,
+        target: Target,
+    ) -> Result<Self> {
+        let Some(list) = &options.volumes else { return Self::make(testbed, options, target) };
+        if !list.exists() {
+            fs::write(list, serde_json::to_vec(&Self::make(testbed, options, target)?)?)?;
+        }
+        Ok(serde_json::from_slice(&fs::read(list)?)?)
+    }
+
+    fn make(testbed: &Testbed, options: &Options, target: Target) -> Result<Self> {
         let source = testbed.fresh_path("small");
         for index in 0..SMALL_VOLUME_FILES {
             testbed.workspace.dependency(index).create(&source)?;
         }
-        let small = testbed.create_volume(target, &source)?;
-        Ok(Self { small, used: used_volume(testbed, target, Job::USUAL)? })
+        let copies = |template: Volume, count: usize| {
+            eprintln!("making {count} copies of {}", template.name);
+            testbed.copy_volume(&template, count)
+        };
+        Ok(Self {
+            small: copies(testbed.create_volume(target, &source)?, options.small_volumes)?,
+            used: copies(used_volume(testbed, target, Job::USUAL)?, options.used_volumes)?,
+        })
     }
 }
 
 impl Pool {
-    pub(super) fn fill(testbed: &Testbed, options: &Options, from: &Templates) -> Result<Self> {
-        let copies = |template: &Volume, total: usize, is_used: bool| -> Result<VecDeque<_>> {
-            let count = testbed.crew.local_workers(total).count();
-            eprintln!("making {count} copies of {}", template.name);
-            let pause = |volume| {
+    pub(super) fn share_of(testbed: &Testbed, fleet: &Fleet) -> Result<Self> {
+        let share = |volumes: &[Volume], is_used: bool| -> Result<VecDeque<_>> {
+            let pause = |index: usize| {
+                let volume = volumes[index].clone();
                 let traffic = testbed.traffic(&volume)?.unwrap_or_default();
                 Ok(Paused { volume, is_used, saved_before_crash: None, traffic })
             };
-            testbed.copy_volume(template, count)?.into_iter().map(pause).collect()
+            testbed.crew.local_workers(volumes.len()).map(pause).collect()
         };
-        let small = copies(&from.small, options.small_volumes, false)?;
-        Ok(Self([small, copies(&from.used, options.used_volumes, true)?]))
+        Ok(Self([share(&fleet.small, false)?, share(&fleet.used, true)?]))
     }
 
     /// A volume of the kind wanted, or else of the other.
