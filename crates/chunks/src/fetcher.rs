@@ -26,8 +26,6 @@ const BRIDGED_SPANS_MAX: u64 = 32;
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(150);
 /// More than this means that the store is turning away more than a stray request.
 const GUESSING_PUSHBACK_MAX: Duration = Duration::from_millis(50);
-/// More than this is a queue, and not just a distant store.
-const GUESSING_SLOWNESS_MAX: Duration = Duration::from_millis(300);
 
 type Outcome = Result<Bytes, ReadError>;
 
@@ -178,7 +176,8 @@ impl Fetcher {
 
     /// Whether it is bytes that are short, so that even a larger request is too much to ask.
     fn is_congested(&self) -> bool {
-        self.sources.store.slowness() > GUESSING_SLOWNESS_MAX
+        let store = &self.sources.store;
+        store.is_strained() && !store.is_throttling()
     }
 
     pub(crate) fn shed_memory(&self) {

@@ -2,25 +2,25 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tarn_format::Head;
 use tarn_host::Moment;
-use tarn_store::{Condition, Object, RequestError, Store, Version};
+use tarn_store::{Condition, Copies, Object, RequestError, Version};
 use tokio::time::{sleep, timeout};
 
 use crate::{MountError, Setup, Timing};
 
 /// A request for the head that takes this long is sent again, since validity is running out.
 const RESEND_AFTER: Duration = Duration::from_millis(350);
+/// Less often as it ages, but a mount must hear from its steward within a second of an outage's end.
+const RESEND_AFTER_MAX: Duration = Duration::from_millis(700);
+/// How long a command's first request may go unanswered. A swamped store can be that slow.
+const FIRST_SILENCE_MAX: Duration = Duration::from_secs(20);
 /// Some stores keep the losers of a race waiting for seconds. A read tells them sooner.
 const LOOK_AFTER: Duration = Duration::from_millis(150);
+/// How long a read that is on its way gets to explain a failed write, before another is sent.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(60);
 const READ_DEADLINE: Duration = Duration::from_millis(1500);
-const SWAP_ATTEMPT_DEADLINE: Duration = Duration::from_secs(4);
 const HURRIED_READ_PAUSE: Duration = Duration::from_millis(60);
-/// How many requests a throttled renewal keeps going at once.
-const HURRIED_ATTEMPTS_MAX: usize = 3;
 
 /// A head, and the version that a swap must name to replace it.
 #[derive(Clone, Debug)]
@@ -67,13 +67,16 @@ pub(crate) async fn read(
             Err(RequestError::Throttled) if setup.store.pushback() < RESEND_AFTER => {
                 sleep(setup.backed_off(Duration::ZERO)).await;
             }
-            Err(RequestError::Unknown(_)) => return get().await,
+            Err(RequestError::Unknown(_)) => {
+                sleep(setup.backed_off(Duration::ZERO).min(RESEND_AFTER)).await;
+                return get().await;
+            }
             answered => return answered,
         }
     };
     let spare = async {
         sleep(RESEND_AFTER).await;
-        if setup.store.is_throttling() {
+        if setup.store.is_strained() {
             sleep(RESEND_AFTER).await;
         }
         insist().await
@@ -85,32 +88,49 @@ pub(crate) async fn read(
             second = spare => second,
         }
     };
-    match timeout(READ_DEADLINE, hedged).await {
-        Ok(Ok(object)) => decode(object),
-        Ok(Err(RequestError::NotFound)) => Err(MountError::NoVolume),
-        Ok(Err(RequestError::Refused(why))) => Err(MountError::StoreRefused(why)),
-        Ok(Err(error)) => Err(MountError::StoreUnreachable(error.to_string())),
-        Err(_) => Err(MountError::StoreUnreachable("it timed out".into())),
-    }
+    interpret(timeout(READ_DEADLINE, hedged).await.unwrap_or_else(|_| Err(timed_out())))
 }
 
-/// The same for a command's first contact, which tries a silent store a few times, and waits its
-/// turn at one that is throttling.
+/// The same for a command's first contact. It waits its turn at a store that answers at all, and
+/// gives up within seconds on one that cannot be reached.
 pub(crate) async fn read_patiently(
     setup: &Setup,
 ) -> Result<(Versioned, Option<Duration>), MountError> {
-    let began = setup.host.now();
-    let mut pause = Duration::from_millis(50);
+    let Setup { host, store, .. } = setup;
+    let (began, mut reads) = (host.now(), Copies::default());
     loop {
-        let outcome = read(setup, Precedence::Last).await;
-        let patience =
-            if setup.store.is_throttling() { Timing::TURN } else { Timing::FIRST_CONTACT };
-        match outcome {
-            Err(MountError::StoreUnreachable(_)) if setup.host.now() - began < patience => {}
-            outcome => return outcome,
+        reads.send(host.now(), store.direct().get(Head::KEY, None));
+        let wait = setup.backed_off(2 * RESEND_AFTER).min(FIRST_SILENCE_MAX / 4);
+        let (error, patience) = match timeout(wait, reads.first_finished()).await {
+            Err(_) => (timed_out(), FIRST_SILENCE_MAX),
+            Ok(Err(error @ (RequestError::Throttled | RequestError::Unknown(_)))) => {
+                (error, Timing::FIRST_CONTACT)
+            }
+            Ok(answer) => return interpret(answer),
+        };
+        let is_there = store.silence() < Timing::TURN;
+        if host.now() - began >= if is_there { Timing::TURN } else { patience } {
+            return interpret(Err(error));
         }
-        sleep(setup.backed_off(pause)).await;
-        pause = (pause * 2).min(RESEND_AFTER);
+        if reads.is_empty() {
+            let pause = setup.backed_off(Duration::ZERO);
+            sleep(if is_there { pause } else { pause.min(RESEND_AFTER) }).await;
+        }
+    }
+}
+
+fn timed_out() -> RequestError {
+    RequestError::Unknown("it timed out".into())
+}
+
+fn interpret(
+    answer: Result<Object, RequestError>,
+) -> Result<(Versioned, Option<Duration>), MountError> {
+    match answer {
+        Ok(object) => decode(object),
+        Err(RequestError::NotFound) => Err(MountError::NoVolume),
+        Err(RequestError::Refused(why)) => Err(MountError::StoreRefused(why)),
+        Err(error) => Err(MountError::StoreUnreachable(error.to_string())),
     }
 }
 
@@ -134,94 +154,63 @@ pub(crate) async fn swap(
     // Any attempt may be the one that lands, so only the first one's time is safe to count from.
     let sent = host.now();
     let (expected, body) = (&version, &body);
-    let after = |pause: Duration, step: Step| async move {
+    let write = async |pause: Duration| {
         if !pause.is_zero() {
             sleep(pause).await;
         }
-        let taken = async {
-            match step {
-                Step::Write => attempt(store, expected, body).await,
-                // Its next write will show a rival, and a throttling store has no reads to spare.
-                Step::Look if precedence == Precedence::First && store.is_throttling() => {
-                    Attempt::Unknown
-                }
-                Step::Look => observe(store, expected, body).await,
-            }
-        };
-        timeout(SWAP_ATTEMPT_DEADLINE, taken).await.unwrap_or(Attempt::Unknown)
+        store.direct().put(Head::KEY, body.clone(), Condition::Unchanged(expected.clone())).await
     };
-    let mut attempts = FuturesUnordered::new();
+    let (mut writes, mut looks) = (Copies::default(), Copies::default());
     // Newcomers often start together, and then all but one lose, and must read who has won.
-    let expects_rivals = precedence == Precedence::Last && !store.is_throttling();
-    let mut look_after = if expects_rivals { Duration::ZERO } else { LOOK_AFTER };
+    let mut look_after = if precedence == Precedence::Last { Duration::ZERO } else { LOOK_AFTER };
+    let (mut write_at, mut look_at) = (sent, None);
     loop {
-        attempts.extend([after(Duration::ZERO, Step::Write), after(look_after, Step::Look)]);
-        look_after = LOOK_AFTER;
-        let jitter = Duration::from_millis(host.random() % 100);
-        let mut resend = std::pin::pin!(sleep(RESEND_AFTER + jitter));
-        loop {
-            let outcome = tokio::select! {
-                biased;
-                Some(outcome) = attempts.next() => outcome,
-                () = &mut resend => break,
-            };
-            match outcome {
-                Attempt::Landed(version) => {
-                    return Swap::Won {
-                        current: Box::new(Versioned { head: next, version }),
-                        sent,
-                    };
-                }
-                Attempt::Lost(found) => return Swap::Lost(found),
-                Attempt::Refused(why) => return Swap::Refused(why),
-                Attempt::Throttled
-                    if precedence == Precedence::First && attempts.len() < HURRIED_ATTEMPTS_MAX =>
-                {
-                    // Slower as time passes, or a store that refuses everybody would be flooded.
-                    attempts.push(after(setup.jittered((host.now() - sent) / 16), Step::Write));
-                }
-                // Only while no earlier attempt can have landed.
-                Attempt::Throttled
-                    if precedence == Precedence::Last && host.now() - sent < RESEND_AFTER =>
-                {
-                    return Swap::Lost(None);
-                }
-                Attempt::Throttled | Attempt::Unknown => {}
-            }
+        let now = host.now();
+        if now >= write_at {
+            writes.send(now, write(Duration::ZERO));
+            let jitter = Duration::from_millis(host.random() % 100);
+            write_at = now + ((now - sent) / 4).clamp(RESEND_AFTER, RESEND_AFTER_MAX) + jitter;
+            // The write will show a rival, and a strained store has no reads to spare.
+            look_at = look_at.or((!store.is_strained()).then_some(now + look_after));
+            look_after = LOOK_AFTER;
         }
-    }
-}
-
-enum Step {
-    Write,
-    Look,
-}
-
-enum Attempt {
-    Landed(Version),
-    Lost(Option<Object>),
-    Refused(String),
-    Throttled,
-    Unknown,
-}
-
-async fn attempt(store: &Store, version: &Version, body: &Bytes) -> Attempt {
-    let condition = Condition::Unchanged(version.clone());
-    match store.direct().put(Head::KEY, body.clone(), condition).await {
-        Ok(version) => return Attempt::Landed(version),
-        Err(RequestError::Refused(why)) => return Attempt::Refused(why),
-        Err(RequestError::Throttled) => return Attempt::Throttled,
-        // Even a failed condition may have failed against an earlier copy of this very write.
-        Err(_) => {}
-    }
-    observe(store, version, body).await
-}
-
-async fn observe(store: &Store, version: &Version, body: &Bytes) -> Attempt {
-    match store.direct().get(Head::KEY, None).await {
-        Ok(found) if found.bytes == body => Attempt::Landed(found.version),
-        Ok(found) if found.version != *version => Attempt::Lost(Some(found)),
-        Err(RequestError::NotFound) => Attempt::Lost(None),
-        _ => Attempt::Unknown,
+        if look_at.take_if(|at| now >= *at).is_some() {
+            looks.send(now, store.direct().get(Head::KEY, None));
+        }
+        let landed = tokio::select! {
+            biased;
+            written = writes.first_finished() => match written {
+                Ok(version) => version,
+                Err(RequestError::Refused(why)) => return Swap::Refused(why),
+                Err(RequestError::Throttled) => {
+                    let age = host.now() - sent;
+                    match precedence {
+                        // Slower as time passes, or a store that refuses everybody would be flooded.
+                        Precedence::First => writes.send(sent + age, write(setup.jittered(age / 16))),
+                        // Only while no earlier attempt can have landed.
+                        Precedence::Last if age < RESEND_AFTER => return Swap::Lost(None),
+                        Precedence::Last => {}
+                    }
+                    continue;
+                }
+                // Even a failed condition may have failed against an earlier copy of this very write.
+                Err(_) => {
+                    let wait = if looks.is_empty() { Duration::ZERO } else { LOOK_AGAIN_AFTER };
+                    look_at = Some(host.now() + wait);
+                    continue;
+                }
+            },
+            found = looks.first_finished() => match found {
+                Ok(found) if found.bytes == body => found.version,
+                Ok(found) if found.version != version => return Swap::Lost(Some(found)),
+                Err(RequestError::NotFound) => return Swap::Lost(None),
+                _ => {
+                    look_at = look_at.map(|_| now);
+                    continue;
+                }
+            },
+            () = sleep(look_at.unwrap_or(write_at).min(write_at) - now) => continue,
+        };
+        return Swap::Won { current: Box::new(Versioned { head: next, version: landed }), sent };
     }
 }

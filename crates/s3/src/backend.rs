@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore, PutMode, UpdateVersion};
-use tarn_store::{Backend, Condition, Listed, Object, RequestError, Version};
+use object_store::{GetOptions, GetResult, ObjectStore, PutMode, UpdateVersion, collect_bytes};
+use tarn_store::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
 use crate::credentials::Credentials;
 use crate::rejection::{Rejection, classify};
@@ -96,18 +96,39 @@ fn describe(result: &GetResult) -> Result<(Version, Option<Duration>), RequestEr
 #[async_trait]
 impl Backend for S3Backend {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.get_watched(key, range, &|| {}).await
+    }
+
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         let path = self.path(key)?;
         if range.as_ref().is_some_and(Range::is_empty) {
             return self.get_nothing(&path).await;
         }
         // Servers parse offsets as signed numbers.
         let range = range.map(|range| range.start..range.end.min(i64::MAX as u64));
-        let result = match self.client.get_opts(&path, GetOptions::new().with_range(range)).await {
+        let result = self.client.get_opts(&path, GetOptions::new().with_range(range)).await;
+        if result.as_ref().err().is_none_or(|error| Rejection::behind(error).is_some()) {
+            progress();
+        }
+        let result = match result {
             Err(error) if is_past_the_end(&error) => return self.get_nothing(&path).await,
             result => result.map_err(|error| self.classify(error))?,
         };
         let (version, age) = describe(&result)?;
-        let bytes = result.bytes().await.map_err(|error| self.classify(error))?;
+        let length = result.range.end - result.range.start;
+        let pieces = result.into_stream().inspect_ok(|_| progress());
+        let bytes =
+            collect_bytes(pieces, Some(length)).await.map_err(|error| self.classify(error))?;
+        if bytes.len() as u64 != length {
+            return Err(RequestError::Unknown(
+                "the reply is not of the length that it says".into(),
+            ));
+        }
         Ok(Object { bytes, version, age })
     }
 

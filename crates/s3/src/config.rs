@@ -160,6 +160,8 @@ impl S3Config {
         };
         Ok(options
             .with_timeout_disabled()
+            // A swamped store is slow to accept, and it is for the caller to say when to give up.
+            .with_connect_timeout_disabled()
             .with_pool_idle_timeout(IDLE_CONNECTION_LIFETIME)
             .with_pool_max_idle_per_host(IDLE_CONNECTIONS_MAX))
     }

@@ -59,11 +59,24 @@ pub enum RequestError {
     Unknown(String),
 }
 
+/// Called whenever part of a reply arrives, whatever the reply says.
+pub type Progress<'a> = &'a (dyn Fn() + Sync);
+
 /// An object store, one attempt at a time: no retries and no deadlines.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// Reads an object or part of it. A range that starts past the end gives no bytes.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError>;
+
+    /// The same, for a caller that must tell a slow reply from a lost one.
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
+        self.get(key, range).await
+    }
 
     /// Writes an object if `condition` holds.
     async fn put(

@@ -2,6 +2,8 @@
 //! ([`Store`]). Keys are relative to the volume's prefix.
 
 mod backend;
+mod congestion;
+mod copies;
 mod latency;
 mod memory;
 mod meter;
@@ -10,7 +12,8 @@ mod probe;
 mod race;
 mod store;
 
-pub use backend::{Backend, Condition, Listed, Object, RequestError, Version};
+pub use backend::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+pub use copies::Copies;
 pub use memory::MemoryBackend;
 pub use meter::Usage;
 pub use probe::ProbeError;

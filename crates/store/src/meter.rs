@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tarn_host::{HostRef, Moment};
+use tokio::time::timeout;
 
+use crate::congestion::{Congestion, Limit, OVERDUE};
 use crate::latency::Latencies;
 use crate::race::Races;
-use crate::{Backend, Condition, Listed, Object, RequestError, Version};
+use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
-/// How long the store counts as throttling after it last said so.
-const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
-const PUSHBACK_FIRST: Duration = Duration::from_millis(40);
-const PUSHBACK_MAX: Duration = Duration::from_secs(12);
+/// If the quickest of the last few requests was this slow, there is a queue and not just distance.
+const QUEUE: Duration = Duration::from_millis(300);
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
 /// successful requests, and only a few may be owed.
 const SUCCESSES_PER_HEDGE: u32 = 8;
@@ -25,6 +26,8 @@ const HEDGES_OWED_MAX: u32 = 32;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// A request counts as one more for every so many bytes, since what is short may be bandwidth.
 const BYTES_PER_REQUEST: u64 = 72 << 10;
+/// A range may run far past the end of its object, so no more time is allowed than for this.
+pub(crate) const SIZE_MAX: u64 = 64 << 20;
 
 /// What has been asked of the store. Every attempt counts, since every attempt is billed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,13 +61,6 @@ impl Usage {
     }
 }
 
-/// A store limits these apart.
-#[derive(Clone, Copy)]
-enum Limit {
-    Reads,
-    Writes,
-}
-
 /// What the requests so far say about the store.
 #[derive(Debug, Default)]
 pub(crate) struct Readings {
@@ -75,10 +71,10 @@ pub(crate) struct Readings {
     pub(crate) writes: Latencies,
     pub(crate) all: Latencies,
     pub(crate) races: Races,
-    throttling_until: Moment,
+    pub(crate) congestion: Congestion,
+    /// When any part of a reply last came.
+    pub(crate) heard_at: Option<Moment>,
     quiet_until: Moment,
-    /// For each [`Limit`]: tripled by a request that is throttled, and the reverse by any other.
-    pushback: [Duration; 2],
     successes_owed: u32,
 }
 
@@ -94,13 +90,9 @@ impl Meter {
         Self { host, backend, readings: Mutex::default() }
     }
 
-    pub(crate) fn is_throttling(&self) -> bool {
-        self.host.now() < self.readings.lock().throttling_until
-    }
-
-    pub(crate) fn pushback(&self) -> Duration {
-        let [reads, writes] = self.readings.lock().pushback;
-        if self.is_throttling() { reads.max(writes) } else { Duration::ZERO }
+    pub(crate) fn is_strained(&self) -> bool {
+        let (now, readings) = (self.host.now(), self.readings.lock());
+        readings.congestion.is_set_back(now) || readings.all.slowness() > QUEUE
     }
 
     /// Whether a stalled request may be logged now. In an outage every request is one.
@@ -115,7 +107,7 @@ impl Meter {
 
     /// Whether the store can spare a hedge now. If so, it is counted.
     pub(crate) fn allow_hedge(&self, size: u64) -> bool {
-        if self.is_throttling() {
+        if self.is_strained() {
             return false;
         }
         let mut readings = self.readings.lock();
@@ -137,20 +129,44 @@ impl Meter {
         took
     }
 
-    fn note<T>(&self, limit: Limit, outcome: Result<T, RequestError>) -> Result<T, RequestError> {
-        let mut readings = self.readings.lock();
-        let pushback = &mut readings.pushback[limit as usize];
-        match outcome {
-            Err(RequestError::Throttled) => {
-                *pushback = (*pushback * 3).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
-                readings.usage.throttled += 1;
-                readings.throttling_until = self.host.now() + THROTTLE_MEMORY;
+    /// Waits for a request that moves `size` bytes, and takes in how it fares.
+    async fn watch<T>(
+        &self,
+        limit: Limit,
+        size: u64,
+        mut request: BoxFuture<'_, Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let mut allowed = OVERDUE + Duration::from_micros(size.min(SIZE_MAX) * 2 / 5);
+        let mut is_timely = true;
+        let outcome = loop {
+            if let Ok(outcome) = timeout(allowed, &mut request).await {
+                break outcome;
             }
-            Err(RequestError::Unknown(_)) => readings.usage.failed += 1,
-            _ => *pushback /= 3,
+            self.readings.lock().congestion.note_setback(self.host.now(), limit);
+            (allowed, is_timely) = (OVERDUE, false);
+        };
+        let (now, mut readings) = (self.host.now(), self.readings.lock());
+        match outcome {
+            Err(RequestError::Unknown(_)) => {
+                readings.usage.failed += 1;
+                readings.congestion.note_setback(now, limit);
+                return outcome;
+            }
+            Err(RequestError::Throttled) => {
+                readings.usage.throttled += 1;
+                readings.congestion.note_throttled(now, limit);
+            }
+            _ if is_timely => readings.congestion.note_timely(limit),
+            _ => {}
         }
+        readings.heard_at = Some(now);
         outcome
     }
+}
+
+/// How many bytes a read of `range` moves, as far as is known.
+pub(crate) fn size_of(range: Option<&Range<u64>>) -> u64 {
+    range.map_or(0, |range| range.end.saturating_sub(range.start))
 }
 
 fn weight(size: u64) -> u32 {
@@ -160,10 +176,25 @@ fn weight(size: u64) -> u32 {
 #[async_trait]
 impl Backend for Meter {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.get_watched(key, range, &|| {}).await
+    }
+
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         self.readings.lock().usage.gets += 1;
         let sent_at = self.host.now();
         let is_ranged = range.is_some();
-        let object = self.note(Limit::Reads, self.backend.get(key, range).await)?;
+        let progress = || {
+            self.readings.lock().heard_at = Some(self.host.now());
+            progress();
+        };
+        let wanted = size_of(range.as_ref());
+        let request = self.backend.get_watched(key, range, &progress);
+        let object = self.watch(Limit::Reads, wanted, request).await?;
         let size = object.bytes.len() as u64;
         let took = self.note_success(sent_at, size);
         let mut readings = self.readings.lock();
@@ -188,7 +219,8 @@ impl Backend for Meter {
             usage.bytes_written += size;
         }
         let sent_at = self.host.now();
-        let version = self.note(Limit::Writes, self.backend.put(key, body, condition).await)?;
+        let version =
+            self.watch(Limit::Writes, size, self.backend.put(key, body, condition)).await?;
         let took = self.note_success(sent_at, size);
         self.readings.lock().writes.record(took, size);
         Ok(version)
@@ -196,11 +228,11 @@ impl Backend for Meter {
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
         self.readings.lock().usage.lists += 1;
-        self.note(Limit::Reads, self.backend.list(prefix, after).await)
+        self.watch(Limit::Reads, 0, self.backend.list(prefix, after)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         self.readings.lock().usage.deletes += 1;
-        self.note(Limit::Writes, self.backend.delete(keys).await)
+        self.watch(Limit::Writes, 0, self.backend.delete(keys)).await
     }
 }

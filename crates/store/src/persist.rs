@@ -1,19 +1,17 @@
 //! Sends copies of a request until one gets a verdict.
 //!
 //! A retry, a hedge and a missed deadline are all the same event here: it is time for another
-//! copy. The oldest copy is left running, so a store that is slow but working is never starved.
+//! copy. None is sent while a reply is arriving, however slowly, since it could only compete.
 
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::task::Poll;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::{RequestError, Store, StoreError, Urgency};
+use crate::meter::SIZE_MAX;
+use crate::{Copies, RequestError, Store, StoreError, Urgency};
 
-const COPIES_MAX: usize = 3;
 /// A copy that takes this long, plus a second a megabyte, is presumed lost.
 const DEADLINE: Duration = Duration::from_secs(2);
 /// When every request is slow, a slow one is no straggler, and a copy would only join the queue.
@@ -29,8 +27,8 @@ const STARVATION: Duration = Duration::from_secs(4);
 const BACKOFF_STARVED: Duration = Duration::from_millis(80);
 /// How many background operations run at once.
 const BACKGROUND_SLOTS: usize = 64;
-/// While the store throttles, each takes this many slots.
-const BACKGROUND_SLOTS_EACH_THROTTLED: u32 = 32;
+/// While the store is strained, each takes this many slots.
+const BACKGROUND_SLOTS_EACH_STRAINED: u32 = 32;
 
 /// What the pace of an operation depends on.
 pub(crate) struct Operation<'a> {
@@ -39,12 +37,14 @@ pub(crate) struct Operation<'a> {
     pub(crate) size: u64,
     pub(crate) urgency: Urgency,
     pub(crate) hedge_delay: Option<Duration>,
+    /// Set whenever part of a reply arrives.
+    pub(crate) has_progressed: Option<&'a AtomicBool>,
 }
 
 impl<'a> Operation<'a> {
     /// A small foreground operation that is not worth hedging.
     pub(crate) fn unhedged(key: &'a str) -> Self {
-        Self { key, size: 0, urgency: Urgency::Foreground, hedge_delay: None }
+        Self { key, size: 0, urgency: Urgency::Foreground, hedge_delay: None, has_progressed: None }
     }
 }
 
@@ -68,36 +68,39 @@ impl Store {
         operation: Operation<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, StoreError> {
-        let Operation { key, size, urgency, hedge_delay } = operation;
+        let Operation { key, size, urgency, hedge_delay, has_progressed } = operation;
+        let take_progress = || has_progressed.is_some_and(|it| it.swap(false, Ordering::Relaxed));
         let _slots = self.wait_for_turn(urgency).await;
-        let transfer = Duration::from_micros(size.min(64 << 20));
-        let deadline = DEADLINE + transfer;
+        let transfer = Duration::from_micros(size.min(SIZE_MAX));
+        let mut deadline = DEADLINE + transfer;
         let mut hedge_delay = hedge_delay
             .filter(|_| urgency == Urgency::Foreground)
             .map(|delay| delay + self.slowness() * SLOWNESS_MARGIN);
         let mut patience = self.patience + transfer;
         let mut backoff = BACKOFF_FIRST;
         let mut reason = "no reply".to_owned();
-        let mut copies = Vec::new();
+        let mut copies = Copies::default();
 
         while !patience.is_zero() {
             let is_stalled = self.patience.saturating_sub(patience) >= STALLED_AFTER;
             if is_stalled && urgency == Urgency::Foreground && self.meter.allow_complaint() {
                 tracing::warn!(key, reason, "a request is still waiting for the store");
             }
-            if copies.len() == COPIES_MAX {
-                copies.remove(1);
+            if !copies.is_empty() {
+                // A large one may only be short of bandwidth, and now has less.
+                deadline += deadline - DEADLINE;
             }
-            copies.push(Box::pin(send()));
+            copies.send(self.host.now(), send());
             let mut hedge = hedge_delay;
             let mut wait = hedge.unwrap_or(deadline).min(deadline).min(patience);
 
             loop {
                 let began = self.host.now();
-                let outcome = timeout(wait, first_finished(&mut copies)).await;
+                let outcome = timeout(wait, copies.first_finished()).await;
                 // Time for which this process was paused says nothing about the store.
                 let waited = if outcome.is_ok() { wait.min(self.host.now() - began) } else { wait };
                 patience = patience.saturating_sub(waited);
+                let is_arriving = take_progress();
                 match outcome {
                     Ok(Ok(value)) => return Ok(value),
                     Ok(Err(RequestError::NotFound)) => {
@@ -116,6 +119,7 @@ impl Store {
                         }
                         wait = self.next_pause(&mut backoff, urgency).min(patience);
                     }
+                    Err(_) if is_arriving => patience = self.patience + transfer,
                     Err(_) => match hedge.take().filter(|&delay| delay < deadline) {
                         None => break,
                         Some(delay) if self.meter.allow_hedge(size) => {
@@ -137,12 +141,12 @@ impl Store {
         }
         // Decided at the head of the queue, so that a long queue gives way at once.
         let _head = self.background.queue.lock().await;
-        let slots = if self.meter.is_throttling() { BACKGROUND_SLOTS_EACH_THROTTLED } else { 1 };
+        let slots = if self.is_strained() { BACKGROUND_SLOTS_EACH_STRAINED } else { 1 };
         self.background.slots.acquire_many(slots).await.ok()
     }
 
     fn next_pause(&self, backoff: &mut Duration, urgency: Urgency) -> Duration {
-        if urgency == Urgency::Background && self.meter.is_throttling() {
+        if urgency == Urgency::Background && self.is_strained() {
             *backoff = BACKOFF_MAX;
         }
         let pause = self.jitter(*backoff);
@@ -154,18 +158,4 @@ impl Store {
     fn jitter(&self, limit: Duration) -> Duration {
         limit * (512 + (self.host.random() % 512) as u32) / 1024
     }
-}
-
-/// Removes the first copy to finish and gives its outcome. Waits for ever if there is none.
-async fn first_finished<F: Future>(copies: &mut Vec<Pin<Box<F>>>) -> F::Output {
-    poll_fn(|context| {
-        for index in 0..copies.len() {
-            if let Poll::Ready(outcome) = copies[index].as_mut().poll(context) {
-                copies.remove(index);
-                return Poll::Ready(outcome);
-            }
-        }
-        Poll::Pending
-    })
-    .await
 }

@@ -59,7 +59,7 @@ impl Store {
         body: Bytes,
         copies_max: u32,
     ) -> Result<Created, StoreError> {
-        let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.meter.is_throttling();
+        let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.is_strained();
         let (copies, hedge_delay) = {
             let mut readings = self.meter.readings.lock();
             let copies =

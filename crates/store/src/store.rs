@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_host::HostRef;
 
-use crate::meter::Meter;
+use crate::meter::{Meter, size_of};
 use crate::persist::{Background, Operation};
 use crate::{Backend, Condition, Listed, Object, RequestError, Usage};
 
@@ -21,7 +21,7 @@ const KEYS_PER_DELETE: usize = 1000;
 pub enum Urgency {
     /// A program is blocked on it.
     Foreground,
-    /// Prefetch and upkeep, which give way when the store throttles.
+    /// Prefetch and upkeep, which give way when the store is strained.
     Background,
 }
 
@@ -79,13 +79,29 @@ impl Store {
 
     /// Whether the store has told this process to slow down in the last second.
     pub fn is_throttling(&self) -> bool {
-        self.meter.is_throttling()
+        self.meter.readings.lock().congestion.is_throttling(self.host.now())
     }
 
-    /// How long a request that can wait should, to leave a throttling store to those that cannot.
-    /// It stays short while most requests get through, and is zero if the store is not throttling.
+    /// Whether the store is failing to keep up: it is throttling, or requests are failing, overdue
+    /// or all slow. Nothing that is optional should then be asked of it.
+    pub fn is_strained(&self) -> bool {
+        self.meter.is_strained()
+    }
+
+    /// How long a request that can wait should, to leave the store to those that cannot. It stays
+    /// short while most requests get through in time, and is zero if all have for a second.
     pub fn pushback(&self) -> Duration {
-        self.meter.pushback()
+        self.meter.readings.lock().congestion.pushback(self.host.now())
+    }
+
+    /// How many times a request has been throttled, has failed or has been found overdue.
+    pub fn setbacks(&self) -> u64 {
+        self.meter.readings.lock().congestion.setbacks
+    }
+
+    /// How long ago any part of a reply came, even one that reports an error. For ever if none has.
+    pub fn silence(&self) -> Duration {
+        self.meter.readings.lock().heard_at.map_or(Duration::MAX, |at| self.host.now() - at)
     }
 
     /// How much slower than a healthy store this one has lately been, at its quickest. A straggler
@@ -106,16 +122,19 @@ impl Store {
         range: Option<Range<u64>>,
         urgency: Urgency,
     ) -> Result<Object, StoreError> {
-        let size = range.as_ref().map_or(0, |range| range.end.saturating_sub(range.start));
+        let size = size_of(range.as_ref());
         let hedge_delay = match range {
             Some(_) => self.meter.readings.lock().ranged_reads.hedge_delay(size),
             None => self.meter.readings.lock().whole_reads.hedge_delay(size),
         };
-        let operation = Operation { key, size, urgency, hedge_delay };
+        let has_progressed = &AtomicBool::new(false);
+        let progress = || has_progressed.store(true, Ordering::Relaxed);
+        let operation =
+            Operation { key, size, urgency, hedge_delay, has_progressed: Some(has_progressed) };
         let send = || {
             let is_background = urgency == Urgency::Background;
             self.meter.readings.lock().usage.background_gets += u64::from(is_background);
-            self.meter.get(key, range.clone())
+            self.meter.get_watched(key, range.clone(), &progress)
         };
         self.persist(operation, send).await
     }
@@ -145,7 +164,8 @@ impl Store {
             copies_sent.fetch_add(1, Ordering::Relaxed);
             self.create_once(key, &body)
         };
-        match self.persist(Operation { key, size, urgency, hedge_delay }, send).await {
+        let operation = Operation { key, size, urgency, hedge_delay, has_progressed: None };
+        match self.persist(operation, send).await {
             // A refusal speaks only for its own copy: an earlier one may have landed.
             Err(StoreError::Refused(why)) if copies_sent.load(Ordering::Relaxed) > 1 => {
                 Err(StoreError::Unavailable(why))

@@ -12,7 +12,7 @@ use tarn_store::Urgency;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
-use super::wire::{REQUESTS_MAX, Reply, Request};
+use super::wire::{QUEUEING_INTERVAL, REQUESTS_MAX, Reply, Request};
 use crate::span::{SPAN_BYTES, Stretch};
 
 /// A live peer says something within this long of a request: less than the store would take.
@@ -21,6 +21,8 @@ const SILENCE_MAX: Duration = Duration::from_millis(40);
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(200);
 /// With nobody blocked, both are this many times longer.
 const BACKGROUND_LENIENCE: u32 = 4;
+/// A peer that keeps saying that the store is slow is believed for this long.
+const QUEUEING_MAX: Duration = Duration::from_secs(20);
 /// A peer that has been silent for this long is dialled afresh.
 const REDIAL_AFTER: Duration = Duration::from_secs(3);
 
@@ -36,6 +38,8 @@ struct State {
     requests_sent: u64,
     unanswered: BTreeMap<u64, oneshot::Sender<Bytes>>,
     messages_heard: u64,
+    /// Until when the peer is taken to be queueing at the store.
+    queueing_until: Moment,
     /// Set when the peer was found silent. It is not asked again until it speaks.
     silent_since: Option<Moment>,
 }
@@ -48,7 +52,7 @@ impl Connection {
         let (clock, shared) = (host.clone(), state.clone());
         let task = Task::spawn(host, async move {
             if let Ok(link) = network.dial(&address, Channel::Bulk).await {
-                relay(link, queued, &shared).await;
+                relay(link, queued, &shared, &clock).await;
             }
             let mut state = shared.lock();
             state.silent_since = Some(clock.now());
@@ -102,6 +106,10 @@ impl Connection {
         }
         let transfer = Duration::from_nanos(stretch.len() * SPAN_BYTES * 20);
         sleep((ANSWER_TIME_MAX - SILENCE_MAX + transfer) * lenience).await;
+        let given_up_at = self.host.now() + QUEUEING_MAX;
+        while self.host.now() < self.state.lock().queueing_until.min(given_up_at) {
+            sleep(QUEUEING_INTERVAL).await;
+        }
     }
 }
 
@@ -110,6 +118,7 @@ async fn relay(
     mut link: Link,
     mut requests: mpsc::UnboundedReceiver<Bytes>,
     state: &Mutex<State>,
+    host: &HostRef,
 ) -> Option<()> {
     loop {
         tokio::select! {
@@ -122,6 +131,7 @@ async fn relay(
                 state.silent_since = None;
                 match reply {
                     Reply::Fetching => {}
+                    Reply::Queueing => state.queueing_until = host.now() + 3 * QUEUEING_INTERVAL,
                     Reply::Found(number) => drop(state.unanswered.remove(&number)?.send(body)),
                     Reply::Failed(number) => drop(state.unanswered.remove(&number)?),
                 }

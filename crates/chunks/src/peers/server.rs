@@ -1,7 +1,9 @@
 //! The answering side of bulk links. What a peer can make it hold is bounded, even a peer that
 //! asks and never reads.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -9,8 +11,9 @@ use futures::stream::FuturesUnordered;
 use tarn_host::{Channel, Link, Network};
 use tarn_store::Urgency;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::sleep;
 
-use super::wire::{REQUESTS_MAX, Reply, Request};
+use super::wire::{QUEUEING_INTERVAL, REQUESTS_MAX, Reply, Request};
 use crate::fetcher::{Fetcher, Route};
 use crate::read_ahead::Advice;
 use crate::tasks::Tasks;
@@ -19,6 +22,8 @@ const LINKS_MAX: usize = 256;
 /// Spans being fetched for, or queued to, one peer; and all of them.
 const LINK_SPANS_MAX: usize = 512;
 const SPANS_MAX: usize = 1536;
+/// After this long it may be this mount that is cut off, so its peers should try for themselves.
+const STORE_SILENCE_MAX: Duration = Duration::from_millis(1500);
 
 /// Answers every peer that dials.
 pub(crate) async fn serve(tasks: Tasks, network: Arc<dyn Network>, fetcher: Arc<Fetcher>) {
@@ -66,13 +71,25 @@ impl Client {
     /// Returns, which closes the link, once the peer has gone or has broken the rules.
     async fn run(&self, mut incoming: mpsc::UnboundedReceiver<Bytes>) -> Option<()> {
         let mut answers = FuturesUnordered::new();
+        let mut reminder = pin!(sleep(QUEUEING_INTERVAL));
         loop {
             tokio::select! {
                 biased;
                 Some(sent) = answers.next() => sent?,
                 message = incoming.recv() => {
                     let request = Request::decode(&message?).filter(|_| answers.len() < REQUESTS_MAX)?;
+                    if answers.is_empty() {
+                        reminder.set(sleep(QUEUEING_INTERVAL));
+                    }
                     answers.push(self.answer(request));
+                }
+                () = &mut reminder, if !answers.is_empty() => {
+                    reminder.set(sleep(QUEUEING_INTERVAL));
+                    // Not while the link is backed up, or reminders would take the answers' room.
+                    let has_room = self.messages.available_permits() > 3 * REQUESTS_MAX;
+                    if has_room && self.fetcher.sources.store.silence() < STORE_SILENCE_MAX {
+                        self.send(&Reply::Queueing, &[], Vec::new())?;
+                    }
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! The messages on a bulk link. The side that dialled asks, and the other replies in any order.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,8 @@ use crate::span::{SPAN_BYTES, STRIPE_SPANS, Stretch};
 
 /// The most requests that a link may have unanswered.
 pub(super) const REQUESTS_MAX: usize = 128;
+/// How often [`Reply::Queueing`] is said while it holds.
+pub(super) const QUEUEING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
@@ -28,6 +31,8 @@ pub(super) enum Reply {
     Found(u64),
     /// This request failed. The asker must hear why from the store itself.
     Failed(u64),
+    /// The store is slow but is answering, so the asker would only be joining the same queue.
+    Queueing,
 }
 
 impl Request {

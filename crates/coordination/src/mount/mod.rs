@@ -33,7 +33,6 @@ use parking_lot::Mutex;
 use tarn_chunks::Reader;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
-use tarn_store::RequestError;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -204,15 +203,15 @@ impl Mount {
     }
 }
 
-/// Waits for as long as a mount may take, which is longer if the store has been throttling it.
+/// Waits for as long as a mount may take, which is longer if the store has been setting it back.
 async fn give_up_mounting(setup: &Setup) -> MountError {
     sleep(MOUNT_DEADLINE).await;
-    let throttled = setup.store.usage().throttled;
-    if throttled > 0 {
+    let setbacks = setup.store.setbacks();
+    if setbacks > 0 {
         sleep(Timing::TURN - MOUNT_DEADLINE).await;
     }
-    match setup.store.usage().throttled > throttled {
-        true => MountError::StoreUnreachable(RequestError::Throttled.to_string()),
+    match setup.store.setbacks() > setbacks {
+        true => MountError::StoreUnreachable("it is throttling requests, or swamped".into()),
         false => MountError::Stuck("the volume's earlier mounts could not be recovered".into()),
     }
 }
