@@ -1,11 +1,13 @@
 //! The HTTP client under `object_store`. It keeps what that library would throw away: the status
 //! and code of a rejection, and the store's own clock.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::HeaderMap;
-use http::header::{DATE, LAST_MODIFIED};
+use http::header::{CONNECTION, DATE, LAST_MODIFIED};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -13,6 +15,10 @@ use object_store::client::{
 };
 
 use crate::rejection::Rejection;
+
+/// A server that has run out of descriptors fails every request until its clients hang up. So after
+/// an internal error, this many requests do not keep their connection.
+const SPARING_REQUESTS: u32 = 8;
 
 /// How long before a response its object was written, by the store's clock.
 #[derive(Clone, Copy, Debug)]
@@ -23,17 +29,28 @@ pub(crate) struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Transport(ReqwestConnector::default().connect(options)?)))
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Transport { client, sparing: AtomicU32::new(0) }))
     }
 }
 
 #[derive(Debug)]
-struct Transport(HttpClient);
+struct Transport {
+    client: HttpClient,
+    /// How many more requests are to close their connection.
+    sparing: AtomicU32,
+}
 
 #[async_trait]
 impl HttpService for Transport {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut response = self.0.execute(request).await?;
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if self.sparing.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        let mut response = self.client.execute(request).await?;
+        if response.status() == StatusCode::INTERNAL_SERVER_ERROR {
+            self.sparing.store(SPARING_REQUESTS, Relaxed);
+        }
         if !response.status().is_success() {
             let status = response.status();
             let body = response.into_body().bytes().await?;

@@ -11,6 +11,7 @@ mod persist;
 mod probe;
 mod race;
 mod store;
+mod turnstile;
 
 pub use backend::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 pub use copies::Copies;

@@ -6,7 +6,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::meter::SIZE_MAX;
@@ -25,10 +24,6 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 /// this long a foreground operation asks more often than those that are newer.
 const STARVATION: Duration = Duration::from_secs(4);
 const BACKOFF_STARVED: Duration = Duration::from_millis(80);
-/// How many background operations run at once.
-const BACKGROUND_SLOTS: usize = 64;
-/// While the store is strained, each takes this many slots.
-const BACKGROUND_SLOTS_EACH_STRAINED: u32 = 32;
 
 /// What the pace of an operation depends on.
 pub(crate) struct Operation<'a> {
@@ -48,18 +43,6 @@ impl<'a> Operation<'a> {
     }
 }
 
-/// Where background operations wait for their turn.
-pub(crate) struct Background {
-    queue: Mutex<()>,
-    slots: Semaphore,
-}
-
-impl Default for Background {
-    fn default() -> Self {
-        Self { queue: Mutex::new(()), slots: Semaphore::new(BACKGROUND_SLOTS) }
-    }
-}
-
 impl Store {
     /// Calls `send` until a copy succeeds, fails for good, or patience runs out. Any copy may take
     /// effect, at any later time, so the request must be safe to repeat.
@@ -70,7 +53,10 @@ impl Store {
     ) -> Result<T, StoreError> {
         let Operation { key, size, urgency, hedge_delay, has_progressed } = operation;
         let take_progress = || has_progressed.is_some_and(|it| it.swap(false, Ordering::Relaxed));
-        let _slots = self.wait_for_turn(urgency).await;
+        let _turn = match urgency {
+            Urgency::Foreground => None,
+            Urgency::Background => Some(self.background_turn().await),
+        };
         let transfer = Duration::from_micros(size.min(SIZE_MAX));
         let mut deadline = DEADLINE + transfer;
         let mut hedge_delay = hedge_delay
@@ -133,16 +119,6 @@ impl Store {
         }
         tracing::warn!(key, reason, "gave up waiting for the store");
         Err(StoreError::Unavailable(reason))
-    }
-
-    async fn wait_for_turn(&self, urgency: Urgency) -> Option<SemaphorePermit<'_>> {
-        if urgency == Urgency::Foreground {
-            return None;
-        }
-        // Decided at the head of the queue, so that a long queue gives way at once.
-        let _head = self.background.queue.lock().await;
-        let slots = if self.is_strained() { BACKGROUND_SLOTS_EACH_STRAINED } else { 1 };
-        self.background.slots.acquire_many(slots).await.ok()
     }
 
     fn next_pause(&self, backoff: &mut Duration, urgency: Urgency) -> Duration {

@@ -10,7 +10,8 @@ use futures::future::try_join_all;
 use tarn_host::HostRef;
 
 use crate::meter::{Meter, size_of};
-use crate::persist::{Background, Operation};
+use crate::persist::Operation;
+use crate::turnstile::Turnstiles;
 use crate::{Backend, Condition, Listed, Object, RequestError, Usage};
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -54,7 +55,7 @@ pub enum StoreError {
 pub struct Store {
     pub(crate) host: HostRef,
     pub(crate) meter: Arc<Meter>,
-    pub(crate) background: Arc<Background>,
+    pub(crate) turnstiles: Arc<Turnstiles>,
     pub(crate) patience: Duration,
     pub(crate) races: bool,
 }
@@ -63,7 +64,7 @@ impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
         let meter = Arc::new(Meter::new(host.clone(), backend));
-        Self { host, meter, background: Arc::default(), patience: PATIENCE, races: true }
+        Self { host, meter, turnstiles: Arc::default(), patience: PATIENCE, races: true }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -122,6 +123,10 @@ impl Store {
         range: Option<Range<u64>>,
         urgency: Urgency,
     ) -> Result<Object, StoreError> {
+        let _turn = match urgency {
+            Urgency::Foreground => Some(self.read_turn().await?),
+            Urgency::Background => None,
+        };
         let size = size_of(range.as_ref());
         let hedge_delay = match range {
             Some(_) => self.meter.readings.lock().ranged_reads.hedge_delay(size),
