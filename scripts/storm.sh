@@ -11,6 +11,7 @@
 #   --beside 'ARGS'   also run `tarn-bench ARGS` once the storm has begun; repeat it for more
 #   --link MB         the store sends at most this many megabytes a second
 #   --descriptors N   the store has only this many
+#   --threads-max N   stop if the machine has more threads than this (30000)
 # The troubles, which last for --for N seconds (10):
 #   --cut-link MB     the link is cut to this
 #   --set JSON        the store's settings change, as in '{"writes_per_second": 85}'
@@ -27,6 +28,7 @@ fi
 dir=$(realpath -m "${2:?a directory}") && shift 2
 build=$PWD/target/release
 seconds=90 hosts=1 tarn=$build/tarn beside=() link='' descriptors=$(ulimit -Hn) lasts=10 cut='' set=''
+threads_max=30000
 while (($#)) && [[ $1 != -- ]]; do
     case $1 in
     --seconds) seconds=$2 ;;
@@ -35,6 +37,7 @@ while (($#)) && [[ $1 != -- ]]; do
     --beside) beside+=("$2") ;;
     --link) link=$2 ;;
     --descriptors) descriptors=$2 ;;
+    --threads-max) threads_max=$2 ;;
     --for) lasts=$2 ;;
     --cut-link) cut=$2 ;;
     --set) set=$2 ;;
@@ -85,13 +88,19 @@ trouble() {
     [[ -z $set ]] || ask settings --request DELETE >/dev/null
 }
 
+# A backlog of mounts can use up the machine's process ids, so the run is ended short of that.
 watch_store() {
     echo "second descriptors megabytes threads"
     for ((began = SECONDS; ; )); do
-        local open=("/proc/$store/fd/"*) sent
+        local open=("/proc/$store/fd/"*) sent threads
         sent=$(awk '/wire/ { print int($10 / 1e6) }' "/proc/$store/net/dev")
-        echo "$((SECONDS - began)) ${#open[@]} $sent $(awk -F'[ /]' '{ print $5 }' /proc/loadavg)"
-        sleep 2
+        threads=$(awk -F'[ /]' '{ print $5 }' /proc/loadavg)
+        echo "$((SECONDS - began)) ${#open[@]} $sent $threads"
+        if ((threads > threads_max)); then
+            echo "Stopped after $((SECONDS - began)) s, since the machine has $threads threads." >&2
+            kill $$
+        fi
+        sleep 1
     done
 }
 
@@ -131,6 +140,6 @@ for pid in "${runs[@]}"; do wait "$pid" || status=1; done
 cat "$run/fleet0"
 for index in "${!beside[@]}"; do echo "Beside it, ${beside[index]}:" && cat "$run/beside$index"; done
 echo "The store, in all: $(ask counters | jq --compact-output .)"
-awk 'NR == 2 { before = $3 } NR > 1 { if ($2 > most) most = $2; sent = $3 - before }
-    END { print "It had up to " most " descriptors open, and sent " sent " MB." }' "$run/watched"
+awk 'NR == 2 { before = $3 } NR > 1 { if ($2 > most) most = $2; if ($4 > threads) threads = $4; sent = $3 - before }
+    END { print "It had up to " most " descriptors open, and sent " sent " MB. The machine had up to " threads " threads." }' "$run/watched"
 exit $status

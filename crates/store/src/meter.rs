@@ -72,6 +72,8 @@ pub(crate) struct Readings {
     pub(crate) all: Latencies,
     pub(crate) races: Races,
     pub(crate) congestion: Congestion,
+    /// How many requests have had a verdict.
+    pub(crate) verdicts: u64,
     /// When any part of a reply last came.
     pub(crate) heard_at: Option<Moment>,
     quiet_until: Moment,
@@ -156,8 +158,12 @@ impl Meter {
                 readings.usage.throttled += 1;
                 readings.congestion.note_throttled(now, limit);
             }
-            _ if is_timely => readings.congestion.note_timely(limit),
-            _ => {}
+            _ => {
+                readings.verdicts += 1;
+                if is_timely {
+                    readings.congestion.note_timely(limit);
+                }
+            }
         }
         readings.heard_at = Some(now);
         outcome

@@ -63,14 +63,15 @@ impl Store {
             false => READS_AT_EASE,
         };
         let mut turn = pin!(self.turnstiles.reads.pass(at_once));
-        let (mut fruitless, mut bytes_read) = (Duration::ZERO, self.usage().bytes_read);
+        let answers = || self.meter.readings.lock().verdicts;
+        let (mut fruitless, mut answered) = (Duration::ZERO, answers());
         // In steps, since time for which this process was paused says nothing about the store.
         while fruitless < self.patience {
             if let Ok(turn) = timeout(STEP, &mut turn).await {
                 return Ok(turn);
             }
-            let before = std::mem::replace(&mut bytes_read, self.usage().bytes_read);
-            fruitless = if bytes_read == before { fruitless + STEP } else { Duration::ZERO };
+            let before = std::mem::replace(&mut answered, answers());
+            fruitless = if answered == before { fruitless + STEP } else { Duration::ZERO };
         }
         Err(StoreError::Unavailable("earlier reads have had no reply".to_owned()))
     }

@@ -15,6 +15,7 @@ use std::{array, env, thread};
 
 pub use mount::{Mount, Placement, in_container};
 pub use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 pub use shell::{Job, fingerprint, run_script};
 pub use stored::Stored;
 use tempfile::TempDir;
@@ -66,6 +67,13 @@ impl Testbed {
         let mut curl = Command::new("curl");
         curl.args(["--silent", "--fail", "--noproxy", "*", "--data", changes]);
         succeed(curl.arg(format!("{}/_tarn/settings", self.endpoint)));
+    }
+
+    /// Lets the store have only so many descriptors, or as many as this process may.
+    pub fn limit_store_descriptors(&self, count: Option<u64>) {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let limit = Rlimit { current: count.or(maximum), maximum };
+        prlimit(Some(Pid::from_child(&self.store)), Resource::Nofile, limit).unwrap();
     }
 
     /// A local directory that goes when the testbed does.

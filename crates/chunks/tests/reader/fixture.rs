@@ -93,6 +93,9 @@ impl Mount {
     }
 }
 
+/// The number of a pack whose reads take far longer than any other's.
+pub(crate) const QUEUED_PACK: u64 = 999;
+
 struct Slow(Arc<MemoryBackend>);
 
 #[async_trait]
@@ -100,7 +103,9 @@ impl Backend for Slow {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         let found = self.0.get(key, range).await;
         let size = found.as_ref().map_or(0, |object| object.bytes.len() as u64);
-        sleep(LATENCY + Duration::from_nanos(size * 10)).await;
+        let queue =
+            if key == repack(QUEUED_PACK).to_string() { LATENCY * 20 } else { Duration::ZERO };
+        sleep(queue + LATENCY + Duration::from_nanos(size * 10)).await;
         found
     }
 

@@ -15,7 +15,7 @@ use tarn_host::{Channel, DialError, Link, Network, Secret};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::fixture::{Chunk, MEMORY, Mount, Volume, repack, scatter};
+use crate::fixture::{Chunk, MEMORY, Mount, QUEUED_PACK, Volume, repack, scatter};
 
 /// A network with no delay, on which a writer's address is its id.
 #[derive(Clone, Default)]
@@ -97,6 +97,21 @@ async fn twenty_five_mounts_take_from_the_store_about_what_one_does() {
     let bytes: u64 = mounts.iter().map(|mount| mount.store.usage().bytes_read).sum();
     assert!(bytes <= alone.store.usage().bytes_read * 3 / 2);
     assert!(mounts.iter().filter(|mount| mount.gets() > 0).count() > 2, "the work is spread");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_is_queueing_at_the_store_is_not_joined_there_unless_it_may_be_cut_off() {
+    for is_in_touch in [true, false] {
+        let (volume, switch) = (Volume::new(), Switch::default());
+        let chunks = volume.pack(repack(QUEUED_PACK), 0..1, 1000);
+        let mounts: Vec<_> = (1..=5).map(|me| switch.mount(&volume, me, 5)).collect();
+        if is_in_touch {
+            join_all(mounts.iter().map(|mount| mount.store.read_if_present("absent"))).await;
+        }
+        join_all(mounts.iter().map(|mount| mount.read(&chunks))).await;
+        let fallbacks = mounts.iter().map(|mount| mount.reader.counters().peer_fallbacks);
+        assert_eq!(fallbacks.sum::<u64>(), if is_in_touch { 0 } else { 4 });
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,10 +6,10 @@ use futures::future::join_all;
 use futures::poll;
 use tarn_store::RequestError::Throttled;
 use tarn_store::Urgency::{self, Background, Foreground};
-use tarn_store::{Condition, Store, StoreError};
+use tarn_store::{Condition, Created, Store, StoreError};
 use tokio::time::{Instant, advance, sleep, timeout};
 
-use crate::script::Fate::{Answered, Failed};
+use crate::script::Fate::{Answered, Failed, Trickling};
 use crate::script::{FOR_EVER_MS, USUAL_MS, scripted, unknown};
 
 /// Gives the time that a read took.
@@ -149,4 +149,45 @@ async fn a_throttled_read_backs_off_until_it_has_starved_and_a_background_one_fo
         let tries = tries_in_four_seconds().await;
         assert!(tries_later.contains(&tries), "{tries}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_is_arriving_is_neither_copied_nor_given_up() {
+    let (store, _) = scripted([Trickling(60_000)]);
+    read(&store, Foreground).await.unwrap();
+    assert_eq!(store.usage().gets, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_store_that_lost_the_first_copy_still_gets_there() {
+    let (store, backend) = scripted([Answered(FOR_EVER_MS)]);
+    *backend.otherwise.lock() = Answered(7000);
+    read(&store, Foreground).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_errors_and_delay_alike_hold_back_reads_and_races_but_not_commits() {
+    for trouble in [Failed(1, Throttled), Failed(1, unknown()), Answered(1000)] {
+        let (store, _) = scripted([trouble.clone(), trouble]);
+        join_all((0..2).map(|_| store.direct().get("key", None))).await;
+        assert!(store.is_strained());
+        let mut backlog = Box::pin(join_all((0..200).map(|_| read(&store, Foreground))));
+        assert!(poll!(&mut backlog).is_pending());
+        assert_eq!(store.usage().gets - 2, 16);
+        assert_eq!(store.create_racing("log", "bytes".into(), 4).await.unwrap(), Created::Won);
+        assert_eq!((store.usage().puts, store.usage().gets - 2), (1, 16));
+        assert!(backlog.await.iter().all(Result::is_ok));
+        sleep(Duration::from_secs(1)).await;
+        assert!(!store.is_strained());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_queue_in_an_outage_give_up_too() {
+    let (store, backend) = scripted([]);
+    *backend.otherwise.lock() = Answered(FOR_EVER_MS);
+    let started = Instant::now();
+    let outcomes = join_all((0..1000).map(|_| read(&store, Foreground))).await;
+    assert!(outcomes.iter().all(Result::is_err));
+    assert!(started.elapsed().as_secs() <= 60);
 }

@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_host::TokioHost;
-use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Store, Version};
+use tarn_store::{
+    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+};
 use tokio::time::sleep;
 
 pub(crate) const USUAL_MS: u64 = 50;
@@ -22,6 +24,8 @@ pub(crate) enum Fate {
     Answered(u64),
     /// It has no effect, and this error comes after so many milliseconds.
     Failed(u64, RequestError),
+    /// The same as `Answered`, but a piece of the reply comes every 100 ms.
+    Trickling(u64),
     /// It takes effect, but the reply is lost.
     ReplyLost,
 }
@@ -49,12 +53,20 @@ pub(crate) fn scripted(script: impl IntoIterator<Item = Fate>) -> (Store, Arc<Sc
 impl Scripted {
     async fn play<T>(
         &self,
+        progress: Progress<'_>,
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         let fate = self.script.lock().pop_front().unwrap_or_else(|| self.otherwise.lock().clone());
         let (delay_ms, outcome) = match fate {
             Fate::Answered(delay_ms) => (delay_ms, request.await),
             Fate::Failed(delay_ms, error) => (delay_ms, Err(error)),
+            Fate::Trickling(delay_ms) => {
+                for _ in 0..delay_ms / 100 {
+                    sleep(Duration::from_millis(100)).await;
+                    progress();
+                }
+                (0, request.await)
+            }
             Fate::ReplyLost => (USUAL_MS, request.await.and(Err(unknown()))),
         };
         sleep(Duration::from_millis(delay_ms)).await;
@@ -65,7 +77,16 @@ impl Scripted {
 #[async_trait]
 impl Backend for Scripted {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        self.play(self.objects.get(key, range)).await
+        self.get_watched(key, range, &|| {}).await
+    }
+
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
+        self.play(progress, self.objects.get(key, range)).await
     }
 
     async fn put(
@@ -74,7 +95,7 @@ impl Backend for Scripted {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
-        self.play(self.objects.put(key, body, condition)).await
+        self.play(&|| {}, self.objects.put(key, body, condition)).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {

@@ -171,6 +171,7 @@ impl<'a> Storm<'a> {
         let read = |&index: &usize| workspace.dependency(index).verify(&mount.root);
         parallel::map(&files, COLD_READER_THREADS, read)?;
         let seconds = self.timeline.now() - due;
+        self.timeline.sleep_until(self.timeline.now() + self.options.stay);
         mount.unmount().map(|()| seconds)
     }
 

@@ -72,3 +72,17 @@ fn a_steward_that_has_just_come_back_gets_the_time_that_a_call_takes() {
     assert_sound(&outcome);
     assert_eq!(outcome.lines_of(2, "joined the volume epoch=1"), 1);
 }
+
+#[test]
+fn a_mount_that_has_queued_for_the_store_outlasts_a_read_that_times_out() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        world.bucket.service.lock().throttled = 1.0;
+        let troubles = async {
+            sleep(Duration::from_secs(6)).await;
+            world.bucket.service.lock().throttled = 0.0;
+            world.outage((None, Outage::Silent), Duration::from_secs(15)).await;
+        };
+        join(mount(world), troubles).await;
+    });
+    assert_sound(&outcome);
+}
