@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tarn_store::{StoreError, Urgency};
+use tarn_store::{Health, StoreError, Urgency};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -24,8 +24,6 @@ const BRIDGED_SPANS_MAX: u64 = 32;
 /// Background requests queue and are not hedged. A program waits for one this long, plus a second
 /// a megabyte, and then asks for itself.
 const BACKGROUND_PATIENCE: Duration = Duration::from_millis(150);
-/// More than this means that the store is turning away more than a stray request.
-const GUESSING_PUSHBACK_MAX: Duration = Duration::from_millis(50);
 
 type Outcome = Result<Bytes, ReadError>;
 
@@ -106,7 +104,7 @@ impl Fetcher {
         let mut launches = Vec::new();
         if stretch.spans().chain(advice.trigger).any(|span| state.lacks(span)) {
             let has_room = state.flights.len() + advice.window.len() as usize <= self.flights_max
-                && !self.is_congested();
+                && self.sources.store.health() < Health::Swamped;
             for part in state.plan(if has_room { advice.window } else { stretch }) {
                 let is_needed = part.start < stretch.end && stretch.start < part.end;
                 if !is_needed && !self.may_guess() {
@@ -171,13 +169,7 @@ impl Fetcher {
 
     /// Whether the store can spare a request that no program is waiting for.
     pub(crate) fn may_guess(&self) -> bool {
-        self.sources.store.pushback() <= GUESSING_PUSHBACK_MAX && !self.is_congested()
-    }
-
-    /// Whether it is bytes that are short, so that even a larger request is too much to ask.
-    fn is_congested(&self) -> bool {
-        let store = &self.sources.store;
-        store.is_strained() && !store.is_throttling()
+        self.sources.store.health() < Health::Throttling
     }
 
     pub(crate) fn shed_memory(&self) {

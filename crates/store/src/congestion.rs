@@ -14,6 +14,22 @@ const PUSHBACK_MAX: Duration = Duration::from_secs(12);
 /// A request is overdue after this long, and half as long again for each megabyte.
 pub(crate) const OVERDUE: Duration = Duration::from_millis(800);
 
+/// If the quickest of the last few requests was this slow, there is a queue and not just distance.
+const QUEUE: Duration = Duration::from_millis(300);
+
+/// What a process's own requests say of the store, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// It keeps up, but for a straggler or a stray error.
+    Well,
+    /// It has just turned a request away.
+    AtLimit,
+    /// It is turning many away. Requests are short, but a large one costs no more than a small.
+    Throttling,
+    /// Requests are failing, overdue or all slow, so bytes may be short too.
+    Swamped,
+}
+
 /// A store limits these apart.
 #[derive(Clone, Copy)]
 pub(crate) enum Limit {
@@ -27,7 +43,9 @@ pub(crate) struct Congestion {
     pushback: [Duration; 2],
     pub(crate) setbacks: u64,
     set_back_until: Moment,
-    throttling_until: Moment,
+    /// This outlasts the pushback, since whoever has waited that out has had no news meanwhile.
+    wary_until: Moment,
+    throttled_at: Option<Moment>,
 }
 
 impl Congestion {
@@ -36,28 +54,40 @@ impl Congestion {
         *pushback = (*pushback * 3).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
         self.setbacks += 1;
         self.set_back_until = now + MEMORY;
+        self.wary_until = self.wary_until.max(self.set_back_until + *pushback);
     }
 
     pub(crate) fn note_throttled(&mut self, now: Moment, limit: Limit) {
         self.note_setback(now, limit);
-        self.throttling_until = now + MEMORY;
+        self.throttled_at = Some(now);
     }
 
     pub(crate) fn note_timely(&mut self, limit: Limit) {
         self.pushback[limit as usize] /= 3;
     }
 
-    pub(crate) fn is_throttling(&self, now: Moment) -> bool {
-        now < self.throttling_until
-    }
-
-    /// One straggler or one stray error is not enough, but the store's own word is.
-    pub(crate) fn is_set_back(&self, now: Moment) -> bool {
-        self.is_throttling(now) || self.pushback(now) > PUSHBACK_FIRST
+    /// How the store is faring, given how slow its quickest answers have lately been.
+    pub(crate) fn health(&self, now: Moment, slowness: Duration) -> Health {
+        let was_throttled_within = |time| self.throttled_at.is_some_and(|at| now - at < time);
+        let is_set_back = now < self.wary_until && self.greatest() > PUSHBACK_FIRST;
+        if slowness > QUEUE {
+            Health::Swamped
+        } else if is_set_back && was_throttled_within(PUSHBACK_MAX + MEMORY) {
+            Health::Throttling
+        } else if is_set_back {
+            Health::Swamped
+        } else if was_throttled_within(MEMORY) {
+            Health::AtLimit
+        } else {
+            Health::Well
+        }
     }
 
     pub(crate) fn pushback(&self, now: Moment) -> Duration {
-        let [reads, writes] = self.pushback;
-        if now < self.set_back_until { reads.max(writes) } else { Duration::ZERO }
+        if now < self.set_back_until { self.greatest() } else { Duration::ZERO }
+    }
+
+    fn greatest(&self) -> Duration {
+        self.pushback[0].max(self.pushback[1])
     }
 }

@@ -14,6 +14,7 @@ mod store;
 mod turnstile;
 
 pub use backend::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+pub use congestion::Health;
 pub use copies::Copies;
 pub use memory::MemoryBackend;
 pub use meter::Usage;

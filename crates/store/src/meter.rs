@@ -12,13 +12,11 @@ use serde::{Deserialize, Serialize};
 use tarn_host::{HostRef, Moment};
 use tokio::time::timeout;
 
-use crate::congestion::{Congestion, Limit, OVERDUE};
+use crate::congestion::{Congestion, Health, Limit, OVERDUE};
 use crate::latency::Latencies;
 use crate::race::Races;
 use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
-/// If the quickest of the last few requests was this slow, there is a queue and not just distance.
-const QUEUE: Duration = Duration::from_millis(300);
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
 /// successful requests, and only a few may be owed.
 const SUCCESSES_PER_HEDGE: u32 = 8;
@@ -92,9 +90,9 @@ impl Meter {
         Self { host, backend, readings: Mutex::default() }
     }
 
-    pub(crate) fn is_strained(&self) -> bool {
+    pub(crate) fn health(&self) -> Health {
         let (now, readings) = (self.host.now(), self.readings.lock());
-        readings.congestion.is_set_back(now) || readings.all.slowness() > QUEUE
+        readings.congestion.health(now, readings.all.slowness())
     }
 
     /// Whether a stalled request may be logged now. In an outage every request is one.
@@ -109,7 +107,7 @@ impl Meter {
 
     /// Whether the store can spare a hedge now. If so, it is counted.
     pub(crate) fn allow_hedge(&self, size: u64) -> bool {
-        if self.is_strained() {
+        if self.health() != Health::Well {
             return false;
         }
         let mut readings = self.readings.lock();

@@ -12,7 +12,7 @@ use tarn_host::HostRef;
 use crate::meter::{Meter, size_of};
 use crate::persist::Operation;
 use crate::turnstile::Turnstiles;
-use crate::{Backend, Condition, Listed, Object, RequestError, Usage};
+use crate::{Backend, Condition, Health, Listed, Object, RequestError, Usage};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const KEYS_PER_DELETE: usize = 1000;
@@ -78,15 +78,14 @@ impl Store {
         &*self.meter
     }
 
-    /// Whether the store has told this process to slow down in the last second.
-    pub fn is_throttling(&self) -> bool {
-        self.meter.readings.lock().congestion.is_throttling(self.host.now())
+    /// How the store is faring.
+    pub fn health(&self) -> Health {
+        self.meter.health()
     }
 
-    /// Whether the store is failing to keep up: it is throttling, or requests are failing, overdue
-    /// or all slow. Nothing that is optional should then be asked of it.
+    /// Whether it is anything but well. No spare copy is then sent, and fewer requests at once.
     pub fn is_strained(&self) -> bool {
-        self.meter.is_strained()
+        self.health() != Health::Well
     }
 
     /// How long a request that can wait should, to leave the store to those that cannot. It stays

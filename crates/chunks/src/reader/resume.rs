@@ -19,6 +19,8 @@ use crate::span::Stretch;
 
 /// An unmount is waiting. Chunks that take longer to gather are left for the next pause.
 const GATHERING_TIME_MAX: Duration = Duration::from_secs(2);
+/// How often to see whether a store that had no room for a guess has some now.
+const GUESSING_PAUSE: Duration = Duration::from_secs(1);
 
 impl Reader {
     /// The chunks that this mount has read since the last call, for the steward's `note_reads`.
@@ -61,6 +63,9 @@ impl Reader {
     pub fn follow_hint(&self, table: Place) {
         let reader = Arc::clone(&self.shared);
         self.shared.tasks.spawn(async move {
+            while !reader.fetcher.may_guess() {
+                sleep(GUESSING_PAUSE).await;
+            }
             if let Some(entries) = reader.read_hint(table).await {
                 *reader.copies.lock() = Copies::new(&entries);
             }

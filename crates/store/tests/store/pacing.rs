@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::poll;
 use tarn_store::RequestError::Throttled;
 use tarn_store::Urgency::{self, Background, Foreground};
-use tarn_store::{Condition, Created, Store, StoreError};
+use tarn_store::{Condition, Created, Health, Store, StoreError};
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::script::Fate::{Answered, Failed, Trickling};
@@ -190,4 +190,13 @@ async fn reads_that_queue_in_an_outage_give_up_too() {
     let outcomes = join_all((0..1000).map(|_| read(&store, Foreground))).await;
     assert!(outcomes.iter().all(Result::is_err));
     assert!(started.elapsed().as_secs() <= 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_has_waited_out_its_pushback_does_not_take_the_store_for_well() {
+    let (store, _) = scripted(vec![Failed(1, Throttled); 6]);
+    join_all((0..6).map(|_| store.direct().get("key", None))).await;
+    sleep(store.pushback()).await;
+    read(&store, Foreground).await.unwrap();
+    assert_eq!(store.health(), Health::Throttling);
 }

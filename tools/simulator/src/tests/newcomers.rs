@@ -76,6 +76,7 @@ fn a_steward_that_has_just_come_back_gets_the_time_that_a_call_takes() {
 #[test]
 fn a_mount_that_has_queued_for_the_store_outlasts_a_read_that_times_out() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
+        chronicle::record(1, Fact::Harmed);
         world.bucket.service.lock().throttled = 1.0;
         let troubles = async {
             sleep(Duration::from_secs(6)).await;
