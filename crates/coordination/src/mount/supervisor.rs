@@ -116,7 +116,9 @@ impl Supervisor {
             Signal::Redirect(steward) => {
                 let is_current = self.shared.with_state(|state| steward.epoch >= state.epoch);
                 if is_current && !has_left && !self.is_linked_to(&steward) {
-                    self.steward = None;
+                    if let Some((epoch, _)) = self.steward.take() {
+                        tracing::info!(%epoch, "no longer the steward: its successor has called");
+                    }
                     self.dial(steward);
                 }
             }
