@@ -12,7 +12,7 @@ use tarn_host::HostRef;
 use crate::meter::{Meter, size_of};
 use crate::persist::Operation;
 use crate::turnstile::Turnstiles;
-use crate::{Backend, Condition, Health, Listed, Object, RequestError, Usage};
+use crate::{Backend, Condition, Health, Listed, Object, RequestError, Usage, Version};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const KEYS_PER_DELETE: usize = 1000;
@@ -192,6 +192,26 @@ impl Store {
                 Err(RequestError::Unknown(format!("{key} can be neither created nor read")))
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Replaces an object if it still has `version`, and returns what it then holds, if anything.
+    pub async fn replace(
+        &self,
+        key: &str,
+        version: &Version,
+        body: Bytes,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let send = || async {
+            match self.meter.put(key, body.clone(), Condition::Unchanged(version.clone())).await {
+                Ok(_) => Ok(body.clone()),
+                Err(RequestError::ConditionFailed) => Ok(self.meter.get(key, None).await?.bytes),
+                Err(error) => Err(error),
+            }
+        };
+        match self.persist(Operation::unhedged(key), send).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            outcome => outcome.map(Some),
         }
     }
 

@@ -77,6 +77,7 @@ impl From<HeadError> for Failure {
     fn from(error: HeadError) -> Self {
         Self::new(&error).hint(match error {
             HeadError::NewerFormat(_) => "Upgrade Tarn on this machine.",
+            HeadError::Unfinished => "Wait for that to finish, or run it again if it failed.",
             HeadError::Damaged(_) => "Check that the URL names a Tarn volume.",
         })
     }
@@ -109,6 +110,7 @@ impl From<VolumeError> for Failure {
             VolumeError::Local(path, error) => return Self::at(&path, error),
             VolumeError::Missing => "Check the URL.",
             VolumeError::Exists => "Mount it, or choose another name.",
+            VolumeError::Destroyed => "Try again once that has finished.",
             VolumeError::Remains(_) => "Remove them with `tarn destroy`, or choose another name.",
             VolumeError::Mounted(_) => {
                 "Unmount it everywhere. If its mounts have died, wait a minute or run `tarn gc`."

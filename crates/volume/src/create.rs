@@ -1,11 +1,15 @@
 //! Creating a volume. Its head is written last, so until then there is no volume to mount.
+//!
+//! Meanwhile a claim stands in for the head. `destroy` replaces that before it deletes anything, so
+//! no head is ever written over objects that have gone. Rivals share one claim, and the first to
+//! finish wins.
 
 use std::path::Path;
 
 use futures::future::try_join3;
-use tarn_format::{Epoch, Head, ObjectId, VolumeId, WriterId};
+use tarn_format::{Epoch, Head, HeadError, ObjectId, VolumeId, WriterId};
 use tarn_host::HostRef;
-use tarn_store::{Created, Store, Urgency};
+use tarn_store::{Store, Urgency, Version};
 use tarn_upkeep::Destination;
 
 use crate::import::import;
@@ -38,35 +42,43 @@ pub async fn create(
             None => Ok(Source::empty(owner, host.wall_clock_ns())),
         }
     };
-    let (source, next_writer) = futures::try_join!(read_source, check_vacant(&store))?;
+    let (source, _) = futures::try_join!(read_source, check_vacant(&store))?;
     store.check_conditional_writes().await?;
 
     let volume = VolumeId(u128::from(host.random()) << 64 | u128::from(host.random()));
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
+    let _ = store.create(Head::KEY, Head::claim(volume), Urgency::Foreground).await?;
+    let (claim, next_writer) = check_vacant(&store).await?;
+    let claim = claim.ok_or(VolumeError::Destroyed)?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(&source, volume, &destination, progress).await?;
     let head = Head { next_writer, ..Head::new(volume, secret, manifest) };
-    match store.create(Head::KEY, head.encode(), Urgency::Foreground).await? {
-        Created::Won => Ok(head),
+    match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
-        Created::Taken(other) if Head::decode(&other).is_ok_and(|it| it.volume == volume) => {
-            Ok(head)
-        }
-        Created::Taken(_) => Err(VolumeError::Exists),
+        Some(Ok(found)) if found.volume == volume => Ok(head),
+        Some(Ok(_)) => Err(VolumeError::Exists),
+        _ => Err(VolumeError::Destroyed),
     }
 }
 
-/// Checks that no name which the new volume needs is taken, and gives its first writer's id.
-async fn check_vacant(store: &Store) -> Result<WriterId, VolumeError> {
-    let no_head = async { read_head(store).await?.map_or(Ok(()), |_| Err(VolumeError::Exists)) };
+/// Checks that no name which the new volume needs is taken. Gives the claim, if there is one, and
+/// the first writer's id.
+async fn check_vacant(store: &Store) -> Result<(Option<Version>, WriterId), VolumeError> {
+    let no_head = async {
+        let Some(stored) = read_head(store).await? else { return Ok(None) };
+        match Head::decode(&stored.bytes) {
+            Err(HeadError::Unfinished) => Ok(Some(stored.version)),
+            _ => Err(VolumeError::Exists),
+        }
+    };
     let list = async |prefix| Ok(store.list(prefix, None).await?);
-    let ((), segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
+    let (claim, segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
     let first = WriterId(last_seal::find(&segments).map_or(1, |last| last.0.saturating_add(1)));
     let is_in_the_way = |key: &String| match ObjectId::parse(key) {
         Some(ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. }) => writer >= first,
         _ => false,
     };
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
-    keys.find(is_in_the_way).map_or(Ok(first), |key| Err(VolumeError::Remains(key)))
+    keys.find(is_in_the_way).map_or(Ok((claim, first)), |key| Err(VolumeError::Remains(key)))
 }

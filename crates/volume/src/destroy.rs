@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Head, ObjectId, WriterId};
-use tarn_store::{Condition, Listed, Object, RequestError, Store, StoreError, Urgency};
+use tarn_format::{Head, HeadError, ObjectId, WriterId};
+use tarn_store::{Condition, Listed, RequestError, Store, StoreError, Urgency};
 
 use crate::snapshot::read_head;
 use crate::{VolumeError, last_seal};
@@ -44,7 +44,10 @@ async fn mark(store: &Store) -> Result<(), VolumeError> {
         let condition = match read_head(store).await? {
             Some(stored) if stored.bytes == Head::DESTROYED => return Ok(()),
             Some(stored) => {
-                shut_out_sleepers(store, &unmounted(&stored)?).await?;
+                match Head::decode(&stored.bytes) {
+                    Err(HeadError::Unfinished) => {}
+                    head => shut_out_sleepers(store, &unmounted(head?, stored.age)?).await?,
+                }
                 Condition::Unchanged(stored.version)
             }
             None if list_doomed(store).await?.0.is_empty() => return Err(VolumeError::Missing),
@@ -60,10 +63,9 @@ async fn mark(store: &Store) -> Result<(), VolumeError> {
     Err(failure)
 }
 
-fn unmounted(stored: &Object) -> Result<Head, VolumeError> {
-    let head = Head::decode(&stored.bytes)?;
+fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
     let mounts: Vec<_> = head.live_members().map(|member| member.address.clone()).collect();
-    if mounts.is_empty() || stored.age.is_some_and(|age| age >= ABANDONED_AFTER) {
+    if mounts.is_empty() || age.is_some_and(|age| age >= ABANDONED_AFTER) {
         Ok(head)
     } else {
         Err(VolumeError::Mounted(mounts))

@@ -32,6 +32,9 @@ pub enum VolumeError {
     /// There is a volume there.
     #[error("the volume exists already")]
     Exists,
+    /// What a `create` had stored may have been deleted.
+    #[error("`tarn destroy` was run on it meanwhile")]
+    Destroyed,
     /// There is no volume there, but there are logs or packs that a new one would trip over.
     #[error("an earlier volume has left objects there, such as {0}")]
     Remains(String),

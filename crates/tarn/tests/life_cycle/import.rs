@@ -1,8 +1,9 @@
-//! An import that is killed.
+//! An import that is killed, or destroyed.
 
 use std::process::Stdio;
 
-use tarn_testbed::{Testbed, VOLUME, fingerprint, run_script, succeed, wait_until};
+use rustix::process::{Pid, kill_process};
+use tarn_testbed::{Signal, Testbed, VOLUME, fingerprint, run_script, succeed, wait_until};
 
 use crate::{MIB, TARN};
 
@@ -28,4 +29,21 @@ fn a_killed_import_leaves_no_volume_and_the_next_one_clears_up_after_it() {
     assert!(!testbed.fsck().contains("Leaked"));
     assert!(testbed.stored().bytes < 41 * MIB, "{:?}", testbed.stored());
     assert_eq!(fingerprint(testbed.mount().path()), fingerprint(&testbed.scratch().join("source")));
+}
+
+#[test]
+fn an_import_that_is_destroyed_half_way_fails_and_leaves_no_volume() {
+    let testbed = Testbed::new(TARN, &["--latency-ms", "400"]);
+    run_script(testbed.scratch(), "mkdir source; head -c 40M /dev/urandom > source/file");
+    let create = ["create", VOLUME, "--from", "source"];
+
+    let mut import = testbed.tarn().args(create).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("a pack has been stored", || testbed.stored().bytes > 4 * MIB);
+    kill_process(Pid::from_child(&import), Signal::STOP).unwrap();
+    succeed(testbed.tarn().args(["destroy", VOLUME, "--yes"]));
+    kill_process(Pid::from_child(&import), Signal::CONT).unwrap();
+    assert!(!import.wait().unwrap().success(), "its packs have been deleted");
+
+    succeed(testbed.tarn().args(create));
+    testbed.fsck();
 }
