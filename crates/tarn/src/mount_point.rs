@@ -73,14 +73,14 @@ fn leads_into(mount_point: &Path, path: &Path, links_left: u32) -> bool {
 
 /// Whether the mount's daemon is surely gone, and not just slow or paused.
 pub(crate) fn is_dead(entry: &MountEntry) -> bool {
+    // A call that a paused daemon leaves waiting would keep the mount busy.
+    if let Some(was_killed) = Daemon::connect(entry).ok().and_then(|daemon| daemon.was_killed()) {
+        return was_killed;
+    }
     let (answer, answered) = mpsc::channel();
     let directory = entry.directory.clone();
     let asking = thread::spawn(move || answer.send(rustix::fs::statfs(directory).err()));
-    match answered.recv_timeout(PATIENCE) {
-        Ok(error) => {
-            asking.join().is_ok() && matches!(error, Some(Errno::NOTCONN | Errno::CONNABORTED))
-        }
-        // A thread that was killed while it waited in the kernel keeps the connection open.
-        Err(_) => Daemon::connect(entry).is_ok_and(|daemon| daemon.was_killed()),
-    }
+    answered.recv_timeout(PATIENCE).is_ok_and(|error| {
+        asking.join().is_ok() && matches!(error, Some(Errno::NOTCONN | Errno::CONNABORTED))
+    })
 }

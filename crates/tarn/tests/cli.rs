@@ -10,7 +10,7 @@ use insta::assert_snapshot;
 use tarn_format::Head;
 use tarn_s3::{S3Backend, S3Config};
 use tarn_store::{Backend, Condition};
-use tarn_testbed::{Signal, Testbed, VOLUME, succeed};
+use tarn_testbed::{Signal, Testbed, VOLUME, succeed, wait_until};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -194,6 +194,21 @@ fn a_plain_umount_saves_too() {
     fs::create_dir(mount.join("never synced")).unwrap();
     succeed(Command::new("umount").arg(mount.path()));
     mount.wait_for_exit();
+    assert!(testbed.mount().join("never synced").is_dir());
+}
+
+#[test]
+fn umount_of_a_paused_daemon_waits_for_it_to_save() {
+    let testbed = Testbed::with_volume(TARN);
+    let mount = testbed.mount();
+    fs::create_dir(mount.join("never synced")).unwrap();
+    mount.signal(Signal::STOP);
+    let mut umount = testbed.tarn().arg("umount").arg(mount.path()).spawn().unwrap();
+    let is_mounted =
+        || fs::read_to_string("/proc/mounts").unwrap().contains(mount.path().to_str().unwrap());
+    wait_until("it has acted", || !is_mounted() || umount.try_wait().unwrap().is_some());
+    mount.signal(Signal::CONT);
+    assert!(umount.wait().unwrap().success());
     assert!(testbed.mount().join("never synced").is_dir());
 }
 

@@ -59,12 +59,13 @@ impl Daemon {
         Ok(lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()))
     }
 
-    /// Whether its main thread is a zombie.
-    pub(crate) fn was_killed(&self) -> bool {
-        self.process.as_ref().is_some_and(|(pid, _)| {
-            let status = fs::read_to_string(format!("/proc/{pid}/status"));
-            status.is_ok_and(|status| status.contains("\nState:\tZ"))
-        })
+    /// Whether SIGKILL has been sent to it or its main thread has ended, if we can see that.
+    pub(crate) fn was_killed(&self) -> Option<bool> {
+        let (pid, _) = self.process.as_ref()?;
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:\t"))?;
+        let is_doomed = u64::from_str_radix(pending, 16).ok()? >> (libc::SIGKILL - 1) & 1 == 1;
+        Some(is_doomed || status.contains("\nState:\tZ"))
     }
 
     /// To be called before whatever makes it exit.
