@@ -102,6 +102,25 @@ async fn upkeep_in_the_middle_of_a_job_makes_it_start_again() {
     }
 }
 
+/// A busy volume deletes its segments within seconds, so starting again might never end.
+#[tokio::test]
+async fn an_export_outlasts_the_segments_that_it_began_with() {
+    let fixture = Fixture::sample().await;
+    let writer = fixture.register();
+    let batches = fixture.append(writer, 1, &[fixture.overwrite(writer, 1, 1, b"synced  ")]);
+    let before = fixture.backend.memory.snapshot();
+    fixture.backend.reset(&after_upkeep(&fixture, &batches).await).await;
+    fixture.append(writer, 2, &[fixture.overwrite(writer, 2, 2, b"changed ")]);
+    let mut later = fixture.backend.memory.snapshot();
+    later.extend(before.clone().into_iter().filter(|(key, _)| key.starts_with("index/")));
+    fixture.backend.reset(&before).await;
+    *fixture.backend.trap.lock() = Some(("index/".into(), later));
+
+    let (copy, _) = fixture.export().await;
+    assert!(!fixture.keys().contains(&batches[0].segment.to_string()));
+    assert_eq!(fs::read_to_string(copy.path().join("file")).unwrap(), "synced  ");
+}
+
 #[tokio::test]
 async fn an_export_that_starts_again_keeps_just_the_files_that_are_still_right() {
     for is_overwritten in [false, true] {
