@@ -35,7 +35,16 @@ names. A program that noted the time on one mount would miss a closed change on 
 We expected the third to be exact, and it is for two mounts. It fails when a third mount's change
 overtakes both. We had kept steps small because they added up, and would push a busy directory's time
 into the future. They need not: a writer now takes the steps that it has seen off the time that it
-records. Two such states still look alike one time in 32,768.
+records. Two such states still looked alike one time in 32,768.
+
+The seat has since come back, in the recorded time and not in the step, so the plain race between two
+mounts is exact again and the others keep their odds. The smallest step is now a microsecond, since Python
+compares times as floats, which lose a step of under 238 ns: the 44th change in our test. No formula can
+be exact for all races, since there are more sets of racing changes than nanoseconds to spare. We weighed two
+other ways and built neither. A close could wait for every mount's unannounced changes to be shown too, which
+costs a second round and still fails when one mount is silent. Or a mount could mark the time of a state
+that is not yet settled with its own seat, but then the time would move again with nothing changed, which
+makes `tar` fail.
 
 ## Errors and stalls on healthy mounts
 

@@ -103,7 +103,7 @@ pub struct Tally {
     pub subdirectories: i64,
     /// The directory's `version` when `changes` and `modified` began. They count only under it.
     pub version: u64,
-    /// Nanoseconds: each change adds a step of up to 32 microseconds.
+    /// Nanoseconds: each change adds a step of 1 to 34 microseconds.
     pub changes: u64,
     /// When the last one was, less the earlier steps that its writer knew of.
     pub modified: Time,
@@ -112,18 +112,22 @@ pub struct Tally {
 impl Tally {
     /// Notes a change that `seat` makes at `now`, having seen the directory's `tallies`.
     ///
-    /// The step is as good as random, so that two mounts which have yet to hear of each other's
-    /// changes do not show the same time. `modified` allows for the steps so far, or a directory's
-    /// time would run ever further ahead.
+    /// The new time ends in the seat, so two mounts that have yet to hear of each other's changes
+    /// never show the same one. The step is as good as random, so that different sets of racing
+    /// changes seldom do. `modified` allows for the steps so far, or the time would run ever ahead.
     pub fn note_change(&mut self, seat: Seat, now: Time, tallies: &[Self]) {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
         const STEP_BITS: u32 = 15;
+        /// Enough to show in a count of seconds that is a float.
+        const STEP_MIN: u64 = 1000;
         let mixed = (now as u64 ^ self.changes.rotate_left(32) ^ u64::from(seat.0))
             .wrapping_mul(GOLDEN_RATIO);
-        let step = 1 + (mixed >> (u64::BITS - STEP_BITS));
+        let step = STEP_MIN + (mixed >> (u64::BITS - STEP_BITS));
         let seen = tallies.iter().filter(|tally| tally.version == self.version);
-        let steps: Time = seen.map(|tally| Time::from(tally.changes)).sum();
-        self.modified = self.modified.max(now - steps);
+        let steps: Time = seen.clone().map(|tally| Time::from(tally.changes)).sum();
+        let latest = seen.map(|tally| tally.modified).fold(now - steps, Time::max);
+        let shortfall = Time::from(seat.0) - (latest + steps + Time::from(step));
+        self.modified = latest + shortfall.rem_euclid(Seat::COUNT.into());
         self.changes += step;
     }
 
