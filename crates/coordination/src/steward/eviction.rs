@@ -76,7 +76,7 @@ impl Steward {
         } else if let Some((&demand, _)) = overdue
             && self.may_blame()
         {
-            self.evict(writer, &format!("it did not answer in time ({demand:?})"));
+            self.evict(writer, demand.neglect());
         }
     }
 

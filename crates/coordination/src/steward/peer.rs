@@ -74,6 +74,18 @@ pub(super) enum Demand {
     Orphans,
 }
 
+impl Demand {
+    /// Why a mount that has not met it is sealed.
+    pub(super) fn neglect(self) -> &'static str {
+        match self {
+            Self::SignOfLife => "it did not show in time that it was alive",
+            Self::Join => "it did not join in time",
+            Self::Recall(_) => "it did not give back a lease in time",
+            Self::Orphans => "it did not say in time which deleted files it has open",
+        }
+    }
+}
+
 pub(super) struct PeerLink {
     pub(super) number: u64,
     pub(super) sender: Sender,

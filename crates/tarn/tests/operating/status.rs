@@ -48,7 +48,7 @@ fn a_sealed_writer_and_its_lapsed_mount_are_shown_with_reasons() {
 
     let after = testbed.status(VOLUME);
     assert_eq!(after["sealed"][0]["writer"], before["mounts"][1]["writer"]);
-    assert!(after["sealed"][0]["reason"].is_string());
+    assert_eq!(after["sealed"][0]["reason"], "it did not give back a lease in time");
     assert_eq!(after["mounts"][1]["address"], before["mounts"][1]["address"]);
     assert_eq!(after["mounts"][1]["lapse"], testbed.vitals(&zombie)["lapse"]);
     let text = succeed(testbed.tarn().arg("status").arg(steward.path()));

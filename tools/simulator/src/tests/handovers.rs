@@ -169,7 +169,7 @@ fn mounts_that_went_to_the_wrong_successor_are_not_sealed() {
         });
         assert_sound(&outcome);
         let sealed = outcome.mentions("sealing a mount's lane");
-        let excused = outcome.mentions(&format!("in time (Join) writer={missing}"));
+        let excused = outcome.mentions(&format!("join in time writer={missing}"));
         assert_eq!(sealed, excused, "{}", outcome.transcript());
     }
 }

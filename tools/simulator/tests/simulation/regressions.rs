@@ -42,7 +42,7 @@ fn a_successor_that_stood_aside_does_not_wait_all_over_again() {
             plan.workload.rest_max_ms = 3000;
         })
         .strike(1200, All, PowerLoss, 0)
-        .reaches(&["did not answer in time (Join)"]);
+        .reaches(&["did not join in time"]);
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn a_steward_that_hears_but_is_not_heard_is_replaced_before_it_can_seal() {
         Scenario::new()
             .with(|plan| (plan.mounts, plan.workload.rest_max_ms) = (5, rest_max_ms))
             .strike(3000, Steward, Cut(CutKind::Mute), 20_000)
-            .never(&["did not answer in time (Recall"])
+            .never(&["did not give back a lease"])
             .reaches(&["another mount has taken over"]);
     }
 }

@@ -103,7 +103,7 @@ fn locks_survive_a_change_of_steward_and_end_with_a_seal() {
         .doing(&[Locked])
         .strike(1000, Steward, Leave, 100)
         .strike(2000, Member, Pause, 8000)
-        .reaches(&["joined the volume epoch=2", "did not answer in time (SignOfLife)"]);
+        .reaches(&["joined the volume epoch=2", "that it was alive"]);
 }
 
 #[test]
@@ -181,7 +181,7 @@ fn a_sealed_mounts_keys_move_only_once_its_validity_has_run_out() {
             (plan.workload.programs, plan.workload.names, plan.workload.rest_max_ms) = (1, 1, 150);
         })
         .strike(1500, Member, Cut(CutKind::HalfOpen), 4000)
-        .reaches(&["did not answer in time (Join)"]);
+        .reaches(&["did not join in time"]);
 }
 
 #[test]
