@@ -6,6 +6,8 @@ mod calls;
 mod locking;
 mod mapping;
 mod nests;
+mod permissions;
+mod program;
 mod reading;
 mod steps;
 mod walk;
@@ -13,6 +15,7 @@ mod workload;
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -42,6 +45,9 @@ pub(crate) struct Load {
     /// Adds threads that fight over the names of one directory, and of one for each mount.
     #[arg(long)]
     pub crowded: bool,
+    /// Adds threads that look without rest at a few files, as others resize them or change their mode.
+    #[arg(long)]
+    pub racing: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -49,7 +55,11 @@ pub(crate) struct Load {
 
 impl Load {
     pub(crate) fn flags(self) -> impl Iterator<Item = String> {
-        let switches = [self.varied.then_some("--varied"), self.crowded.then_some("--crowded")];
+        let switches = [
+            self.varied.then_some("--varied"),
+            self.crowded.then_some("--crowded"),
+            self.racing.then_some("--racing"),
+        ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
 }
@@ -77,6 +87,7 @@ impl Client {
         // A caller that dies during a write may rightly leave half of it, which looks like a tear.
         // SAFETY: ignoring a signal installs no handler.
         unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
+        permissions::let_others_pass();
         let recorder = self.recorder()?;
         if !self.enter_mount()? {
             return Ok(());
@@ -85,15 +96,27 @@ impl Client {
         let running = AtomicBool::new(true);
         let is_writer = self.node < nodes;
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
+        let play = |mut role: Role, random| {
+            let mut workload = Workload::new(self.node, nodes, random);
+            let mut caller = Caller::new(Path::new("."), &recorder);
+            while running.load(Ordering::Relaxed) {
+                role(&mut workload, &mut caller);
+            }
+        };
+        let is_apart = Barrier::new(2);
         thread::scope(|scope| {
-            for mut role in roles(load, is_writer) {
-                let mut workload = Workload::new(self.node, nodes, seeds.fork());
-                let (mut caller, running) = (Caller::new(Path::new("."), &recorder), &running);
+            if load.varied || load.racing {
+                let (random, is_apart) = (seeds.fork(), &is_apart);
                 scope.spawn(move || {
-                    while running.load(Ordering::Relaxed) {
-                        role(&mut workload, &mut caller);
-                    }
+                    program::keep_descriptors_apart();
+                    is_apart.wait();
+                    play(Box::new(Workload::running), random);
                 });
+                is_apart.wait();
+            }
+            for role in roles(load, is_writer) {
+                let random = seeds.fork();
+                scope.spawn(move || play(role, random));
             }
             scope.spawn(|| self.probe(&probed, &recorder, &running));
             let closed = io::stdin().read_to_end(&mut Vec::new());
@@ -156,6 +179,7 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
             Workload::varied,
             Workload::rewriting,
             Workload::lingering,
+            Workload::guarding,
         ]);
         if is_writer {
             steps.push(Workload::sharing);
@@ -166,6 +190,10 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.crowded && is_writer {
         steps.extend([Workload::huddling as fn(&mut Workload, &mut Caller); EVERYDAY_THREADS]);
+    }
+    if load.racing {
+        let chase = if is_writer { Workload::resizing } else { Workload::chasing };
+        steps.extend([chase, Workload::chasing_growth, Workload::knocking, Workload::guarding]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

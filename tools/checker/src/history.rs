@@ -14,7 +14,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use crate::content::Piece;
-pub(crate) use action::{Action, CONTESTED, Commit, EntryKind, Lock, Manner, Mode, NESTED, Shrink};
+pub(crate) use action::{
+    Action, CONTESTED, Commit, EntryKind, Gate, Lock, Manner, Mode, NESTED, PROGRAMS, Shrink,
+};
 pub(crate) use load::{History, parent, split};
 pub(crate) use recorder::Recorder;
 
@@ -74,6 +76,8 @@ pub(crate) enum Outcome {
     Exists,
     /// `ENOENT`, so nothing changed.
     Absent,
+    /// `EACCES`.
+    Denied,
     Contents(Vec<Piece>),
     Attributes {
         size: u64,
@@ -95,6 +99,8 @@ pub(crate) enum FaultKind {
     Pause,
     /// The nodes lost the network, wholly or in part.
     Cut,
+    /// The nodes lost the store, and kept their peers.
+    StoreCut,
     /// The store answered nobody.
     Outage,
     /// A stored object was damaged.

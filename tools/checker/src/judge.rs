@@ -11,6 +11,7 @@ mod liveness;
 mod names;
 mod nests;
 mod notices;
+mod permissions;
 mod register;
 mod rewrites;
 #[cfg(test)]
@@ -47,6 +48,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     links::check(&case, &mut verdict);
     nests::check(&case, &mut verdict);
     notices::check(&case, &mut verdict);
+    permissions::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
     liveness::check(&case, &mut verdict);
     verdict

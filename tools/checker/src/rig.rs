@@ -109,8 +109,13 @@ pub(crate) fn play(
             victims.push(Victim::new(node, orders));
             running.push(scope.spawn(move || node.run(&received)));
         }
-        let nemesis =
-            Nemesis { victims, store: &store, volume: &surveyor.volume, recorder: &recorder };
+        let nemesis = Nemesis {
+            victims,
+            store: &store,
+            volume: &surveyor.volume,
+            recorder: &recorder,
+            last_steward: Mutex::default(),
+        };
         nemesis.play(scenario, options.rounds.unwrap_or(scenario.rounds), &mut random)?;
         running.into_iter().try_for_each(|node| node.join().expect("a node panicked"))
     })?;

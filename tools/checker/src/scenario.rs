@@ -5,7 +5,7 @@ mod tracks;
 
 use crate::client::Load;
 use crate::judge::Promise;
-use Cache::{Corrupted, Deleted};
+use Cache::{Corrupted, Deleted, Kept};
 use Scope::{Daemon, Everything};
 use Strike::{Cleanup, Kill, Outage, Pause, Restart};
 use Target::{All, Any, Steward};
@@ -69,7 +69,7 @@ const USUAL: Scenario = Scenario {
     rounds: 1,
     calm_seconds: 6,
     skewed_clocks: false,
-    load: Load { varied: false, crowded: false, pace: 0 },
+    load: Load { varied: false, crowded: false, racing: false, pace: 0 },
     writer_flags: &[""],
     reader_flags: &[""],
     visitors: 0,
@@ -79,13 +79,14 @@ const USUAL: Scenario = Scenario {
 };
 
 const VARIED: Scenario = Scenario {
-    load: Load { varied: true, crowded: false, pace: 20 },
+    load: Load { varied: true, pace: 20, ..USUAL.load },
     must_test: &[
         Promise::Durable,
         Promise::Visible,
         Promise::Intact,
         Promise::Moves,
         Promise::Links,
+        Promise::Permissions,
     ],
     ..USUAL
 };
@@ -184,7 +185,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         name: "crowds",
         mounts: 6,
         readers: 2,
-        load: Load { varied: false, crowded: true, pace: 0 },
+        load: Load { crowded: true, ..USUAL.load },
         tracks: &[&[Cleanup, Restart(Steward)]],
         calm_seconds: 30,
         ..USUAL
@@ -271,9 +272,36 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..VARIED
     },
     Scenario {
+        name: "throttled",
+        mounts: 8,
+        tracks: &[THROTTLED_CHANGES],
+        calm_seconds: 12,
+        ..VARIED
+    },
+    Scenario { name: "slow-store", mounts: 8, tracks: &[SLOW_CHANGES], calm_seconds: 12, ..VARIED },
+    Scenario { name: "store-cuts", mounts: 6, tracks: &[STORE_CUTS], calm_seconds: 14, ..VARIED },
+    Scenario {
+        name: "one-way-cuts",
+        mounts: 6,
+        tracks: &[ONE_WAY_CUTS],
+        calm_seconds: 20,
+        ..VARIED
+    },
+    Scenario { name: "majorities", mounts: 7, tracks: &[MAJORITIES], calm_seconds: 22, ..VARIED },
+    Scenario {
+        name: "races",
+        mounts: 3,
+        readers: 2,
+        load: Load { racing: true, ..USUAL.load },
+        tracks: &[&[Cleanup, Restart(Steward), Pause(Any, Daemon, 1), Kill(Steward, Kept)]],
+        calm_seconds: 15,
+        must_test: &[Promise::Permissions, Promise::Appends, Promise::Intact],
+        ..USUAL
+    },
+    Scenario {
         name: "full-load",
         mounts: 25,
-        load: Load { varied: true, crowded: false, pace: 100 },
+        load: Load { pace: 100, ..VARIED.load },
         tracks: &[
             KILLS,
             SHORT_PAUSES,

@@ -12,18 +12,19 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, Timespec, Timestamps, XattrFlags};
 
 use super::locking::{Locker, Update};
-use super::nests;
 use super::reading::{LABEL, Reader};
 use super::steps::{
     During, close, finish_names, make_parent, open, unless_absent, unless_exists, with_parent,
 };
+use super::{nests, permissions, program};
 use crate::content::generate;
 use crate::history::{
-    Action, CONTESTED, Commit, EntryKind, OperationId, Outcome, Recorder, Shrink,
+    Action, CONTESTED, Commit, EntryKind, OperationId, Outcome, PROGRAMS, Recorder, Shrink,
 };
 
 /// Keeps a thread from spinning on a dead mount.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
+const RUNNABLE: u32 = 0o755;
 
 /// One thread's use of a mount.
 pub(super) struct Caller<'a> {
@@ -58,19 +59,25 @@ impl<'a> Caller<'a> {
     }
 
     fn perform(&mut self, id: OperationId, path: &Path, action: &Action) -> io::Result<Outcome> {
-        let bytes = generate(id, action.size().unwrap_or(0));
+        let mut bytes = generate(id, action.size().unwrap_or(0));
+        if path.starts_with(self.mount.join(PROGRAMS)) {
+            bytes = program::that_prints(&bytes);
+        }
         match *action {
             Action::Overwrite { slot, size, commit, closing_dups } => {
                 let flags = if commit == Commit::Synchronous { libc::O_DSYNC } else { 0 };
-                let file =
-                    open(path, File::options().write(true).create(true).custom_flags(flags))?;
+                let file = open(
+                    path,
+                    File::options().write(true).create(true).mode(RUNNABLE).custom_flags(flags),
+                )?;
                 let write = || file.write_all_at(&bytes, slot * size).during("write");
                 if closing_dups { while_closing_dups(&file, write) } else { write() }?;
                 self.finish(file, commit)
             }
             Action::Replace { commit, .. } => {
                 let staged = path.with_file_name("staging").join(id.0.to_string());
-                let mut file = open(&staged, File::options().write(true).create_new(true))?;
+                let mut file =
+                    open(&staged, File::options().write(true).create_new(true).mode(RUNNABLE))?;
                 file.write_all(&bytes).during("write")?;
                 close(file)?;
                 fs::rename(&staged, path).during("rename")?;
@@ -109,6 +116,10 @@ impl<'a> Caller<'a> {
                 file.set_modified(UNIX_EPOCH + Duration::from_nanos(id.0)).during("futimens")?;
                 self.finish(file, commit)
             }
+            Action::Permit { kind, gate, admits, commit } => {
+                permissions::permit(path, kind, gate, admits, commit)
+            }
+            Action::Knock(kind) => permissions::knock(path, kind),
             Action::Create { kind: EntryKind::File, commit } => self.create_file(path, &[], commit),
             Action::Create { kind, commit } => {
                 let created = with_parent(path, || match kind {

@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
 
 use super::mapping::Mapping;
+use super::program;
 use super::steps::{During, close, unless_absent};
 use crate::content::describe;
 use crate::history::{Manner, Outcome};
@@ -36,6 +38,8 @@ impl Reader {
         let opened = match manner {
             Manner::Label => return read_label(path),
             Manner::Held => return self.through_held(path, read_blindly),
+            Manner::Spliced => return self.through_held(path, splice),
+            Manner::Executed => return program::run(path),
             Manner::Alias(alias) => match File::open(mount.join(alias)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => File::open(path),
                 opened => opened,
@@ -105,7 +109,7 @@ fn read_at_least(mut file: &File, size: u64) -> io::Result<Outcome> {
     if length < size {
         return Err(io::Error::other(format!("read: got {length} of the {size} bytes in fstat")));
     }
-    Ok(Outcome::Contents(describe(&bytes)))
+    Ok(Outcome::Contents(describe(program::unwrapped(&bytes))))
 }
 
 /// Makes no fstat, which could refresh a stale size before the read meets it.
@@ -114,6 +118,12 @@ fn read_blindly(mut file: &File) -> io::Result<Outcome> {
     file.rewind().during("lseek")?;
     file.take(u64::MAX).read_to_end(&mut bytes).during("read")?;
     Ok(Outcome::Contents(describe(&bytes)))
+}
+
+fn splice(file: &File) -> io::Result<Outcome> {
+    let (copy, mut offset) = (File::from(memfd_create("copy", MemfdFlags::CLOEXEC)?), 0);
+    while sendfile(&copy, file, Some(&mut offset), 1 << 20).during("sendfile")? > 0 {}
+    read_blindly(&copy)
 }
 
 fn read_label(path: &Path) -> io::Result<Outcome> {

@@ -6,7 +6,7 @@ use std::thread;
 use parking_lot::Mutex;
 
 use super::calls::Caller;
-use crate::history::{Action, Manner, Outcome, Recorder};
+use crate::history::{Action, EntryKind, Manner, Outcome, Recorder, parent};
 
 const THREADS: usize = 48;
 
@@ -39,6 +39,10 @@ fn visit(caller: &mut Caller, mount: &Path, path: &str) -> Vec<String> {
         caller.call(path, Action::Census);
     }
     match mount.join(path).symlink_metadata() {
+        Ok(found) if parent(path).ends_with("/gates") => {
+            let kind = if found.is_dir() { EntryKind::Directory } else { EntryKind::File };
+            caller.call(path, Action::Knock(kind));
+        }
         Ok(_) if let Some((generation, _)) = path.split_once("/aliases/") => {
             caller.call(&format!("{generation}/linked"), Action::Read(Manner::Alias(path.into())));
         }

@@ -4,6 +4,7 @@
 //! leases settle; the rest, and most reads, go to areas drawn with a heavy skew, so that they move.
 
 mod pace;
+mod races;
 mod variety;
 
 use std::thread;
@@ -206,6 +207,10 @@ impl Workload {
     /// A number below `count`, with the likelihood of `n` falling roughly as `1 / (n + 1)`.
     fn skewed(&mut self, count: u32) -> u32 {
         (f64::from(count + 1).powf(self.random.f64()) as u32 - 1).min(count - 1)
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.random.usize(..choices.len())].clone()
     }
 
     fn rest(&mut self, milliseconds_max: u64) {

@@ -45,13 +45,24 @@ pub(crate) enum Manner {
     Shrinking,
     /// Through a descriptor that was opened earlier.
     Held,
+    /// The same, by `sendfile`, which uses the page cache even where `read` does not.
+    Spliced,
     Mapped,
+    /// By running it. It is a program that prints its own pages.
+    Executed,
     /// Seconds after opening it, by when it has been replaced.
     Lingering,
     /// Through this hard link, if it is there.
     Alias(String),
     /// Its extended attribute, and not its bytes.
     Label,
+}
+
+/// What keeps an unprivileged user out of a file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Gate {
+    Mode,
+    Owner,
 }
 
 /// The ways to mount that change what is promised.
@@ -68,6 +79,8 @@ pub(crate) struct Mode {
 pub(crate) const NESTED: u8 = 4;
 /// Under this directory, mounts move and remove the names that other calls are resolving.
 pub(crate) const CONTESTED: &str = "contested/";
+/// Under this directory, what is written to a file is wrapped in a program.
+pub(crate) const PROGRAMS: &str = "programs/";
 
 /// A short run of system calls on one path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +131,15 @@ pub(crate) enum Action {
     Stamp {
         commit: Commit,
     },
+    /// Lets an unprivileged user in, or shuts them out. What is not there is first made, shut.
+    Permit {
+        kind: EntryKind,
+        gate: Gate,
+        admits: bool,
+        commit: Commit,
+    },
+    /// As that user, opens a file, or looks up a name inside a directory.
+    Knock(EntryKind),
     Create {
         kind: EntryKind,
         commit: Commit,
@@ -171,13 +193,14 @@ impl Action {
             | Self::Label { commit, .. }
             | Self::Link { commit, .. }
             | Self::Stamp { commit }
+            | Self::Permit { commit, .. }
             | Self::Create { commit, .. }
             | Self::Remove { commit, .. }
             | Self::Move { commit, .. } => Some(commit),
             Self::Nest { .. } | Self::Exchange => Some(Commit::Bare),
             Self::Claim { .. } | Self::Insert => Some(Commit::Close),
             Self::BuildNest | Self::Probe => Some(Commit::Fsync),
-            Self::Read(_) | Self::Stat(_) | Self::List | Self::Census => None,
+            Self::Read(_) | Self::Stat(_) | Self::List | Self::Census | Self::Knock(_) => None,
             Self::Mount(_) | Self::Unmount => None,
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use super::{Action, Commit, FaultKind, History, Mode, Operation, SessionId, Time};
+use super::{Action, Commit, EntryKind, FaultKind, History, Mode, Operation, SessionId, Time};
 
 impl History {
     pub(crate) fn mode(&self, operation: &Operation) -> Mode {
@@ -56,10 +56,16 @@ impl History {
 }
 
 fn syncs_directory(action: &Action) -> bool {
-    use Action::{BuildNest, Create, Link, Move, Remove, Replace};
+    use Action::{BuildNest, Create, Link, Move, Permit, Remove, Replace};
     action.is_fsync()
         && matches!(
             action,
-            Replace { .. } | Create { .. } | Link { .. } | Remove { .. } | Move { .. } | BuildNest
+            Replace { .. }
+                | Create { .. }
+                | Link { .. }
+                | Remove { .. }
+                | Move { .. }
+                | BuildNest
+                | Permit { kind: EntryKind::Directory, .. }
         )
 }

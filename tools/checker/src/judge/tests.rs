@@ -382,6 +382,17 @@ fn a_mount_must_outlive_a_short_outage() {
 }
 
 #[test]
+fn a_call_waits_out_a_short_loss_of_the_store() {
+    for kind in [FaultKind::Outage, FaultKind::StoreCut] {
+        assert_breaks(&[Undisturbed], |story, wrong| {
+            story.fault(kind, 1, if wrong { 10 } else { 40 });
+            story.rewind(5);
+            story.failed(1, "f", OVERWRITE);
+        });
+    }
+}
+
+#[test]
 fn a_failed_inspection_breaks_its_promise() {
     for (subject, promise) in [(Subject::Fsck, Sound), (Subject::Damage, DamageReported)] {
         assert_breaks(&[promise], |story, wrong| {

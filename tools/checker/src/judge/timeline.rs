@@ -7,7 +7,7 @@ use crate::history::{Action, Fault, FaultKind, History, Operation, SECOND, SURVE
 const LAPSING_PAUSE: Time = 39 * SECOND;
 /// A 1 s pause, plus that error. It is well short of the silence for which a writer is sealed.
 const HARMLESS_PAUSE: Time = 3 * SECOND / 2;
-/// A 10 s outage, plus the error in measuring one. Every mount must outlive it.
+/// 10 s without the store, plus that error. Calls wait that long, and do not fail.
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
 
 pub(super) struct Timeline<'a> {
@@ -37,15 +37,16 @@ impl<'a> Timeline<'a> {
 
     pub(super) fn excuses_failure(&self, failed: &Operation) -> bool {
         self.faults.iter().any(|fault| {
-            let concurrent = fault.touches(failed.start, failed.end);
             match fault.kind {
                 // Mounting may be refused while the store or a live steward cannot be reached.
                 kind if matches!(failed.action, Action::Mount(_)) => {
-                    concurrent && kind != FaultKind::Kill
+                    fault.touches(failed.start, failed.end) && kind != FaultKind::Kill
                 }
                 FaultKind::Pause if fault.ended - fault.in_force <= HARMLESS_PAUSE => false,
-                FaultKind::Outage if fault.ended - fault.in_force <= SURVIVABLE_OUTAGE => {
-                    concurrent
+                FaultKind::Outage | FaultKind::StoreCut
+                    if fault.ended - fault.in_force <= SURVIVABLE_OUTAGE =>
+                {
+                    false
                 }
                 _ => self.struck_before(fault, failed),
             }
@@ -87,7 +88,12 @@ impl<'a> Timeline<'a> {
             (Promise::Durable, change.saved && (writer_killed || observer.node() == SURVEYOR)),
             (Promise::Visible, true),
             (Promise::Fenced, self.lapsing_pauses().any(is_near) || self.is_zombie(observer)),
-            (Promise::NoDivergence, either_near(FaultKind::Outage) || either_near(FaultKind::Cut)),
+            (
+                Promise::NoDivergence,
+                [FaultKind::Outage, FaultKind::Cut, FaultKind::StoreCut]
+                    .into_iter()
+                    .any(either_near),
+            ),
             (Promise::DamageReported, either_near(FaultKind::Damage)),
         ];
         stakes.into_iter().filter_map(|(promise, applies)| applies.then_some(promise)).collect()

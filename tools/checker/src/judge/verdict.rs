@@ -22,6 +22,7 @@ pub(crate) enum Promise {
     Directories,
     Moves,
     Links,
+    Permissions,
     Rejoins,
     Imports,
     Watched,
@@ -30,7 +31,7 @@ pub(crate) enum Promise {
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 16] = [
+const PROMISES: [(Promise, &str); 17] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -41,6 +42,7 @@ const PROMISES: [(Promise, &str); 16] = [
     (Promise::Directories, "Listings and directory mtimes are fresh"),
     (Promise::Moves, "Moves of directories make no loop and lose nothing"),
     (Promise::Links, "Link counts are right"),
+    (Promise::Permissions, "A new mode or owner holds on every mount"),
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
     (Promise::Imports, "An import is whole or absent"),
     (Promise::Watched, "tarn watch reports every confirmed change"),

@@ -53,6 +53,7 @@ pub(super) struct Nemesis<'a> {
     pub store: &'a Store,
     pub volume: &'a Volume,
     pub recorder: &'a Recorder,
+    pub last_steward: Mutex<String>,
 }
 
 /// The nodes that one strike has to itself.
@@ -128,6 +129,9 @@ impl Nemesis<'_> {
             }
             Strike::Handover(party, blow) => self.hand_over(strike, party, blow, random),
             Strike::Chain(first, delay_ms, second) => thread::scope(|scope| {
+                if matches!(first, Strike::Flaky(..) | Strike::Slow(..) | Strike::Limited(..)) {
+                    self.steward_address();
+                }
                 let (fork, delay) = (random.fork(), random.u64(delay_ms / 2..=delay_ms * 3 / 2));
                 let first = scope.spawn(|| self.strike(*first, fork));
                 sleep(Duration::from_millis(delay));
@@ -160,6 +164,14 @@ impl Nemesis<'_> {
                 let switch = |on| self.store.set(setting, if on { rate } else { 0.0 });
                 self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
             }
+            Strike::Slow(latency, length) => {
+                let switch = |on: bool| self.store.set_latency(on.then_some(latency));
+                self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
+            }
+            Strike::Limited(rate, length) => {
+                let switch = |on: bool| self.store.set_limit(on.then_some(rate));
+                self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
+            }
             Strike::Cleanup => self.clean_up(),
             Strike::KillDuringCleanup => {
                 let chosen = self.choose(Target::Steward, &mut random);
@@ -189,7 +201,9 @@ impl Nemesis<'_> {
                 false => network::heal(victim.index()),
             })
         };
-        self.hold(strike, FaultKind::Cut, victims, switch, || sleep(Duration::from_secs(length)))
+        let kind =
+            if matches!(remote, Remote::Store) { FaultKind::StoreCut } else { FaultKind::Cut };
+        self.hold(strike, kind, victims, switch, || sleep(Duration::from_secs(length)))
     }
 
     fn pause(&self, strike: Strike, chosen: &Chosen, scope: Scope, length: u64) -> Result<()> {
@@ -250,19 +264,36 @@ impl Nemesis<'_> {
     }
 
     fn choose(&self, target: Target, random: &mut Rng) -> Chosen<'_> {
-        let mut any: Vec<_> = self.victims.iter().collect();
-        random.shuffle(&mut any);
-        let any = any.iter().copied().min_by_key(|victim| victim.turn.is_locked());
+        let mut shuffled: Vec<_> = self.victims.iter().collect();
+        random.shuffle(&mut shuffled);
+        let any = shuffled.iter().copied().min_by_key(|victim| victim.turn.is_locked());
         let victims: Vec<_> = match target {
             Target::All => self.victims.iter().collect(),
             Target::Any => any.into_iter().collect(),
             Target::Steward => self.steward().or(any).into_iter().collect(),
+            Target::Most | Target::MostWithSteward => {
+                let (steward, spared) =
+                    (self.steward().map(Victim::index), matches!(target, Target::Most));
+                shuffled.sort_by_key(|it| (Some(it.index()) == steward) == spared);
+                shuffled.truncate(self.victims.len() / 2 + 1);
+                // Turns are always taken in this order.
+                shuffled.sort_by_key(|it| it.index());
+                shuffled
+            }
         };
         Chosen::new(victims)
     }
 
+    /// A strained store may keep `tarn status` waiting, and then its last answer must do.
+    fn steward_address(&self) -> String {
+        let found = self.volume.steward_address();
+        let mut last = self.last_steward.lock();
+        *last = found.unwrap_or_else(|| last.clone());
+        last.clone()
+    }
+
     fn steward(&self) -> Option<&Victim<'_>> {
-        let address = self.volume.steward_address().unwrap_or_default();
+        let address = self.steward_address();
         let is_at =
             |it: &&Victim| address.starts_with(&format!("{}:", network::address(it.index())));
         let steward = self.victims.iter().find(is_at);

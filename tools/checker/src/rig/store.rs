@@ -47,6 +47,16 @@ impl Store {
         curl("_tarn/settings", &["--data", &format!(r#"{{"{setting}": {value}}}"#)]).map(drop)
     }
 
+    /// `None` restores the default, here and in `set_limit`.
+    pub(super) fn set_latency(&self, milliseconds: Option<&str>) -> Result<()> {
+        self.set("latency_ms", format!("{:?}", milliseconds.unwrap_or("20-80")))
+    }
+
+    pub(super) fn set_limit(&self, per_second: Option<u32>) -> Result<()> {
+        self.set("writes_per_second", per_second.unwrap_or(3_500))?;
+        self.set("reads_per_second", per_second.unwrap_or(5_500))
+    }
+
     /// Up to a thousand keys of the volume's objects that are not empty.
     pub(super) fn keys(&self) -> Result<Vec<String>> {
         let listing = signed(&format!("?list-type=2&prefix={VOLUME}%2F"), &[])?;

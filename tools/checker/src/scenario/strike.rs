@@ -4,6 +4,10 @@
 pub(crate) enum Target {
     Any,
     Steward,
+    /// Over half of the mounts, and not the steward.
+    Most,
+    /// Over half of the mounts, the steward among them.
+    MostWithSteward,
     All,
 }
 
@@ -79,6 +83,10 @@ pub(crate) enum Strike {
     Outage(&'static str, u64),
     /// Sets this rate in the store.
     Flaky(&'static str, f64, u64),
+    /// Every request takes this range of milliseconds.
+    Slow(&'static str, u64),
+    /// The store takes only this many reads, and this many writes, a second.
+    Limited(u32, u64),
     Cleanup,
     /// Kills `tarn gc` and the steward in the middle of a pass.
     KillDuringCleanup,

@@ -5,10 +5,10 @@ use super::strike::Direction::{Both, Inbound, Outbound};
 use super::strike::Party::{Leaver, Others, Successor};
 use super::strike::Scope::{Caller, Daemon, Everything};
 use super::strike::Strike::{
-    self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Outage, Pause,
-    Restart, Terminate,
+    self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Limited,
+    Outage, Pause, Restart, Slow, Terminate,
 };
-use super::strike::Target::{All, Any, Steward};
+use super::strike::Target::{All, Any, Most, MostWithSteward, Steward};
 use super::strike::{Blow, Remote};
 
 pub(super) const KILLS: &[Strike] = &[
@@ -135,4 +135,54 @@ pub(super) const BRIEF_CUTS: &[Strike] = &[
     Cut(Steward, Remote::Peers, Both, 3),
     Cut(Steward, Remote::Peers, Both, 4),
     Cut(Steward, Remote::Peers, Both, 5),
+];
+/// The steward changes while the store turns most requests away.
+pub(super) const THROTTLED_CHANGES: &[Strike] = &[
+    Chain(&Flaky("throttle_rate", 0.8, 20), 3_000, &Kill(Steward, Deleted)),
+    Chain(&Flaky("throttle_rate", 0.8, 20), 3_000, &Restart(Steward)),
+    Chain(&Flaky("throttle_rate", 0.8, 20), 3_000, &Pause(Steward, Daemon, 5)),
+    Chain(&Flaky("throttle_rate", 0.95, 12), 1_000, &Kill(Steward, Kept)),
+    Chain(&Limited(20, 20), 3_000, &Kill(Steward, Deleted)),
+    Chain(&Limited(20, 20), 3_000, &Restart(Steward)),
+    Chain(&Flaky("lost_reply_rate", 0.6, 12), 2_000, &Kill(Steward, Kept)),
+];
+/// The same while it takes seconds to answer.
+pub(super) const SLOW_CHANGES: &[Strike] = &[
+    Chain(&Slow("500-1500", 20), 3_000, &Kill(Steward, Deleted)),
+    Chain(&Slow("500-1500", 20), 3_000, &Restart(Steward)),
+    Chain(&Slow("1000-3000", 15), 2_000, &Kill(Steward, Kept)),
+    Chain(&Slow("1000-3000", 15), 2_000, &Restart(Steward)),
+    Chain(&Slow("100-4000", 15), 2_000, &Pause(Steward, Daemon, 5)),
+    Slow("4000-6000", 10),
+];
+/// Mounts lose the store but keep their peers, so not even they may give an error.
+pub(super) const STORE_CUTS: &[Strike] = &[
+    Cut(Steward, Remote::Store, Both, 10),
+    Cut(Steward, Remote::Store, Inbound, 10),
+    Cut(Most, Remote::Store, Both, 10),
+    Cut(MostWithSteward, Remote::Store, Inbound, 10),
+    Chain(&Cut(Any, Remote::Store, Both, 10), 2_000, &Kill(Steward, Deleted)),
+    Chain(&Cut(Most, Remote::Store, Inbound, 10), 2_000, &Kill(Steward, Kept)),
+    Chain(&Cut(Most, Remote::Store, Both, 10), 2_000, &Restart(Steward)),
+    Handover(Leaver, Blow::Cut(Remote::Store, 10)),
+    Handover(Successor, Blow::Cut(Remote::Store, 10)),
+];
+/// A steward that is deaf or mute.
+pub(super) const ONE_WAY_CUTS: &[Strike] = &[
+    Cut(Steward, Remote::Peers, Inbound, 4),
+    Cut(Steward, Remote::Peers, Outbound, 4),
+    Cut(Steward, Remote::Peers, Inbound, 15),
+    Cut(Steward, Remote::Peers, Outbound, 15),
+    Cut(Steward, Remote::Peers, Inbound, 40),
+    Cut(Steward, Remote::Peers, Outbound, 40),
+    Cut(Steward, Remote::Everyone, Inbound, 8),
+    Cut(Steward, Remote::Everyone, Outbound, 8),
+];
+/// Most mounts go at once, and the few that are left must carry on.
+pub(super) const MAJORITIES: &[Strike] = &[
+    Kill(Most, Deleted),
+    Kill(MostWithSteward, Deleted),
+    Pause(Most, Daemon, 40),
+    Pause(MostWithSteward, Everything, 40),
+    Cut(Most, Remote::Everyone, Both, 40),
 ];

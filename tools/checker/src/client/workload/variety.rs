@@ -29,15 +29,19 @@ impl Workload {
         let (writing, area, _) = self.choose_place();
         let path = format!("{area}/rewritten");
         if writing {
-            let size = 16 * (1 + u64::from(self.skewed(20_000)));
-            let hole = if self.random.bool() { 16 * self.random.u64(..1_000) } else { 0 };
-            let shrink = self.pick(&[Shrink::OnOpen, Shrink::Truncate, Shrink::Punch]);
-            caller.call(&path, Action::Rewrite { size, hole, shrink, commit: self.file_commit() });
+            self.rewrite(caller, &path);
         } else {
             caller.call(&path, Action::Read(Manner::Shrinking));
             caller.call(&path, Action::Read(Manner::Shrinking));
         }
         self.rest(20 * u64::from(self.nodes));
+    }
+
+    pub(super) fn rewrite(&mut self, caller: &mut Caller, path: &str) {
+        let size = 16 * (1 + u64::from(self.skewed(20_000)));
+        let hole = if self.random.bool() { 16 * self.random.u64(..1_000) } else { 0 };
+        let shrink = self.pick(&[Shrink::OnOpen, Shrink::Truncate, Shrink::Punch]);
+        caller.call(path, Action::Rewrite { size, hole, shrink, commit: self.file_commit() });
     }
 
     /// Stores through a mapping, and locks ranges that share a page.
@@ -166,7 +170,7 @@ impl Workload {
     }
 
     fn look_otherwise(&mut self, caller: &mut Caller, area: &str, recent: &str) {
-        let read = Action::Read(self.pick(&[Manner::Held, Manner::Mapped]));
+        let read = Action::Read(self.pick(&[Manner::Held, Manner::Spliced, Manner::Mapped]));
         let (path, action) = match self.random.u32(..8) {
             0 => (format!("{area}/stamped"), Action::Stat(Manner::Held)),
             1 => (format!("{recent}/log"), Action::Stat(Manner::Held)),
@@ -187,9 +191,5 @@ impl Workload {
         };
         caller.call(&path, action.clone());
         caller.call(&path, action);
-    }
-
-    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
-        choices[self.random.usize(..choices.len())].clone()
     }
 }

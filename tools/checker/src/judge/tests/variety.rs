@@ -1,7 +1,7 @@
 //! The rules for the rarer calls.
 
 use super::*;
-use crate::history::{Manner, Notice, Shrink};
+use crate::history::{Gate, Manner, Notice, Shrink};
 
 fn rewrite(size: u64, hole: u64) -> Action {
     Action::Rewrite { size, hole, shrink: Shrink::Truncate, commit: Commit::Close }
@@ -114,4 +114,18 @@ fn estale_is_excused_only_among_contested_names() {
         let outcome = Outcome::Failed("stat: Stale file handle (os error 116)".into());
         story.add(0, if wrong { "d/f" } else { "contested/f" }, Action::STAT, outcome);
     });
+}
+
+#[test]
+fn a_user_meets_the_latest_mode() {
+    let kind = EntryKind::Directory;
+    let permit = |admits| Action::Permit { kind, gate: Gate::Mode, admits, commit: Commit::Bare };
+    for admits in [false, true] {
+        assert_breaks(&[Visible, Permissions], |story, wrong| {
+            story.done(0, "d", permit(!admits));
+            story.done(1, "d", permit(admits));
+            let outcome = if admits != wrong { Outcome::Done } else { Outcome::Denied };
+            story.add(2, "d", Action::Knock(kind), outcome);
+        });
+    }
 }
