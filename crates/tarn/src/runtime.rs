@@ -6,6 +6,8 @@ use tokio::runtime::Builder;
 
 /// A machine may run hundreds of mounts, each of which mostly waits.
 const FEW_THREADS: usize = 3;
+/// For the same reason, a thread that was started for a blocking call does not stay for long.
+const SPARE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// For a blocking call to end, so that no thread is left in the kernel waiting for this process.
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -16,7 +18,12 @@ pub(crate) fn on_every_core<T>(work: impl Future<Output = T>) -> T {
 
 /// For a command that should start fast and stay small.
 pub(crate) fn on_few_cores<T>(work: impl Future<Output = T>) -> T {
-    run(Builder::new_multi_thread().worker_threads(FEW_THREADS), work)
+    run(
+        Builder::new_multi_thread()
+            .worker_threads(FEW_THREADS)
+            .thread_keep_alive(SPARE_THREAD_LIFE),
+        work,
+    )
 }
 
 fn run<T>(builder: &mut Builder, work: impl Future<Output = T>) -> T {
