@@ -221,3 +221,54 @@ fn the_only_survivor_seals_the_others_as_soon_as_it_has_stood_aside() {
     let stood_aside_once = Duration::from_millis(3500)..Duration::from_secs(6);
     assert!(stood_aside_once.contains(&wait), "{}", outcome.transcript());
 }
+
+/// Every mount but the last has a kernel that will not forget, and so could not join even itself.
+#[test]
+fn a_jammed_mount_declines_the_office() {
+    for seed in 0..8 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let steward = mount(world).await;
+            let ino = make_file(&steward, "file").await;
+            let jammed = [mount(world).await, mount(world).await, mount(world).await];
+            let sound = mount(world).await;
+            for client in &jammed {
+                client.call(Call::Stat(ino)).await.unwrap();
+                client.kernel.jam(Duration::from_secs(60));
+                chronicle::record(client.process.id, Fact::Harmed);
+            }
+            let dying = async {
+                sleep(Duration::from_millis(100)).await;
+                world.kill(&world.node(steward.process.id).unwrap());
+            };
+            join(sound.call(Call::SetMode(ino, 0)), dying).await.0.unwrap();
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+        let terms = |process| outcome.lines_of(process, "this mount is now the steward");
+        assert_eq!([2, 3, 4, 5].map(terms), [0, 0, 0, 1], "{}", outcome.transcript());
+    }
+}
+
+/// The only other mount is stuck too, so nobody takes over until a newcomer arrives much later.
+#[test]
+fn a_steward_that_is_still_stuck_stands_aside_again() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, other) = (mount(world).await, mount(world).await);
+        let ino = make_file(&steward, "file").await;
+        other.call(Call::Stat(ino)).await.unwrap();
+        for client in [&steward, &other] {
+            client.kernel.jam(Duration::from_secs(60));
+            chronicle::record(client.process.id, Fact::Harmed);
+        }
+        world.bucket.outages.lock().push((Some(other.process.id), Outage::Headless));
+        let arriving = async {
+            sleep(Duration::from_secs(12)).await;
+            mount(world).await.call(Call::SetMode(ino, 0)).await.unwrap();
+        };
+        let _ = join(other.call(Call::SetMode(ino, 1)), arriving).await;
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    assert!(outcome.lines_of(1, "its own mount is stuck") >= 2, "{}", outcome.transcript());
+    assert_eq!(outcome.lines_of(3, "this mount is now the steward"), 1);
+}
