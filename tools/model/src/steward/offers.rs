@@ -28,7 +28,9 @@ impl Steward {
 
     pub(super) fn take_offers(&mut self, env: &Environment, origin: MountId, batches: Batches) {
         if let Some(recovery) = self.recovery.as_mut().filter(|_| env.obeys(Rule::SetOffersAside)) {
-            return recovery.offers.extend((!batches.is_empty()).then_some((origin, batches)));
+            // A mount may join a deposed steward again and again.
+            let is_news = !batches.is_empty() && !recovery.offers.contains(&(origin, batches));
+            return recovery.offers.extend(is_news.then_some((origin, batches)));
         }
         let listed = self.listed(env);
         let news = match env.obeys(Rule::IgnoreOffersOfUnlisted) {

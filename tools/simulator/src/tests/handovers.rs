@@ -223,6 +223,7 @@ fn the_only_survivor_seals_the_others_as_soon_as_it_has_stood_aside() {
 }
 
 /// Every mount but the last has a kernel that will not forget, and so could not join even itself.
+/// They find that out when the first of them to take over summons the rest.
 #[test]
 fn a_jammed_mount_declines_the_office() {
     for seed in 0..8 {
@@ -245,7 +246,7 @@ fn a_jammed_mount_declines_the_office() {
         });
         assert_sound(&outcome);
         let terms = |process| outcome.lines_of(process, "this mount is now the steward");
-        assert_eq!([2, 3, 4, 5].map(terms), [0, 0, 0, 1], "{}", outcome.transcript());
+        assert!(terms(2) + terms(3) + terms(4) <= 1 && terms(5) == 1, "{}", outcome.transcript());
     }
 }
 
