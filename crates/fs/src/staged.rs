@@ -62,13 +62,33 @@ impl Staged {
         self.appended_length > 0
     }
 
-    /// Gives the appends their offsets now, if `edit` may touch them and so must know where they are.
-    pub(crate) fn place_appends_for(&mut self, edit: &Edit<'_>, committed_size: u64) {
-        let start = self.appends_start(committed_size);
-        if !matches!(edit, Edit::Write(offset, data) if offset + data.len() as u64 <= start) {
+    /// Makes ready for an `edit` that depends on where the file ends, and returns what it comes to.
+    ///
+    /// The appends get their offsets now only if it touches them, since they would then overwrite
+    /// whatever another mount appends before their commit.
+    pub(crate) fn fit<'a>(&mut self, edit: Edit<'a>, committed_size: u64) -> Edit<'a> {
+        let (start, size) = (self.appends_start(committed_size), self.size(committed_size));
+        // A hole beyond the end must not swallow what another mount appends there. An edit that
+        // comes to nothing still counts as a write, which changes the times and is committed.
+        let edit = match edit {
+            Edit::Punch(range) if range.start < size => {
+                Edit::Punch(range.start..range.end.min(size))
+            }
+            Edit::Punch(_) => Edit::Grow(0),
+            Edit::Grow(least) if least <= size => Edit::Grow(0),
+            edit => edit,
+        };
+        let reach = match &edit {
+            Edit::Write(offset, data) => offset + data.len() as u64,
+            Edit::Punch(range) => range.end,
+            Edit::Grow(least) => *least,
+            Edit::Truncate(_) => u64::MAX,
+        };
+        if reach > start && self.has_appends() {
             self.positioned.absorb(std::mem::take(&mut self.appended), start);
             self.least_size = start + std::mem::take(&mut self.appended_length);
         }
+        edit
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {

@@ -63,18 +63,7 @@ impl Filesystem {
         if matches!(edit, Edit::Punch(_)) || file.staged.lock().has_appends() {
             let committed_size =
                 self.inspect(|transaction| inode::load(transaction, file.ino)).await?.size;
-            let mut staged = file.staged.lock();
-            if staged.has_appends() {
-                staged.place_appends_for(&edit, committed_size);
-            }
-            // A hole beyond the end must not swallow what another mount appends there.
-            if let Edit::Punch(range) = &mut edit {
-                range.end = range.end.min(staged.size(committed_size));
-                if range.is_empty() {
-                    // It still counts as a write, which changes the times and is committed.
-                    edit = Edit::Grow(0);
-                }
-            }
+            edit = file.staged.lock().fit(edit, committed_size);
         }
         file.staged.lock().edit(edit, self.host.wall_clock_ns());
         open.note_write();

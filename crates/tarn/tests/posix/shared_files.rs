@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use rustix::fs::{FallocateFlags, fallocate};
 use tarn_testbed::side_by_side;
 
 use crate::{content, names, open, testbed};
@@ -55,6 +56,24 @@ fn appends_from_many_mounts_lose_and_overlap_nothing() {
         assert!(own.eq((0..200).map(|serial| line(index, serial))), "mount {index}'s lines");
     }
     assert!(fs::read_to_string(testbed.start_cold(mounts).join("log")).unwrap() == log);
+}
+
+/// As when a log is trimmed from its start.
+#[test]
+fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    here.run("printf old > log");
+    let mut log = File::options().append(true).open(here.join("log")).unwrap();
+    log.write_all(b" here").unwrap();
+    for offset in [0, 100] {
+        fallocate(&log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, 2).unwrap();
+    }
+    fallocate(&log, FallocateFlags::empty(), 0, 1).unwrap();
+    fallocate(&log, FallocateFlags::empty(), 0, 8).unwrap();
+    File::options().append(true).open(there.join("log")).unwrap().write_all(b" there").unwrap();
+    drop(log);
+    assert_eq!(fs::read(there.join("log")).unwrap(), b"\0\0d there here");
 }
 
 #[test]
