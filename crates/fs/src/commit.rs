@@ -17,6 +17,8 @@ use crate::{Errno, Filesystem, Handle, Result};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
+/// A commit lists this many stretches in about a tenth of a second, with the mount locked.
+const PIECES_HIGH: usize = 1 << 16;
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(25);
 
@@ -27,6 +29,15 @@ impl Filesystem {
         let open = self.open.handle(handle)?;
         // A reader's close must not publish what somebody else is still writing.
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
+    }
+
+    /// Commits the file's staged writes if they are so scattered that many more would not fit in one
+    /// commit. The caller sees to it that no `write()` call is half-way through.
+    pub async fn commit_if_crowded(&self, handle: Handle) -> Result<()> {
+        let file = self.open.handle(handle)?.file.clone();
+        let is_crowded = file.staged.lock().positioned.count() >= PIECES_HIGH;
+        // Boxed, or every write's future would be as large as a commit's.
+        if is_crowded { Box::pin(self.commit_file(&file)).await } else { Ok(()) }
     }
 
     /// The second half of close: waits until the file's committed changes are durable.

@@ -62,6 +62,10 @@ impl Pieces {
         self.memory_bytes
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.by_start.len()
+    }
+
     /// Writes in place where it can, so that many small writes make few pieces.
     pub(crate) fn write(&mut self, mut offset: u64, mut data: &[u8]) {
         while !data.is_empty() {

@@ -52,8 +52,12 @@ pub(crate) enum Proof {
 }
 
 impl WriteCalls {
-    /// Waits for the turn to write `piece`.
-    pub(crate) async fn admit(&self, piece: Piece) -> Result<Turn<'_>> {
+    /// Waits for the turn to write `piece`. If that surely begins a call, it runs `between` first.
+    pub(crate) async fn admit(
+        &self,
+        piece: Piece,
+        between: impl Future<Output = Result<()>>,
+    ) -> Result<Turn<'_>> {
         let mut turn = self.0.lock().await;
         match *turn {
             Progress::Stopped => return Err(Errno(libc::ENOTCONN)),
@@ -62,9 +66,19 @@ impl WriteCalls {
                 *turn = Progress::BetweenCalls;
                 return Err(Errno(libc::EINTR));
             }
-            _ => *turn = Progress::After(piece),
+            Progress::After(last) if piece.may_continue(&last) => {}
+            _ => between.await?,
         }
+        *turn = Progress::After(piece);
         Ok(turn)
+    }
+
+    /// Runs `between` if it is known right now that no call is half-way through.
+    pub(crate) async fn if_idle(&self, between: impl Future<Output = Result<()>>) -> Result<()> {
+        match self.0.try_lock() {
+            Ok(turn) if matches!(*turn, Progress::BetweenCalls) => between.await,
+            _ => Ok(()),
+        }
     }
 
     /// Waits for a turn at which no call is half-way through.

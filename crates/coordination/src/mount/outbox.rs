@@ -25,6 +25,16 @@ pub(super) struct Record {
     pub(super) freed_bytes: u64,
 }
 
+impl Record {
+    /// Roughly the bytes of its keys and values.
+    pub(super) fn metadata_bytes(&self) -> usize {
+        let size = |(key, value): (&Key, &Option<Bytes>)| {
+            key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len)
+        };
+        self.changes.iter().map(size).sum()
+    }
+}
+
 pub(super) struct Outbox {
     /// The name that the open batch will have.
     open_id: BatchId,
@@ -70,12 +80,8 @@ impl Outbox {
     }
 
     pub(super) fn append(&mut self, now: Moment, record: Record) {
-        let change_bytes = record
-            .changes
-            .iter()
-            .map(|(key, value)| key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len));
-        self.open_bytes +=
-            change_bytes.chain(record.chunks.iter().map(|(_, frame)| frame.len())).sum::<usize>();
+        let chunk_bytes: usize = record.chunks.iter().map(|(_, frame)| frame.len()).sum();
+        self.open_bytes += record.metadata_bytes() + chunk_bytes;
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;

@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{ChunkId, Extent, Ino, Key, ObjectId, Part};
 
+use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::pieces::Piece;
 use crate::staged::Staged;
@@ -65,5 +66,5 @@ pub(super) fn write_record(
     staged.show_in(&mut attributes);
     (attributes.allocated, attributes.version) = (allocated, version);
     inode::store(transaction, ino, &attributes);
-    Ok(())
+    require(!transaction.is_too_large(), libc::EFBIG)
 }

@@ -24,8 +24,10 @@ impl Adapter {
         let Write { thread, offset, data, flags, open_flags } = write;
         let (file, length) = (self.file(handle)?, data.len() as u32);
         let _holding = self.notifier.holding(file.ino);
+        let make_room = self.filesystem.commit_if_crowded(handle);
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             // Pages of a shared mapping, which belong to no call.
+            file.write_calls.if_idle(make_room).await?;
             return self
                 .filesystem
                 .write(handle, Position::At(offset), data)
@@ -33,7 +35,8 @@ impl Adapter {
                 .map(|()| length);
         }
         let end = offset + u64::from(length);
-        let turn = file.write_calls.admit(Piece { thread, handle, start: offset, end }).await?;
+        let turn =
+            file.write_calls.admit(Piece { thread, handle, start: offset, end }, make_room).await?;
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && self.nodes.is_set_id(file.ino) {
             self.drop_privileges(file.ino).await?;
         }

@@ -1,12 +1,12 @@
-//! A very large directory, and a very large file.
+//! A very large directory, and very large or scattered files.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 
 use tarn_testbed::side_by_side;
 
-use crate::{names, testbed};
+use crate::{names, open, testbed};
 
 #[test]
 fn a_directory_holds_100_000_entries() {
@@ -25,6 +25,36 @@ fn a_directory_holds_100_000_entries() {
     assert_eq!(cold.run("readlink large/0{00000,54321,99999}"), "000000\n054321\n099999");
     cold.run("rm -r large");
     assert!(names(testbed.start_cold([cold]).path()).is_empty());
+}
+
+#[test]
+fn very_many_scattered_writes_are_committed_early_and_whole() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let file = open(here.join("file"));
+    (0..(1 << 16) - 1).for_each(|number| file.write_all_at(b"x", 2 * number).unwrap());
+    // The kernel sends this one in pieces, the first of which reaches the limit.
+    file.write_all_at(&vec![b'y'; 3 << 20], 1 << 20).unwrap();
+    assert_eq!(there.join("file").metadata().unwrap().len(), 0);
+    file.write_all_at(b"z", 5 << 20).unwrap();
+    assert_eq!(there.join("file").metadata().unwrap().len(), 4 << 20);
+}
+
+/// One batch could not list them all.
+#[test]
+#[ignore = "long"]
+fn a_file_takes_a_million_scattered_writes_before_its_first_sync() {
+    const WRITES: u64 = 1_100_000;
+    let testbed = testbed();
+    let mounts = testbed.mounts::<2>();
+    let file = open(mounts[0].join("file"));
+    (0..WRITES).for_each(|number| file.write_all_at(b"x", 2 * number + 1).unwrap());
+    file.sync_all().unwrap();
+    drop(file);
+    let cold = testbed.start_cold(mounts);
+    assert!(fs::read(cold.join("file")).unwrap() == b"\0x".repeat(WRITES as usize));
+    cold.run(": > file");
+    assert_eq!(testbed.start_cold([cold]).run("stat -c %s file"), "0");
 }
 
 #[test]
