@@ -43,6 +43,10 @@ directory would otherwise have let tenants write, `credential_process` included.
 
 ## Smaller things
 
+- `tarn umount` called a paused daemon's mount busy. It was: the command's own `statfs`, sent to see
+  whether the daemon was dead, was still waiting in it. It now looks at the process instead.
+- A `destroy` during an import deleted its packs, and the import then wrote a head that named them, and
+  succeeded. Checking the packs first would still race, so `create` now claims the head before it starts.
 - An import copied a file that was being written without a word, half old and half new. It now fails.
 - `AWS_CA_BUNDLE` was ignored, and so was a profile's region when the keys were in variables.
 - When a source of keys failed, its library swallowed the reason and tried the next.

@@ -79,6 +79,18 @@ A rename commits the file that it moves, and relied on the kernel's having locke
 can put a different file under that name after the kernel has looked. If that one has staged writes,
 the rename now starts again. We reasoned this, and did not see it.
 
+## One commit cannot hold everything
+
+Reading for limits, we saw that a commit lists every stretch of a file in one batch, and that a frame over
+64 MiB is a panic. A million scattered writes and then one `fsync`, as `fio` makes, would get there. In
+the test it never got that far: listing them kept the mount locked until the others had sealed it, and
+the `fsync` failed. Refusing further writes would keep every rule, but fail programs that work on any
+local disk. So a file that has 65,536 stretches waiting is committed at the start of the next call. A
+piece that does not continue the last one is always such a start, so this needs no lock.
+
+The same reading found that punching a hole in a log fixed the offset of its uncommitted appends, wherever
+the hole was. They then overwrote what another mount had appended and closed meanwhile.
+
 ## SIGTERM published half a rewrite
 
 The history checker read an empty file after a SIGTERM. An `open` with `O_TRUNC` had been refused
