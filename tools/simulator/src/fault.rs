@@ -84,6 +84,17 @@ pub enum Fault {
     Cleanup,
 }
 
+impl Strike {
+    /// Whether requests may still be on their way for a while after it.
+    pub(crate) fn delays_writes(&self) -> bool {
+        use Outage::{Crawling, Sluggish};
+        matches!(
+            self.fault,
+            Fault::StoreDown(Crawling | Sluggish) | Fault::StoreCut(Crawling | Sluggish)
+        )
+    }
+}
+
 impl World {
     pub(crate) async fn strike(self: Arc<Self>, Strike { at, target, fault, duration }: Strike) {
         sleep(at).await;

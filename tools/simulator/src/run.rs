@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::chronicle::{self, Chronicle, NOBODY};
 use crate::client::Client;
 use crate::dice::Dice;
+use crate::fault::Strike;
 use crate::history::{Call, Fact};
 use crate::machine::store::{LATENESS_MAX, Service};
 use crate::plan::{Ending, Plan};
@@ -132,7 +133,8 @@ pub(crate) async fn audit(world: &Arc<World>) {
     };
     survey(&client).await;
     let Service { late, repeated, .. } = world.plan.service;
-    if late + repeated > 0.0 {
+    // A write that lands after the collection is left for the next one.
+    if late + repeated > 0.0 || world.plan.strikes.iter().any(Strike::delays_writes) {
         sleep(LATENESS_MAX).await;
     }
     let _ = client.call(Call::CollectGarbage).await;
