@@ -1,6 +1,7 @@
 //! Carries out the kernel's requests on a filesystem.
 
 mod attributes;
+mod catch_up;
 mod close;
 mod listing;
 mod lock_owners;
@@ -16,10 +17,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use futures::future::{AbortHandle, join};
+use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tarn_fs::{Filesystem, Handle};
 
+pub(crate) use self::attributes::Decreed;
 use self::listing::Listing;
 use self::lock_owners::LockOwners;
 pub(crate) use self::locks::Locking;
@@ -27,7 +29,6 @@ use self::open::OpenFile;
 pub(crate) use self::open::{Open, Opened};
 pub(crate) use self::read::Read;
 pub(crate) use self::write::Write;
-use crate::cache::Cache;
 use crate::double_vision::Sightings;
 use crate::moves::Moves;
 use crate::nodes::Nodes;
@@ -36,11 +37,10 @@ use crate::own_calls::OwnCalls;
 
 pub(crate) struct Adapter {
     pub(crate) filesystem: Arc<Filesystem>,
-    pub(crate) cache: Cache,
     pub(crate) own_calls: OwnCalls,
-    pub(crate) sightings: Sightings,
+    sightings: Sightings,
     notifier: Arc<Notifier>,
-    nodes: Arc<Nodes>,
+    nodes: Nodes,
     moves: Moves,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
@@ -48,33 +48,35 @@ pub(crate) struct Adapter {
     /// Requests that are waiting for a lock, which a signal may interrupt.
     lock_waits: Mutex<BTreeMap<u64, AbortHandle>>,
     is_stopping: AtomicBool,
+    /// Since Linux 6.6.
+    can_map_direct_handles: bool,
 }
 
 impl Adapter {
     pub(crate) fn new(
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
-        cache: Cache,
         own_calls: OwnCalls,
+        can_map_direct_handles: bool,
     ) -> Self {
         Self {
             filesystem,
-            nodes: cache.nodes.clone(),
+            nodes: Nodes::new(),
             own_calls,
             moves: Moves::new(notifier.clone()),
-            sightings: Sightings::new(notifier.clone(), cache.clone()),
-            cache,
+            sightings: Sightings::new(notifier.clone()),
             notifier,
             files: Mutex::default(),
             listings: Mutex::default(),
             lock_owners: LockOwners::default(),
             lock_waits: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            can_map_direct_handles,
         }
     }
 
     /// Does what no request asks for. It never returns.
     pub(crate) async fn keep_watch(&'static self) {
-        join(self.cache.follow_receipts(), self.sightings.sweep()).await;
+        self.sightings.sweep().await;
     }
 }

@@ -6,30 +6,24 @@
 //! again, if the caller may be holding that inode under another name which is not a hard link.
 //! A call starts again only once, so one that is known to be a rename gets a decoy instead.
 //!
-//! `trails` has what each thread has just found, and `common` what any thread might have.
+//! `trails` has what each thread has just found, and `common` what anonymous threads have.
 
 mod common;
 mod trails;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{RenameMode, Stat};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tarn_fs::Stat;
 
 use self::common::Common;
 use self::trails::Trails;
-use crate::cache::Cache;
 use crate::notifier::Notifier;
 use crate::place::Place;
 use crate::threads::Thread;
 
-/// The look blocks while the caller's process is in `exec`, which may be waiting for us.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// The calls that make a name, which do not start again after ESTALE, and the commonest others.
 const HARMLESS_CALLS: &[libc::c_long] = &[
     libc::SYS_bind,
@@ -70,35 +64,29 @@ pub(crate) struct Sightings {
     decoys: AtomicU64,
     trails: Mutex<Trails>,
     common: Common,
-    cache: Cache,
 }
 
 impl Sightings {
-    pub(crate) fn new(notifier: Arc<Notifier>, cache: Cache) -> Self {
+    pub(crate) fn new(notifier: Arc<Notifier>) -> Self {
         Self {
             decoys: AtomicU64::new(u64::MAX),
             trails: Mutex::default(),
-            common: Common::new(notifier, cache.clone()),
-            cache,
+            common: Common::new(notifier),
         }
     }
 
     /// The other names under which `thread` may be holding what it has just found at `place`.
     pub(crate) fn other_names(&self, thread: Thread, place: &Place, found: &Stat) -> Vec<Place> {
-        let is_directory = found.attributes.kind == Kind::Directory;
-        let mut common = match thread.is_anonymous() || is_directory {
-            true => self.common.places_of(found.ino),
-            false => Vec::new(),
-        };
-        let trails = self.trails.lock();
+        if !thread.is_anonymous() {
+            return self.trails.lock().other_name(thread, place, found.ino).into_iter().collect();
+        }
+        let mut others = self.common.places_of(found.ino);
         // The kernel itself refuses to find a directory under another parent during a rename.
-        common.retain(|(other, number)| {
-            other != place
-                && (other.directory == place.directory || !is_directory)
-                && !trails.has_restarted_since(thread, *number)
+        let is_directory = found.attributes.kind == Kind::Directory;
+        others.retain(|other| {
+            other != place && (other.directory == place.directory || !is_directory)
         });
-        let common = common.into_iter().map(|(other, _)| other);
-        common.chain(trails.other_name(thread, place, found.ino)).collect()
+        others
     }
 
     /// Judges a lookup that has `found` something in `directory` which is no longer at `stale`.
@@ -109,7 +97,6 @@ impl Sightings {
         found: &Stat,
         stale: &[Place],
     ) -> Verdict {
-        let numbers = || stale.iter().filter_map(|place| self.common.number_of(place, found.ino));
         if stale.is_empty() {
             return Verdict::Answer;
         }
@@ -119,21 +106,17 @@ impl Sightings {
             for other in stale.iter().filter(|other| other.directory != directory) {
                 self.common.give_way_in(other.directory).await;
             }
-            return if numbers().count() == 0 { Verdict::Answer } else { Verdict::Refuse };
+            let is_held = stale.iter().any(|place| self.common.has(place, found.ino));
+            return if is_held { Verdict::Refuse } else { Verdict::Answer };
         }
-        let (numbers, is_directory) =
-            (numbers().collect(), found.attributes.kind == Kind::Directory);
-        match timeout(LOOK_PATIENCE, spawn_blocking(move || thread.system_call())).await {
-            Ok(Ok(Some(call))) if HARMLESS_CALLS.contains(&call) => Verdict::Answer,
+        let is_directory = found.attributes.kind == Kind::Directory;
+        match thread.system_call().await.map(|call| call.number) {
+            Some(call) if HARMLESS_CALLS.contains(&call) => Verdict::Answer,
             // A directory may only be on the way to the names, and would then be asked about.
-            Ok(Ok(Some(call))) if RENAMING_CALLS.contains(&call) && !is_directory => {
+            Some(call) if RENAMING_CALLS.contains(&call) && !is_directory => {
                 Verdict::Disguise(Ino(self.decoys.fetch_sub(1, Ordering::Relaxed)))
             }
-            _ => {
-                self.trails.lock().note_refusal(thread, directory, numbers);
-                self.cache.changed_here(directory);
-                Verdict::Refuse
-            }
+            _ => Verdict::Refuse,
         }
     }
 
@@ -144,11 +127,6 @@ impl Sightings {
             Some(ino) => self.common.note(place, ino),
             None => {}
         }
-    }
-
-    /// Notes a name that has been registered with the cache, and is about to be sent.
-    pub(crate) fn note_cached(&self, place: Place, ino: Ino) {
-        self.common.note(place, ino);
     }
 
     /// Notes a request for attributes, which cannot fall between the two lookups of a rename. It is
@@ -172,25 +150,9 @@ impl Sightings {
         })
     }
 
-    /// Notes that the kernel will drop a name, which a call on this mount has removed.
+    /// Notes that a call on this mount has removed or replaced a name.
     pub(crate) fn note_removed(&self, place: &Place) {
         self.common.vacate(place);
-    }
-
-    /// Follows a rename on this mount, which the kernel applies to the names that it has cached.
-    pub(crate) fn note_renamed(&self, from: &Place, to: &Place, mode: RenameMode) {
-        let [sources, targets] = [from, to].map(|place| self.common.vacate(place));
-        let exchanged = (mode == RenameMode::Exchange).then_some((from, targets));
-        for (place, found) in [(to, sources)].into_iter().chain(exchanged) {
-            if !found.is_empty() && self.cache.may_have(place) {
-                found.into_iter().for_each(|ino| self.common.note(place.clone(), ino));
-            }
-        }
-    }
-
-    /// If so, its attributes must not be cached: asking for them is how a call shows its new start.
-    pub(crate) fn is_refusing_in(&self, directory: Ino) -> bool {
-        self.trails.lock().is_refusing_in(directory) || self.common.is_retiring_in(directory)
     }
 
     /// Forgets what no rename can be holding any more, for ever.

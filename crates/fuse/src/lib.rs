@@ -3,12 +3,13 @@
 //! `mount` connects to the kernel, `requests` decodes what it asks, and `adapter` carries that out
 //! on a [`tarn_fs::Filesystem`]. A `close()` goes from `requests` to `adapter/close.rs`.
 //!
-//! The kernel believes that it alone changes the tree. The rest keeps it from acting on that:
+//! The kernel believes that it alone changes the tree. So it may cache no name and no attribute, and
+//! `read` goes around its pages. The rest deals with what it keeps all the same:
 //!
 //! | module | what would go wrong |
 //! | --- | --- |
-//! | `cache` | It would repeat names and attributes that another mount has changed. |
-//! | `nodes` | It would keep a file's old pages, or its old size. |
+//! | `nodes` | It would go by a file's old mode or size, or map its old pages. |
+//! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `moves` | It would fail to find a directory that has a new parent. |
 //! | `double_vision` | It would let two mounts win one rename. |
 //! | `write_calls` | It cuts a `write()` into pieces, and a commit could fall between them. |
@@ -16,7 +17,7 @@
 //! They act on it through `notifier` and `own_calls`, and see its callers through `threads`.
 
 mod adapter;
-mod cache;
+mod bypass;
 mod convert;
 mod double_vision;
 mod meter;

@@ -8,15 +8,13 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
-use fuser::{Config, MountOption, Session, SessionACL};
-use tarn_fs::{Filesystem, KernelCache};
+use fuser::{Config, InitFlags, MountOption, Session, SessionACL};
+use tarn_fs::Filesystem;
 use tokio::sync::oneshot;
 
 use self::table::{MountEntry, SUBTYPE, Unmount};
 use crate::adapter::Adapter;
-use crate::cache::Cache;
 use crate::meter::Timings;
-use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::requests::{Dispatcher, Requests};
@@ -32,8 +30,6 @@ pub struct MountOptions {
     pub source: String,
     /// Have the kernel refuse every change.
     pub read_only: bool,
-    /// Let the kernel repeat answers for a moment. Otherwise it asks every time.
-    pub kernel_cache: bool,
 }
 
 /// A mount whose requests wait, since it has no filesystem yet. Dropping it unmounts it.
@@ -44,7 +40,7 @@ pub struct Mount {
     entry: MountEntry,
     dispatcher: Arc<OnceLock<&'static Dispatcher>>,
     notifier: Arc<Notifier>,
-    cache: Cache,
+    can_map_direct_handles: bool,
 }
 
 /// A mount that is answering requests.
@@ -73,8 +69,9 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let dispatcher = Arc::default();
-        let nodes = Arc::new(Nodes::new());
-        let requests = Requests { dispatcher: Arc::clone(&dispatcher), nodes: nodes.clone() };
+        let offered = Arc::new(OnceLock::new());
+        let requests =
+            Requests { dispatcher: Arc::clone(&dispatcher), offered: Arc::clone(&offered) };
         let session = Session::new(requests, directory, &config)?;
         let entry = MountEntry::at(directory)?
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
@@ -82,8 +79,12 @@ impl Mount {
             tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
         }
         let notifier = Arc::new(Notifier::new(session.as_fd().try_clone_to_owned()?));
-        let cache = Cache::new(nodes, notifier.clone(), options.kernel_cache);
-        Ok(Self { session, entry, dispatcher, notifier, cache })
+        let can_map_direct_handles =
+            offered.get().is_some_and(|flags| flags.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
+        if !can_map_direct_handles {
+            tracing::warn!("before Linux 6.6, a read that races another mount can return zeros");
+        }
+        Ok(Self { session, entry, dispatcher, notifier, can_map_direct_handles })
     }
 
     /// How the kernel lists this mount.
@@ -91,16 +92,12 @@ impl Mount {
         &self.entry
     }
 
-    /// What the filesystem must be set up with.
-    pub fn kernel_cache(&self) -> Arc<dyn KernelCache> {
-        Arc::new(self.cache.clone())
-    }
-
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
         let devices = [self.session.as_fd(), self.notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = OwnCalls::new(self.entry.clone(), devices);
-        let adapter = Adapter::new(filesystem, self.notifier.clone(), self.cache, own_calls);
+        let adapter =
+            Adapter::new(filesystem, self.notifier.clone(), own_calls, self.can_map_direct_handles);
         // A process serves one mount until it exits, so requests may borrow all this for good.
         let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, self.notifier.clone())));
         self.dispatcher.get_or_init(|| dispatcher);

@@ -55,8 +55,6 @@ impl Moves {
         let old = self.known.lock().put(stat.ino, place.clone());
         if let Some(old) = old.filter(|old| old.directory != place.directory) {
             let (notifier, old_parent) = (self.notifier.clone(), old.directory);
-            // A call that starts again must then ask for these, before it takes any lock.
-            let _ = notifier.drop_attributes(old_parent);
             let dropped = async move { notifier.drop_name(old_parent, &old.name).await };
             let done = tokio::spawn(timeout(DROP_TIME_MAX, dropped)).map(drop).boxed().shared();
             self.known.lock().drops.push(Dropping { directory: stat.ino, old_parent, done });

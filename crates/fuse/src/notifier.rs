@@ -5,7 +5,8 @@
 //! are sent only while no request that holds the lock is known to be open.
 
 use std::collections::HashMap;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,6 @@ use tarn_format::Ino;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
-const STORE: i32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A file that is being streamed may never fall quiet, and its pages must go all the same.
 const PAGES_PATIENCE: Duration = Duration::from_millis(250);
@@ -30,9 +30,6 @@ pub(crate) struct Notifier {
 /// Counts an open request as the holder of an inode's locks.
 #[must_use]
 pub(crate) struct Holding<'a>(&'a Notifier, Ino);
-
-/// The kernel has no such inode: not any more, or not yet.
-pub(crate) struct UnknownInode;
 
 impl Notifier {
     pub(crate) fn new(device: OwnedFd) -> Self {
@@ -53,15 +50,25 @@ impl Notifier {
         Holding(self, ino)
     }
 
-    /// Never blocks, and also voids the attributes in replies that are still on their way.
-    pub(crate) fn drop_attributes(&self, ino: Ino) -> Result<(), UnknownInode> {
-        self.invalidate_inode(ino, -1)
+    pub(crate) fn is_held(&self, ino: Ino) -> bool {
+        self.holders.lock().contains_key(&ino)
+    }
+
+    /// Has the kernel discard the attributes in the lookups that are under way. It never blocks.
+    pub(crate) fn void_replies(&self, ino: Ino) {
+        self.invalidate_inode(ino, -1, 0);
     }
 
     pub(crate) async fn drop_pages(self: &Arc<Self>, ino: Ino) {
         let _ = tokio::time::timeout(PAGES_PATIENCE, self.quiet(ino)).await;
-        let this = self.clone();
-        let _ = tokio::task::spawn_blocking(move || this.invalidate_inode(ino, 0)).await;
+        self.drop_pages_at_once(ino, 0..i64::MAX as u64).await;
+    }
+
+    /// Those that a mapping has changed are written first.
+    pub(crate) async fn drop_pages_at_once(self: &Arc<Self>, ino: Ino, bytes: Range<u64>) {
+        let (this, start, length) = (self.clone(), bytes.start, bytes.end - bytes.start);
+        let drop = move || this.invalidate_inode(ino, start as i64, length);
+        let _ = tokio::task::spawn_blocking(drop).await;
     }
 
     /// Returns once whoever held `directory`'s lock has let go of it.
@@ -80,42 +87,25 @@ impl Notifier {
     }
 
     async fn quiet(&self, ino: Ino) {
-        while self.holders.lock().contains_key(&ino) {
+        while self.is_held(ino) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn invalidate_inode(&self, ino: Ino, pages_from: i64) -> Result<(), UnknownInode> {
-        let body = [ino.0.to_ne_bytes(), pages_from.to_ne_bytes(), [0; 8]];
-        self.send(INVALIDATE_INODE, body.as_flattened())
+    fn invalidate_inode(&self, ino: Ino, pages_from: i64, length: u64) {
+        let body = [ino.0.to_ne_bytes(), pages_from.to_ne_bytes(), length.to_ne_bytes()];
+        self.send(INVALIDATE_INODE, body.as_flattened());
     }
 
-    /// Makes the kernel's size at least `size`, and then blocks while the last page is locked.
-    ///
-    /// Only storing a byte sets the size unconditionally. The kernel does that before it copies the
-    /// byte, so one that cannot be read sets the size, fails with EFAULT and leaves the page alone.
-    pub(crate) fn raise_size(&self, ino: Ino, size: u64) {
-        let Some(last) = size.checked_sub(1) else { return };
-        let (length, padding) = (1_u32.to_ne_bytes(), [0; 4]);
-        let body = [&ino.0.to_ne_bytes()[..], &last.to_ne_bytes(), &length, &padding, &[0]];
-        let mut message = message(STORE, 0, &body.concat());
-        let parts = [
-            libc::iovec { iov_base: message.as_mut_ptr().cast(), iov_len: message.len() - 1 },
-            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
-        ];
-        // SAFETY: `writev` only reads, and the kernel checks the addresses.
-        unsafe { libc::writev(self.device.as_raw_fd(), parts.as_ptr(), 2) };
-    }
-
-    /// By hand, because fuser's notifier hides ENOENT.
-    fn send(&self, code: i32, body: &[u8]) -> Result<(), UnknownInode> {
-        match rustix::io::write(&self.device, &message(code, 0, body)) {
-            Ok(_) => Ok(()),
+    fn send(&self, code: i32, body: &[u8]) {
+        let length = (16 + body.len() as u32).to_ne_bytes();
+        let message = [&length[..], &code.to_ne_bytes(), &[0; 8], body].concat();
+        match rustix::io::write(&self.device, &message) {
+            Ok(_) | Err(Errno::NOENT) => {}
             // Once the connection is gone, so is everybody who could see a stale answer. Kernels
             // differ in what they then say.
-            Err(_) if !self.is_connected() => Ok(()),
-            Err(Errno::NOENT) => Err(UnknownInode),
-            Err(error) => panic!("the kernel refused to drop a cached answer: {error}"),
+            Err(_) if !self.is_connected() => {}
+            Err(error) => panic!("the kernel refused to drop what it has cached: {error}"),
         }
     }
 }
@@ -128,10 +118,4 @@ impl Drop for Holding<'_> {
             _ => drop(holders.remove(&self.1)),
         }
     }
-}
-
-/// A `fuse_out_header` and `body`: a reply to `request`, or with request 0 a notification.
-pub(crate) fn message(code: i32, request: u64, body: &[u8]) -> Vec<u8> {
-    let length = (16 + body.len() as u32).to_ne_bytes();
-    [&length[..], &code.to_ne_bytes(), &request.to_ne_bytes(), body].concat()
 }

@@ -1,24 +1,27 @@
 //! Calls that the daemon makes on its own mount, for what no notification can do: take the
-//! kernel's lock on a file, see or lower the size that it has for it, and make it take a new mode.
+//! kernel's lock on a file, and make it take new attributes and see that it has.
 //!
-//! They reach a file through a name in the root that is too long for any real file. Their requests
-//! come back to us like anybody's, and are known by the thread that made them.
+//! They reach a file through a name in the root that is too long for any real file. A directory can
+//! have only one name, so it is opened by its number. Their requests come back to us like anybody's,
+//! and are known by the thread that made them.
 
 use std::collections::HashMap;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::OnceLock;
 use std::thread;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
 use tarn_format::Ino;
-use tarn_fs::Stat;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 use crate::MountEntry;
 use crate::threads::Thread;
 
 const NAME_BYTES: usize = 256;
+/// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
+const FILEID_INO64_GEN: u32 = 0x81;
+const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 pub(crate) struct OwnCalls {
     mount: MountEntry,
@@ -33,8 +36,13 @@ struct Call {
     ino: Ino,
     /// Is told when the call has the file's lock, and sent the means to give it up.
     locked: Option<Sender<Unlock>>,
-    /// The attributes that the call is to bring to the kernel.
-    expected: Option<Stat>,
+}
+
+/// What a call is made on.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    pub(crate) ino: Ino,
+    pub(crate) is_directory: bool,
 }
 
 /// Dropping it lets the request that holds the lock be answered.
@@ -58,32 +66,31 @@ impl OwnCalls {
 
     pub(crate) async fn lock(&'static self, ino: Ino) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Call { ino, locked: Some(locked), expected: None }, touch);
+        let call = self.start(Target { ino, is_directory: false }, Some(locked), touch);
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
-    /// Has the kernel send a SETATTR, whose reply it never discards. Returns whether that worked.
-    pub(crate) async fn impose_attributes(&'static self, ino: Ino) -> bool {
-        self.start(Call { ino, locked: None, expected: None }, touch).await.is_ok()
+    /// Has the kernel send a SETATTR, whose reply it never discards. That needs the inode's lock.
+    pub(crate) async fn impose_attributes(&'static self, target: Target) {
+        let _ = self.start(target, None, touch).await;
     }
 
-    /// The size that the kernel has. No reply that is already on its way can change it afterwards.
-    pub(crate) async fn cached_size(&'static self, ino: Ino) -> Option<u64> {
-        self.size(ino, None, AtFlags::STATX_DONT_SYNC).await
+    /// Has the kernel ask for the attributes, and returns whether it then has them. Either way, no
+    /// LOOKUP or GETATTR from before can change them any more.
+    pub(crate) async fn refresh_attributes(&'static self, target: Target) -> Option<bool> {
+        let call = self.start(target, None, |inode| {
+            let look = |how| {
+                let seen = statx(inode, "", ITSELF | how, StatxFlags::BASIC_STATS).ok()?;
+                Some((seen.stx_mode, seen.stx_uid, seen.stx_gid, seen.stx_size))
+            };
+            Some(look(AtFlags::STATX_FORCE_SYNC)? == look(AtFlags::STATX_DONT_SYNC)?)
+        });
+        call.await.ok()
     }
 
-    /// Has the kernel ask for the size. If it takes a new one, it then waits for the file's pages.
-    pub(crate) async fn refresh_size(&'static self, expected: Stat) {
-        self.size(expected.ino, Some(expected), AtFlags::STATX_FORCE_SYNC).await;
-    }
-
-    /// The file that `thread` is making a call on, if it is ours.
-    pub(crate) fn file_of(&self, thread: Thread) -> Option<Ino> {
+    /// The inode that `thread` is making a call on, if it is ours.
+    pub(crate) fn inode_of(&self, thread: Thread) -> Option<Ino> {
         self.running.lock().get(&thread).map(|call| call.ino)
-    }
-
-    pub(crate) fn expects(&self, thread: Thread, stat: &Stat) -> bool {
-        self.running.lock().get(&thread).is_some_and(|call| call.expected.as_ref() == Some(stat))
     }
 
     /// If a SETATTR from one of our threads is for the lock, waits until that has been given up.
@@ -95,28 +102,23 @@ impl OwnCalls {
         true
     }
 
-    async fn size(&'static self, ino: Ino, expected: Option<Stat>, flags: AtFlags) -> Option<u64> {
-        let call = self.start(Call { ino, locked: None, expected }, move |root, name| {
-            statx(root, name, flags, StatxFlags::SIZE).ok()
-        });
-        Some(call.await.ok()?.stx_size)
-    }
-
-    /// Has a new thread `make` a call, given the root and the file's name in it.
+    /// Has a new thread `make` a call on `target`.
     fn start<T: Send + 'static>(
         &'static self,
-        call: Call,
-        make: impl FnOnce(BorrowedFd<'_>, String) -> Option<T> + Send + 'static,
+        target: Target,
+        locked: Option<Sender<Unlock>>,
+        make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
         let (end, ended) = oneshot::channel();
-        let name = format!("{:0NAME_BYTES$}", call.ino.0);
         let _ = thread::Builder::new().name("own-call".into()).spawn(move || {
             self.let_go_of_devices();
+            let call = Call { ino: target.ino, locked };
             self.running.lock().insert(Thread::current(), call);
-            let outcome = match self.held_root.get() {
-                Some(root) => make(root.as_fd(), name),
-                None => self.open_root().and_then(|root| make(root.as_fd(), name)),
+            let inode = match self.held_root.get() {
+                Some(root) => target.open(root.as_fd()),
+                None => self.open_root().and_then(|root| target.open(root.as_fd())),
             };
+            let outcome = inode.and_then(|inode| make(inode.as_fd()));
             self.running.lock().remove(&Thread::current());
             outcome.map(|outcome| end.send(outcome));
         });
@@ -137,10 +139,36 @@ impl OwnCalls {
     fn open_root(&self) -> Option<OwnedFd> {
         let root =
             open(&self.mount.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
         let found = statx(&root, "", flags, StatxFlags::empty()).ok()?;
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
         (device == self.mount.device && found.stx_ino == Ino::ROOT.0).then_some(root)
+    }
+}
+
+impl Target {
+    fn open(self, root: BorrowedFd<'_>) -> Option<OwnedFd> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let Ino(number) = self.ino;
+        if !self.is_directory {
+            return openat(root, format!("{number:0NAME_BYTES$}"), flags, Mode::empty()).ok();
+        }
+        if self.ino == Ino::ROOT {
+            return root.try_clone_to_owned().ok();
+        }
+        let root = openat(root, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
+        let flags = (flags | OFlags::DIRECTORY).bits();
+        // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
+        unsafe {
+            let opened = libc::syscall(
+                libc::SYS_open_by_handle_at,
+                root.as_raw_fd(),
+                &raw const handle,
+                flags,
+            );
+            (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
+        }
     }
 }
 
@@ -153,6 +181,6 @@ impl FileLock {
 }
 
 /// It changes nothing and needs no permission, but the kernel asks us with the file locked.
-fn touch(root: BorrowedFd<'_>, name: String) -> Option<()> {
-    chownat(root, name, None, None, AtFlags::SYMLINK_NOFOLLOW).ok()
+fn touch(inode: BorrowedFd<'_>) -> Option<()> {
+    chownat(inode, "", None, None, ITSELF).ok()
 }

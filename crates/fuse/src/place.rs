@@ -1,6 +1,6 @@
 //! A name in a directory.
 
-use tarn_format::{Ino, Key, Part};
+use tarn_format::Ino;
 
 /// They sort by directory first.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -13,9 +13,5 @@ impl Place {
     /// Sorts before every real place in `directory`.
     pub(crate) fn first_in(directory: Ino) -> Self {
         Self { directory, name: Vec::new() }
-    }
-
-    pub(crate) fn key(&self) -> Key {
-        Key::new(self.directory, Part::Entry(&self.name))
     }
 }

@@ -19,16 +19,16 @@ use tarn_fs::{Handle, NewNode};
 
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
-use self::replies::{Cacheable, Reply, Xattr};
+use self::replies::{Reply, Xattr};
 use crate::adapter::{Adapter, Open, Read, Write};
 use crate::convert;
 use crate::meter::Operation;
-use crate::nodes::Nodes;
 
 pub(crate) struct Requests {
     /// It must be there by the time the session runs.
     pub(crate) dispatcher: Arc<OnceLock<&'static Dispatcher>>,
-    pub(crate) nodes: Arc<Nodes>,
+    /// What the kernel can do, once it has said so.
+    pub(crate) offered: Arc<OnceLock<InitFlags>>,
 }
 
 impl Requests {
@@ -45,7 +45,8 @@ impl Requests {
 #[rustfmt::skip]
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        capabilities::negotiate(config, &self.nodes)
+        self.offered.get_or_init(|| config.capabilities());
+        capabilities::negotiate(config)
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
@@ -56,7 +57,6 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let work = self.adapter().lookup(thread(request), place(parent, name));
-        let reply = Cacheable { reply, caller: caller(request), adapter: self.adapter() };
         self.dispatcher().answer(Operation::Lookup, reply, work);
     }
 
@@ -73,8 +73,8 @@ impl Filesystem for Requests {
     fn getattr(
         &self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
     ) {
-        let work = self.adapter().stat(thread(request), Ino(ino.0), handle.is_some());
-        let reply = Cacheable { reply, caller: caller(request), adapter: self.adapter() };
+        let handle = handle.map(|handle| Handle(handle.0));
+        let work = self.adapter().stat(thread(request), Ino(ino.0), handle);
         self.dispatcher().answer(Operation::Stat, reply, work);
     }
 
@@ -103,34 +103,37 @@ impl Filesystem for Requests {
     // Names.
 
     fn mknod(
-        &self, _: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode,
         device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let node = NewNode { device, ..new_node(convert::kind(kind), mode, owner) };
-        let work = self.adapter().make(place(parent, name), node);
+        let work = self.adapter().make(thread(request), place(parent, name), node);
         self.dispatcher().answer(Operation::Create, reply, work);
     }
 
     fn mkdir(
-        &self, _: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let work = self.adapter().make(place(parent, name), new_node(Kind::Directory, mode, owner));
+        let node = new_node(Kind::Directory, mode, owner);
+        let work = self.adapter().make(thread(request), place(parent, name), node);
         self.dispatcher().answer(Operation::Create, reply, work);
     }
 
     fn symlink(
-        &self, _: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (mode, target) = (Mode::from_bits_retain(0o777), bytes(target.as_os_str()));
         let node = NewNode { target, ..new_node(Kind::Symlink, mode, owner) };
-        let work = self.adapter().make(place(parent, name), node);
+        let work = self.adapter().make(thread(request), place(parent, name), node);
         self.dispatcher().answer(Operation::Create, reply, work);
     }
 
-    fn link(&self, _: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let work = self.adapter().link(Ino(ino.0), place(parent, name));
+    fn link(
+        &self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
+    ) {
+        let work = self.adapter().link(thread(request), Ino(ino.0), place(parent, name));
         self.dispatcher().answer(Operation::Create, reply, work);
     }
 
@@ -176,11 +179,11 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32,
+        &self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
         // Only a read that goes straight to its caller says who that is.
-        let read = Read { thread: thread(request), offset, length, is_direct: owner.is_some() };
+        let read = Read { offset, length, is_direct: owner.is_some() };
         let work = self.adapter().read(Handle(handle.0), read);
         self.dispatcher().answer(Operation::Read, reply, work);
     }
@@ -197,10 +200,10 @@ impl Filesystem for Requests {
     }
 
     fn fallocate(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let work = self.adapter().allocate(Handle(handle.0), offset, length, mode);
+        let work = self.adapter().allocate(thread(request), Handle(handle.0), offset, length, mode);
         self.dispatcher().answer(Operation::Write, reply, work);
     }
 

@@ -6,7 +6,11 @@ use std::{fs, process};
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+/// A look at a system call blocks while its process is in `exec`, which may be waiting for us.
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Dealing with an answer costs a thread some microseconds.
 const PROCESSOR_TIME_ENOUGH: Duration = Duration::from_millis(10);
 
@@ -19,6 +23,11 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 /// The id that comes with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub(crate) u32);
+
+pub(crate) struct SystemCall {
+    pub(crate) number: libc::c_long,
+    third_argument: usize,
+}
 
 /// Successive looks at a thread that has been answered.
 #[derive(Clone, Copy)]
@@ -39,7 +48,7 @@ impl Thread {
     }
 
     /// Whether the methods below can tell anything.
-    pub(crate) fn is_visible(self) -> bool {
+    fn is_visible(self) -> bool {
         !self.is_anonymous() && *IS_PROC_OURS
     }
 
@@ -56,16 +65,33 @@ impl Thread {
         self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
     }
 
-    /// The system call that it waits in. This blocks while its process is in `exec`.
-    pub(crate) fn system_call(self) -> Option<libc::c_long> {
-        for _ in 0..2_000 {
-            match self.read("syscall")?.split_whitespace().next()? {
-                // It has sent its request, and not yet gone to sleep.
-                "running" => std::thread::sleep(Duration::from_millis(1)),
-                number => return number.parse().ok(),
+    /// The system call that it waits in.
+    pub(crate) async fn system_call(self) -> Option<SystemCall> {
+        let look = move || {
+            for _ in 0..LOOK_PATIENCE.as_millis() {
+                let line = self.read("syscall")?;
+                let mut fields = line.split_whitespace();
+                match fields.next()? {
+                    // It has sent its request, and not yet gone to sleep.
+                    "running" => std::thread::sleep(Duration::from_millis(1)),
+                    number => {
+                        let third = fields.nth(2)?.trim_start_matches("0x");
+                        let third_argument = usize::from_str_radix(third, 16).ok()?;
+                        return Some(SystemCall { number: number.parse().ok()?, third_argument });
+                    }
+                }
             }
-        }
-        None
+            None
+        };
+        timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()?
+    }
+
+    /// How many buffers it has passed, if it is in `writev` or its like.
+    pub(crate) async fn buffers_being_written(self) -> Option<usize> {
+        let SystemCall { number, third_argument } = self.system_call().await?;
+        let is_vectored =
+            [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2].contains(&number);
+        is_vectored.then_some(third_argument)
     }
 
     fn read(self, name: &str) -> Option<String> {
@@ -80,20 +106,10 @@ impl Vigil {
         Self { thread, processor_time: None }
     }
 
-    /// Whether it has had a processor since the answer woke it.
+    /// Whether it has dealt with the answer. On the way it may wait for memory, but never sleeps lightly.
     pub(crate) fn has_run(&mut self) -> bool {
-        self.has_left(&['R'])
-    }
-
-    /// Whether it has also got past any wait for a page. It may as well be waiting for a lock whose
-    /// holder waits for us, so the wait for this needs a bound.
-    pub(crate) fn has_read(&mut self) -> bool {
-        self.has_left(&['R', 'D'])
-    }
-
-    fn has_left(&mut self, states: &[char]) -> bool {
         let Some(state) = self.thread.state() else { return self.thread.is_gone() };
-        !states.contains(&state)
+        !['R', 'D'].contains(&state)
             || self.thread.processor_time().is_some_and(|used| {
                 used >= *self.processor_time.get_or_insert(used) + PROCESSOR_TIME_ENOUGH
             })

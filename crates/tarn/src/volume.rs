@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
-use tarn_fs::{KernelCache, Setup};
+use tarn_fs::{NoKernelCache, Setup};
 use tarn_host::HostRef;
 use tarn_s3::{S3Backend, VolumeUrl};
 use tarn_store::Store;
@@ -62,7 +62,6 @@ impl Volume {
     pub(crate) async fn setup(
         self,
         NetworkArgs { listen, advertise }: &NetworkArgs,
-        kernel: Arc<dyn KernelCache>,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
         let bound = TlsNetwork::bind(self.url, *listen, advertise.clone(), &self.endpoint).await;
@@ -76,7 +75,7 @@ impl Volume {
             store: self.store,
             may_store: true,
             network: Arc::new(network),
-            kernel,
+            kernel: Arc::new(NoKernelCache),
             cache,
         })
     }

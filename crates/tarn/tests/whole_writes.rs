@@ -1,8 +1,8 @@
 //! A close by another thread commits every `write()` that had returned, and no part of any other.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::io::{IoSlice, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -66,6 +66,31 @@ fn race_closes([here, elsewhere]: [Mount; 2], bytes: &[u8], repeats: usize, call
             assert!(committed >= owed, "{committed} bytes were committed, of {owed} written");
         }
     });
+}
+
+/// Through a descriptor that can also read, the kernel does not say where such a call ends.
+#[test]
+fn a_synchronous_call_is_committed_in_one_piece() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let mut options = File::options();
+    options.read(true).write(true).create(true).custom_flags(libc::O_DSYNC);
+    let (mut file, bytes) = (options.open(here.join("file")).unwrap(), vec![7; 3 << 20]);
+    let committed = || fs::metadata(elsewhere.join("file")).unwrap().len();
+    let (mut ends, mut seen) = (vec![0], Vec::new());
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for (buffers, length) in [(1, 3 << 20), (1_000, 10), (200, 4_100)].repeat(10) {
+                let written = file.write_vectored(&vec![IoSlice::new(&bytes[..length]); buffers]);
+                ends.push(ends[ends.len() - 1] + written.unwrap() as u64);
+                assert_eq!(Some(&committed()), ends.last());
+            }
+        });
+        while !writer.is_finished() {
+            seen.push(committed());
+        }
+    });
+    assert!(seen.iter().all(|size| ends.contains(size)), "a call was split");
 }
 
 /// The call's buffer is a mapping of a file on a paused mount, and only its first page is there.

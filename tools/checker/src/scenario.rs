@@ -90,8 +90,7 @@ const VARIED: Scenario = Scenario {
     ],
     ..USUAL
 };
-const MIXED_FLAGS: &[&str] =
-    &["--async-close", "--rejoin", "--async-close --rejoin", "--no-kernel-cache --frugal"];
+const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
 
 pub(crate) const SCENARIOS: &[Scenario] = &[
     Scenario {

@@ -19,7 +19,6 @@ impl Adapter {
         lock_owner: u64,
     ) -> Result<()> {
         let file = self.file(handle)?;
-        self.note_pages_dropped(&file);
         let proof = Proof::Thread(thread);
         let committed = match file.access.writes {
             true => self.committing(&file, proof, self.filesystem.commit(handle)).await,
@@ -33,9 +32,8 @@ impl Adapter {
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.file(handle)?;
         drop(file.write_calls.while_locked().await);
-        let outcome = self.filesystem.sync(handle).await;
-        self.cache.changed_here(file.ino);
-        outcome
+        self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino));
+        self.filesystem.sync(handle).await
     }
 
     /// Stores through a mapping arrive after the last close, so this commits too.
@@ -71,16 +69,6 @@ impl Adapter {
         commit: impl Future<Output = T>,
     ) -> T {
         let _turn = file.write_calls.between_calls(proof, self.own_calls.lock(file.ino)).await;
-        let outcome = commit.await;
-        self.cache.changed_here(file.ino);
-        outcome
-    }
-
-    /// The caller drops the pages some time after our reply to its open. Only a later request
-    /// shows that it has, and until then other opens must not trust them.
-    fn note_pages_dropped(&self, file: &OpenFile) {
-        if let Some(version) = file.dropped_pages_at.lock().take() {
-            self.nodes.pages_dropped(file.ino, version);
-        }
+        commit.await
     }
 }

@@ -45,11 +45,7 @@ impl Adapter {
             },
         }
         // The new holder must see what the last one wrote, even through a mapping.
-        let stat = self.filesystem.stat(file.ino).await?;
-        if !self.nodes.pages_are_current(&stat) {
-            self.catch_up(&stat).await;
-        }
-        Ok(())
+        self.catch_up(file.ino).await.map(drop)
     }
 
     pub(crate) fn interrupt(&self, id: u64) {

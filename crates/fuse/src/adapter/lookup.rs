@@ -4,44 +4,39 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 
 use super::Adapter;
-use crate::cache::Answer;
 use crate::double_vision::Verdict;
+use crate::nodes::Mark;
 use crate::place::Place;
 use crate::threads::Thread;
 
 impl Adapter {
-    pub(crate) async fn lookup(
-        &'static self,
-        thread: Thread,
-        place: Place,
-    ) -> Result<(Place, Answer)> {
+    pub(crate) async fn lookup(&'static self, thread: Thread, place: Place) -> Result<Stat> {
         let _holding = self.notifier.holding(place.directory);
-        let answer = match self.own_calls.file_of(thread) {
-            Some(ino) => self.look_up_own_file(ino).await?,
-            None => self.look_up_name(thread, &place).await?,
-        };
-        Ok((place, answer))
+        match self.own_calls.inode_of(thread) {
+            Some(ino) => self.look_up_own_file(ino).await,
+            None => self.look_up_name(thread, &place).await,
+        }
     }
 
     pub(crate) fn forget(&self, ino: Ino, lookups: u64) {
-        self.cache.evict(ino, lookups, || self.moves.forget(ino));
+        self.nodes.forget(ino, lookups, || self.moves.forget(ino));
     }
 
-    async fn look_up_name(&'static self, thread: Thread, place: &Place) -> Result<Answer> {
-        let ticket = self.cache.ticket(thread);
+    async fn look_up_name(&'static self, thread: Thread, place: &Place) -> Result<Stat> {
+        let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, place.clone(), found);
         let stat = self.find(place).await.inspect_err(|_| note(None))?;
         let stale = self.stale_names(thread, place, &stat).await;
         match self.sightings.judge(thread, place.directory, &stat, &stale).await {
             Verdict::Answer => {
                 note(Some(stat.ino));
-                let pages = self.nodes.introduce(&stat);
+                self.introduce(&stat, mark);
                 self.moves.name(place, &stat).await;
-                Ok(self.prepare_answer(stat, pages, ticket).await)
+                Ok(stat)
             }
             Verdict::Disguise(ino) => {
                 note(None);
-                Ok(Answer::uncacheable(Stat { ino, ..stat }))
+                Ok(Stat { ino, ..stat })
             }
             Verdict::Refuse => {
                 // The call starts again only once, so this must not wait for that second attempt.
@@ -51,12 +46,18 @@ impl Adapter {
         }
     }
 
-    async fn look_up_own_file(&self, ino: Ino) -> Result<Answer> {
+    async fn look_up_own_file(&self, ino: Ino) -> Result<Stat> {
+        let mark = self.nodes.mark();
         let stat = self.filesystem.stat(ino).await?;
-        // Taking new attributes could make our thread wait for the file's pages.
-        let _ = self.notifier.drop_attributes(ino);
-        self.nodes.mention(ino);
-        Ok(Answer::uncacheable(stat))
+        self.introduce(&stat, mark);
+        Ok(stat)
+    }
+
+    fn introduce(&self, stat: &Stat, mark: Mark) {
+        if self.nodes.introduce(stat, mark) {
+            // The other reply's caller has been let through, and must not meet older attributes.
+            self.notifier.void_replies(stat.ino);
+        }
     }
 
     /// The names under which `thread` may be holding what it has `found`, other than its links.

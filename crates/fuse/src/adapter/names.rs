@@ -3,34 +3,39 @@
 use tarn_format::Ino;
 use tarn_fs::{NewNode, RenameMode, Result, Stat};
 
-use super::Adapter;
-use crate::cache::Cache;
+use super::{Adapter, Decreed};
 use crate::notifier::Holding;
 use crate::place::Place;
 use crate::threads::Thread;
 
-/// A change to a directory's names, from when it begins until just before its reply.
-#[must_use]
-pub(super) struct Changing<'a> {
-    cache: &'a Cache,
-    directory: Ino,
-    _holding: Holding<'a>,
-}
-
 impl Adapter {
-    pub(crate) async fn make(&self, place: Place, node: NewNode) -> Result<Stat> {
+    pub(crate) async fn make(
+        &self,
+        thread: Thread,
+        place: Place,
+        node: NewNode,
+    ) -> Result<Decreed<Stat>> {
         let _changing = self.changing(place.directory);
-        let stat = self.filesystem.make(place.directory, &place.name, &node).await?;
-        self.nodes.introduce(&stat);
+        let made = self.filesystem.make(place.directory, &place.name, &node).await?;
+        let decree = self.begin_naming(thread, place.directory, &made);
+        let stat = self.filesystem.stat(made.ino).await.unwrap_or(made);
+        self.nodes.tell_by(&decree, &stat);
         self.moves.name(&place, &stat).await;
-        Ok(stat)
+        Ok(Decreed(stat, decree))
     }
 
-    pub(crate) async fn link(&self, ino: Ino, place: Place) -> Result<Stat> {
+    pub(crate) async fn link(
+        &self,
+        thread: Thread,
+        ino: Ino,
+        place: Place,
+    ) -> Result<Decreed<Stat>> {
         let _changing = self.changing(place.directory);
+        let decree = self.nodes.copy(ino, |copy| copy.begin_decree(thread, ino));
         let stat = self.filesystem.link(ino, place.directory, &place.name).await?;
-        self.catch_up_if(self.nodes.introduce(&stat), &stat).await;
-        Ok(stat)
+        self.nodes.introduce(&stat, self.nodes.mark());
+        self.nodes.tell_by(&decree, &stat);
+        Ok(Decreed(stat, decree))
     }
 
     pub(crate) async fn unlink(&self, place: Place) -> Result<()> {
@@ -54,25 +59,18 @@ impl Adapter {
     ) -> Result<()> {
         let locked = self.sightings.note_rename(thread, [&from, &to]);
         let _changing = [&from, &to].map(|place| self.changing(place.directory));
-        let _moving = self.cache.moving(&from, &to);
         let [source, target] = [&from, &to].map(|place| (place.directory, &*place.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         self.filesystem.rename(source, target, mode, |ino| locked.contains(&Some(ino))).await?;
-        locked.into_iter().flatten().for_each(|ino| self.cache.changed_here(ino));
-        self.sightings.note_renamed(&from, &to, mode);
+        [&from, &to].into_iter().for_each(|place| self.sightings.note_removed(place));
         self.moves.renamed(from, to, mode);
         Ok(())
     }
 
     /// Notes a request whose caller has `directory`'s lock to itself.
-    pub(super) fn changing(&self, directory: Ino) -> Changing<'_> {
+    pub(super) fn changing(&self, directory: Ino) -> Holding<'_> {
         self.sightings.note_change_in(directory);
-        Changing { cache: &self.cache, directory, _holding: self.notifier.holding(directory) }
-    }
-}
-
-impl Drop for Changing<'_> {
-    fn drop(&mut self) {
-        self.cache.changed_here(self.directory);
+        self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
+        self.notifier.holding(directory)
     }
 }

@@ -3,20 +3,24 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::FopenFlags;
 use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Handle, NewNode, OpenMode, Result, Stat};
 
-use super::Adapter;
 use super::lock_owners::LastLocker;
+use super::{Adapter, Decreed};
+use crate::bypass::Bypass;
 use crate::nodes::Access;
 use crate::own_calls::FileLock;
 use crate::place::Place;
 use crate::threads::Thread;
 use crate::write_calls::{Proof, WriteCalls};
+
+/// Among the flags of an open by `execve`.
+const EXECUTES: i32 = 0x20;
 
 /// What an OPEN or a CREATE asks for.
 #[derive(Clone, Copy)]
@@ -33,9 +37,9 @@ pub(super) struct OpenFile {
     /// Who has locked through this handle, and whether with `flock`.
     pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
     pub(super) access: Access,
-    /// The version whose arrival made this open drop the kernel's pages.
-    pub(super) dropped_pages_at: Mutex<Option<u64>>,
+    pub(super) has_written: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,
+    pub(super) bypass: Arc<Bypass>,
 }
 
 /// The answer to an open.
@@ -48,16 +52,23 @@ pub(crate) struct Opened {
 impl Adapter {
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
         let (handle, stat) = self.open_handle(ino, open, self.own_calls.lock(ino)).await?;
-        self.register(handle, stat, open)
+        self.register(handle, stat, open).await
     }
 
-    pub(crate) async fn create(&self, place: Place, node: NewNode, open: Open) -> Result<Opened> {
+    pub(crate) async fn create(
+        &self,
+        place: Place,
+        node: NewNode,
+        open: Open,
+    ) -> Result<Decreed<Opened>> {
         let _changing = self.changing(place.directory);
-        let (ino, open) = self.make_or_find(&place, &node, open).await?;
+        let (found, open) = self.make_or_find(&place, &node, open).await?;
+        let decree = self.begin_naming(open.thread, place.directory, &found);
         // A call of our own could need the directory's lock, which this caller holds.
-        let (handle, stat) = self.open_handle(ino, open, ready(None)).await?;
-        self.catch_up_if(self.nodes.introduce(&stat), &stat).await;
-        self.register(handle, stat, open)
+        let opened = self.open_handle(found.ino, open, ready(None)).await;
+        let (handle, stat) = opened.inspect_err(|_| self.forget(found.ino, 1))?;
+        self.nodes.tell_by(&decree, &stat);
+        Ok(Decreed(self.register(handle, stat, open).await?, decree))
     }
 
     pub(super) fn file(&self, handle: Handle) -> Result<Arc<OpenFile>> {
@@ -70,11 +81,11 @@ impl Adapter {
         Place { directory, name }: &Place,
         node: &NewNode,
         open: Open,
-    ) -> Result<(Ino, Open)> {
+    ) -> Result<(Stat, Open)> {
         loop {
             match self.filesystem.make(*directory, name, node).await {
                 Ok(made) => {
-                    return Ok((made.ino, Open { flags: open.flags & !libc::O_TRUNC, ..open }));
+                    return Ok((made, Open { flags: open.flags & !libc::O_TRUNC, ..open }));
                 }
                 Err(Errno(libc::EEXIST)) if open.flags & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -83,7 +94,7 @@ impl Adapter {
             // on what it thinks it created, so in doubt ESTALE makes it start again.
             match self.filesystem.lookup(*directory, name).await {
                 Ok(found) if open.is_surely_allowed(&found.attributes, node.uid) => {
-                    return Ok((found.ino, open));
+                    return Ok((found, open));
                 }
                 Ok(_) => return Err(Errno(libc::ESTALE)),
                 Err(Errno(libc::ENOENT)) => {}
@@ -102,37 +113,30 @@ impl Adapter {
         if !mode.truncate {
             return self.filesystem.open(ino, mode).await;
         }
-        if open.drop_privileges && self.nodes.is_set_id(ino) {
+        if open.drop_privileges {
             self.drop_privileges(ino).await?;
         }
         let write_calls = self.nodes.write_calls(ino);
         let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
-        self.filesystem.open(ino, mode).await
+        let opened = self.filesystem.open(ino, mode).await?;
+        self.nodes.copy(ino, |copy| copy.resize(|_| 0));
+        Ok(opened)
     }
 
-    fn register(&self, handle: Handle, stat: Stat, open: Open) -> Result<Opened> {
-        let wanted = Access {
-            reads: open.reads(),
-            writes: open.writes(),
-            // The cache would put appended bytes where the kernel wrongly thinks the file ends.
-            is_direct: open.flags & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND,
-        };
-        let (access, write_calls) = self.nodes.open(&stat, wanted, self.cache.serves(open.thread));
-        let keep_pages = self.nodes.pages_are_current(&stat);
-        let file = OpenFile {
-            ino: stat.ino,
-            lock_owners: Mutex::default(),
-            access,
-            dropped_pages_at: Mutex::new((!keep_pages).then_some(stat.attributes.version)),
-            write_calls,
-        };
+    async fn register(&self, handle: Handle, stat: Stat, open: Open) -> Result<Opened> {
+        let is_direct = open.appends() || open.can_call_read() && self.can_map_direct_handles;
+        let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
+        let (write_calls, bypass) = self.nodes.open(stat.ino, access);
+        let (lock_owners, has_written) = Default::default();
+        let file =
+            OpenFile { ino: stat.ino, lock_owners, access, has_written, write_calls, bypass };
         self.files.lock().insert(handle, Arc::new(file));
         if self.is_stopping.load(Ordering::Relaxed) {
             return Err(Errno(libc::ENOTCONN));
         }
-        let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keep_pages);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, access.is_direct);
+        self.drop_old_pages(&stat).await;
+        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         Ok(Opened { handle, flags, stat })
     }
 }
@@ -140,6 +144,18 @@ impl Adapter {
 impl Open {
     fn reads(self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    /// A `read` from the kernel's pages is not safe from a change of size: it can return the zeros
+    /// that fill the last one. Programs that are being run keep their pages, and are only mapped.
+    fn can_call_read(self) -> bool {
+        self.reads() && self.flags & EXECUTES == 0
+    }
+
+    /// The kernel would put the bytes in the page where it wrongly thinks that the file ends. A
+    /// synchronous write must go that way all the same, to be followed by its FSYNC.
+    fn appends(self) -> bool {
+        self.flags & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND
     }
 
     fn writes(self) -> bool {

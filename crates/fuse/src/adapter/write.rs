@@ -1,12 +1,20 @@
 //! Changing a file's bytes.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use fuser::{FallocateFlags, WriteFlags};
+use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position, Result};
 
-use super::Adapter;
+use super::{Adapter, OpenFile};
 use crate::threads::Thread;
 use crate::write_calls::Piece;
+
+/// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB.
+const PIECE_PAGES_MAX: usize = 256;
+/// The least that a page can be.
+const PAGE_BYTES: usize = 4096;
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -19,35 +27,49 @@ pub(crate) struct Write {
 }
 
 impl Adapter {
-    /// Returns how much was written, which is all of it.
+    /// Returns how much was written.
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
-        let Write { thread, offset, data, flags, open_flags } = write;
-        let (file, length) = (self.file(handle)?, data.len() as u32);
-        let _holding = self.notifier.holding(file.ino);
+        let Write { thread, offset, mut data, flags, open_flags } = write;
+        let file = self.file(handle)?;
+        let ino = file.ino;
+        let _holding = self.notifier.holding(ino);
         let make_room = self.filesystem.commit_if_crowded(handle);
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             // Pages of a shared mapping, which belong to no call.
             file.write_calls.if_idle(make_room).await?;
-            return self
-                .filesystem
-                .write(handle, Position::At(offset), data)
-                .await
-                .map(|()| length);
+            let length = data.len() as u32;
+            let (data, _turn) = file.bypass.correct(offset, data).await;
+            self.filesystem.write(handle, Position::At(offset), data).await?;
+            return Ok(length);
         }
-        let end = offset + u64::from(length);
+        if !file.access.is_direct {
+            self.nodes.note_pages_made(ino);
+        }
+        // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
+        let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;
+        if needs_sync {
+            data.truncate(ending_the_call(thread, data.len()).await);
+        }
+        let (length, end) = (data.len() as u32, offset + data.len() as u64);
         let turn =
             file.write_calls.admit(Piece { thread, handle, start: offset, end }, make_room).await?;
-        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) && self.nodes.is_set_id(file.ino) {
-            self.drop_privileges(file.ino).await?;
+        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+            self.drop_privileges(ino).await?;
         }
-        // The kernel's idea of the end is only as new as its last look.
-        let appends = open_flags & libc::O_APPEND != 0;
-        let position = if appends { Position::End } else { Position::At(offset) };
-        self.filesystem.write(handle, position, data).await?;
-        self.nodes.sizes(file.ino, |sizes| sizes.note_written_to(end));
+        if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
+            self.drop_capabilities(ino).await?;
+        }
+        if open_flags & libc::O_APPEND != 0 {
+            // The kernel's idea of the end is only as new as its last look.
+            self.filesystem.write(handle, Position::End, data).await?;
+        } else if file.access.is_direct {
+            self.write_around_pages(&file, handle, offset, data).await?;
+        } else {
+            self.filesystem.write(handle, Position::At(offset), data).await?;
+        }
+        self.note_written_to(thread, ino, end);
         drop(turn);
-        // `RWF_DSYNC`, which the kernel honours only for writes through its cache.
-        if file.access.is_direct && open_flags & libc::O_DSYNC != 0 {
+        if needs_sync {
             self.sync(handle).await?;
         }
         Ok(length)
@@ -55,6 +77,7 @@ impl Adapter {
 
     pub(crate) async fn allocate(
         &self,
+        thread: Thread,
         handle: Handle,
         offset: u64,
         length: u64,
@@ -72,9 +95,51 @@ impl Adapter {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.filesystem.grow(handle, offset + length).await?;
-            self.nodes.sizes(file.ino, |sizes| sizes.note_written_to(offset + length));
+            self.note_written_to(thread, file.ino, offset + length);
         }
-        self.cache.changed_here(file.ino);
         Ok(())
+    }
+
+    async fn write_around_pages(
+        &self,
+        file: &OpenFile,
+        handle: Handle,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        let bytes = offset..offset + data.len() as u64;
+        let turn = file.bypass.begin(offset, data.clone()).await;
+        let outcome = self.filesystem.write(handle, Position::At(offset), data).await;
+        drop(turn);
+        if self.nodes.may_be_mapped(file.ino) {
+            self.notifier.drop_pages_at_once(file.ino, bytes).await;
+        }
+        file.bypass.end().await;
+        outcome
+    }
+
+    /// The caller holds the file's lock, and the kernel raises its size to cover what was written.
+    fn note_written_to(&self, thread: Thread, ino: Ino, end: u64) {
+        self.nodes.copy(ino, |copy| {
+            copy.note_request(thread);
+            copy.note_lock_taken(ino);
+            copy.resize(|size| size.max(end));
+        });
+    }
+}
+
+/// How much to write of a direct piece that must be stored at once. If its call may have more, a
+/// crash could tear that call, so a short count ends it here.
+async fn ending_the_call(thread: Thread, length: usize) -> usize {
+    if length < PIECE_PAGES_MAX {
+        return length;
+    }
+    // Each of the call's buffers may begin and end in the middle of a page.
+    let buffers = thread.buffers_being_written().await.unwrap_or(1);
+    let whole_pages = PIECE_PAGES_MAX.saturating_sub(buffers.saturating_mul(2));
+    match length {
+        _ if length <= whole_pages * PAGE_BYTES => length,
+        ..=PAGE_BYTES => length - 1,
+        _ => (length - 1).min(whole_pages.max(1) * PAGE_BYTES) / PAGE_BYTES * PAGE_BYTES,
     }
 }

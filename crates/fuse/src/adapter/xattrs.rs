@@ -25,16 +25,23 @@ impl Adapter {
         mode: XattrMode,
     ) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await?;
-        self.cache.changed_here(ino);
-        Ok(())
+        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await
     }
 
     pub(crate) async fn remove_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<()> {
         let _holding = self.notifier.holding(ino);
-        self.filesystem.remove_xattr(ino, supported(&name)?).await?;
-        self.cache.changed_here(ino);
-        Ok(())
+        self.filesystem.remove_xattr(ino, supported(&name)?).await
+    }
+
+    /// A program that is written to loses its capabilities. The kernel sees to that itself, except
+    /// for a direct write.
+    pub(super) async fn drop_capabilities(&self, ino: Ino) -> Result<()> {
+        const NAME: &[u8] = b"security.capability";
+        let dropped = async {
+            self.filesystem.get_xattr(ino, NAME).await?;
+            self.filesystem.remove_xattr(ino, NAME).await
+        };
+        dropped.await.or_else(|error| if error.0 == libc::ENODATA { Ok(()) } else { Err(error) })
     }
 }
 

@@ -1,7 +1,7 @@
-//! The sightings that any rename may be holding: those of anonymous threads, and cached names.
+//! The sightings that any rename may be holding: those of anonymous threads.
 //!
 //! A rename holds its directories' locks from before its first lookup until it ends. So a sighting
-//! can be forgotten once it is out of the kernel's cache, and the lock has changed hands since.
+//! can be forgotten once the lock has changed hands since.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use tarn_format::Ino;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::cache::Cache;
 use crate::notifier::Notifier;
 use crate::place::Place;
 
@@ -24,7 +23,6 @@ const PATIENCE: Duration = Duration::from_millis(200);
 pub(super) struct Common {
     table: Mutex<Table>,
     notifier: Arc<Notifier>,
-    cache: Cache,
     has_sightings: Notify,
     has_forgotten: Notify,
 }
@@ -44,9 +42,9 @@ struct Table {
 type Sighting = (Place, Ino);
 
 impl Common {
-    pub(super) fn new(notifier: Arc<Notifier>, cache: Cache) -> Self {
+    pub(super) fn new(notifier: Arc<Notifier>) -> Self {
         let (has_sightings, has_forgotten) = Default::default();
-        Self { table: Mutex::default(), notifier, cache, has_sightings, has_forgotten }
+        Self { table: Mutex::default(), notifier, has_sightings, has_forgotten }
     }
 
     pub(super) fn note(&self, place: Place, ino: Ino) {
@@ -57,34 +55,30 @@ impl Common {
         table.insert((place, ino));
     }
 
-    /// With the number of each sighting.
-    pub(super) fn places_of(&self, ino: Ino) -> Vec<(Place, u64)> {
+    pub(super) fn places_of(&self, ino: Ino) -> Vec<Place> {
         let table = self.table.lock();
         let from = table.by_inode.range((ino, Place::first_in(Ino(0)))..);
-        let places = from.take_while(|(found, _)| *found == ino).map(|(_, place)| place);
-        places.map(|place| (place.clone(), table.by_place[&(place.clone(), ino)])).collect()
+        from.take_while(|(found, _)| *found == ino).map(|(_, place)| place.clone()).collect()
     }
 
-    pub(super) fn number_of(&self, place: &Place, ino: Ino) -> Option<u64> {
-        self.table.lock().by_place.get(&(place.clone(), ino)).copied()
+    pub(super) fn has(&self, place: &Place, ino: Ino) -> bool {
+        self.table.lock().by_place.contains_key(&(place.clone(), ino))
     }
 
     /// What was found at `place`, if that was always the same, for the rename that has its lock.
     /// Otherwise its next attempt starts with a clean slate.
     pub(super) fn take_only_one_at(&self, place: &Place) -> Option<Ino> {
         let found = self.table.lock().found_at(place);
-        if found.len() > 1 && !self.cache.may_have(place) {
+        if found.len() > 1 {
             self.vacate(place);
         }
         found.first().copied().filter(|_| found.len() == 1)
     }
 
     /// Notes that a request which has `place`'s directory to itself has changed what is there.
-    pub(super) fn vacate(&self, place: &Place) -> Vec<Ino> {
+    pub(super) fn vacate(&self, place: &Place) {
         let mut table = self.table.lock();
-        let found = table.found_at(place);
-        found.iter().for_each(|ino| table.remove(&(place.clone(), *ino)));
-        found
+        table.found_at(place).into_iter().for_each(|ino| table.remove(&(place.clone(), ino)));
     }
 
     /// Notes a request whose caller has `directory`'s lock to itself.
@@ -106,7 +100,6 @@ impl Common {
         {
             drop(table);
             let directory = place.directory;
-            self.cache.changed_here(directory);
             tokio::spawn(async move {
                 self.notifier.outlast_holders(directory).await;
                 self.table.lock().retiring.remove(&sighting);
@@ -115,7 +108,7 @@ impl Common {
         }
     }
 
-    pub(super) fn is_retiring_in(&self, directory: Ino) -> bool {
+    fn is_retiring_in(&self, directory: Ino) -> bool {
         self.table.lock().retiring.iter().any(|(place, _)| place.directory == directory)
     }
 
@@ -139,7 +132,7 @@ impl Common {
             let directories: BTreeSet<_> =
                 self.table.lock().by_place.keys().map(|(place, _)| place.directory).collect();
             for directory in directories {
-                let sightings = self.uncached_in(directory);
+                let sightings = self.sightings_in(directory);
                 if !sightings.is_empty() && self.table.lock().sweeping.insert(directory) {
                     tokio::spawn(async move {
                         self.notifier.outlast_holders(directory).await;
@@ -153,11 +146,10 @@ impl Common {
         }
     }
 
-    fn uncached_in(&self, directory: Ino) -> Vec<(Sighting, u64)> {
+    fn sightings_in(&self, directory: Ino) -> Vec<(Sighting, u64)> {
         let table = self.table.lock();
         let from = table.by_place.range((Place::first_in(directory), Ino(0))..);
         from.take_while(|((place, _), _)| place.directory == directory)
-            .filter(|((place, _), _)| !self.cache.may_have(place))
             .map(|(sighting, number)| (sighting.clone(), *number))
             .collect()
     }

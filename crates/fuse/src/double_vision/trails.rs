@@ -13,8 +13,6 @@ const PURGE_FLOOR: usize = 64;
 #[derive(Default)]
 pub(super) struct Trails {
     trails: HashMap<Thread, Trail>,
-    /// The last that each has met.
-    refusals: HashMap<Thread, Refusal>,
     left_by_last_purge: usize,
 }
 
@@ -24,14 +22,6 @@ struct Trail {
     previous: Option<(Place, Option<Ino>)>,
     /// The next lookup is not the second of a rename.
     is_interrupted: bool,
-}
-
-struct Refusal {
-    /// Where, until the call has started again. If the kernel was checking an old name, it hides
-    /// the error and asks again, so only another kind of request shows that.
-    directory: Option<Ino>,
-    /// The numbers of the common sightings that it was refused for.
-    sightings: Vec<u64>,
 }
 
 impl Trails {
@@ -55,32 +45,13 @@ impl Trails {
                 |trail| if trail.last.0 == place { trail.previous } else { Some(trail.last) },
             );
         self.trails.insert(thread, Trail { last: (place, found), previous, is_interrupted: false });
-        if self.refusals.get(&thread).is_some_and(|refusal| refusal.directory.is_some()) {
-            self.refusals.remove(&thread);
-        }
         if self.trails.len() >= PURGE_FLOOR.max(2 * self.left_by_last_purge) {
             self.trails.retain(|thread, _| !thread.is_gone());
-            self.refusals.retain(|thread, _| !thread.is_gone());
             self.left_by_last_purge = self.trails.len();
         }
     }
 
     pub(super) fn interrupt(&mut self, thread: Thread) {
         self.trails.entry(thread).and_modify(|trail| trail.is_interrupted = true);
-        self.refusals.entry(thread).and_modify(|refusal| refusal.directory = None);
-    }
-
-    pub(super) fn note_refusal(&mut self, thread: Thread, directory: Ino, sightings: Vec<u64>) {
-        self.refusals.insert(thread, Refusal { directory: Some(directory), sightings });
-    }
-
-    /// Whether the thread has started again since it was refused for a common sighting.
-    pub(super) fn has_restarted_since(&self, thread: Thread, sighting: u64) -> bool {
-        let refusal = self.refusals.get(&thread).filter(|refusal| refusal.directory.is_none());
-        refusal.is_some_and(|refusal| refusal.sightings.contains(&sighting))
-    }
-
-    pub(super) fn is_refusing_in(&self, directory: Ino) -> bool {
-        self.refusals.values().any(|refusal| refusal.directory == Some(directory))
     }
 }

@@ -10,17 +10,12 @@ use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{AttributeChanges, LockRequest, NewNode, RenameMode, SetTime, XattrMode};
 
 use crate::adapter::Locking;
-use crate::cache::Caller;
 use crate::convert;
 use crate::place::Place;
 use crate::threads::Thread;
 
 pub(super) fn thread(request: &Request) -> Thread {
     Thread(request.pid())
-}
-
-pub(super) fn caller(request: &Request) -> Caller {
-    Caller { request: request.request_id().0, thread: thread(request) }
 }
 
 pub(super) fn bytes(name: &OsStr) -> Vec<u8> {

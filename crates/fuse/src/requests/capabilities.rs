@@ -4,9 +4,7 @@ use std::io;
 
 use fuser::{InitFlags, KernelConfig};
 
-use crate::nodes::Nodes;
-
-/// Without these the kernel would keep locks to itself, or stale pages, or publish a truncation.
+/// Without these the kernel would keep locks to itself, read its pages unasked, or publish a truncation.
 const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
@@ -20,13 +18,10 @@ const PIECE_BYTES_MAX: u32 = 1 << 20;
 /// Read-ahead and releases share this allowance, and a cold read holds its place for a whole GET.
 const BACKGROUND_REQUESTS_MAX: u16 = 256;
 
-pub(super) fn negotiate(config: &mut KernelConfig, nodes: &Nodes) -> io::Result<()> {
+pub(super) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     config
         .add_capabilities(REQUIRED | WANTED & config.capabilities())
         .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
-    if config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
-        nodes.allow_bypassing();
-    }
     // It would send the pieces of one `O_DIRECT` write side by side, and after it has returned.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(PIECE_BYTES_MAX).expect("within fuser's limits");

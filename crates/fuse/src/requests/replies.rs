@@ -1,4 +1,4 @@
-//! How each result becomes a reply. Only those that go through [`crate::cache`] may be cached.
+//! How each result becomes a reply. The kernel may repeat none of them.
 
 use std::time::Duration;
 
@@ -7,11 +7,12 @@ use fuser::*;
 use tarn_format::{FileLock, Totals};
 use tarn_fs::{Handle, Stat};
 
-use crate::adapter::{Adapter, Opened};
-use crate::cache::{Answer, Caller};
+use crate::adapter::{Decreed, Opened};
 use crate::convert::file_attr;
-use crate::place::Place;
 
+/// How long the kernel may keep a name or attributes. It would count any longer life from when the
+/// caller next runs, which may be after this mount has lost its leases.
+const LIFE: Duration = Duration::ZERO;
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES_MAX: u32 = 255;
 /// A store has no size, but programs ask whether there is room.
@@ -29,30 +30,11 @@ pub(super) struct Xattr {
     pub(super) room: u32,
 }
 
-/// A reply that the kernel may be allowed to repeat.
-pub(super) struct Cacheable<R> {
-    pub(super) reply: R,
-    pub(super) caller: Caller,
-    pub(super) adapter: &'static Adapter,
-}
-
-impl Reply<Answer> for Cacheable<ReplyAttr> {
-    fn send(self, outcome: tarn_fs::Result<Answer>) {
+impl<T, R: Reply<T>> Reply<Decreed<T>> for R {
+    fn send(self, outcome: tarn_fs::Result<Decreed<T>>) {
         match outcome {
-            Ok(answer) => self.adapter.cache.give_attributes(self.caller, self.reply, answer),
-            Err(error) => self.reply.send(Err(error)),
-        }
-    }
-}
-
-impl Reply<(Place, Answer)> for Cacheable<ReplyEntry> {
-    fn send(self, outcome: tarn_fs::Result<(Place, Answer)>) {
-        let Self { reply, caller, adapter } = self;
-        match outcome {
-            Ok((place, answer)) => adapter.cache.give_entry(caller, reply, &place, answer, |ino| {
-                adapter.sightings.note_cached(place.clone(), ino);
-            }),
-            Err(error) => reply.send(Err(error)),
+            Ok(Decreed(answer, _unsent)) => self.send(Ok(answer)),
+            Err(error) => Reply::<T>::send(self, Err(error)),
         }
     }
 }
@@ -77,13 +59,13 @@ replies! {
     |reply: ReplyData, bytes: Bytes| reply.data(&bytes);
     |reply: ReplyWrite, length: u32| reply.written(length);
     |reply: ReplyLseek, offset: u64| reply.offset(offset);
-    |reply: ReplyAttr, stat: Stat| reply.attr(&Duration::ZERO, &file_attr(&stat));
-    |reply: ReplyEntry, stat: Stat| reply.entry(&Duration::ZERO, &file_attr(&stat), Generation(0));
+    |reply: ReplyAttr, stat: Stat| reply.attr(&LIFE, &file_attr(&stat));
+    |reply: ReplyEntry, stat: Stat| reply.entry(&LIFE, &file_attr(&stat), Generation(0));
     |reply: ReplyOpen, directory: Handle| reply.opened(FileHandle(directory.0), FopenFlags::empty());
     |reply: ReplyOpen, file: Opened| reply.opened(FileHandle(file.handle.0), file.flags);
     |reply: ReplyCreate, file: Opened| {
         let (attr, handle) = (file_attr(&file.stat), FileHandle(file.handle.0));
-        reply.created(&Duration::ZERO, &attr, Generation(0), handle, file.flags);
+        reply.created(&LIFE, &attr, Generation(0), handle, file.flags);
     };
     |reply: ReplyLock, conflict: Option<FileLock>| match conflict {
         Some(FileLock { first, last, exclusive, pid, .. }) => {

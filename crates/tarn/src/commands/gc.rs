@@ -1,9 +1,7 @@
 //! `tarn gc`
 
-use std::sync::Arc;
-
 use indicatif::HumanBytes;
-use tarn_fs::{Filesystem, NoKernelCache, Options};
+use tarn_fs::{Filesystem, Options};
 use tarn_s3::VolumeUrl;
 
 use crate::failure::Failure;
@@ -28,7 +26,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 
 /// Joins the volume as one more mount, so it is safe beside any others.
 async fn collect(Args { url, network }: &Args) -> Result<(), Failure> {
-    let setup = Volume::at(url)?.setup(network, Arc::new(NoKernelCache), None).await?;
+    let setup = Volume::at(url)?.setup(network, None).await?;
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let collected = filesystem.collect_garbage().await;
     let totals = filesystem.totals();

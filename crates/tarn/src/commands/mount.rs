@@ -61,9 +61,6 @@ pub(crate) struct Args {
     /// Pay for a third of the PUTs, and wait half as long again when closing many files in a row
     #[arg(long)]
     frugal: bool,
-    /// Have the kernel ask about every name and attribute: slower, and the reference for caching
-    #[arg(long, env = "TARN_NO_KERNEL_CACHE")]
-    no_kernel_cache: bool,
     /// After a lapse, write again as a new writer; files opened before it go on failing
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
@@ -165,18 +162,14 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     // A daemon should keep no directory busy.
     env::set_current_dir("/")?;
 
-    let options = MountOptions {
-        source: args.url.to_string(),
-        read_only: args.read_only,
-        kernel_cache: !args.no_kernel_cache,
-    };
+    let options = MountOptions { source: args.url.to_string(), read_only: args.read_only };
     let mount = Mount::attach(&directory, options).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
         )
     })?;
     let control = Control::listen(mount.entry())?;
-    let mut setup = volume.setup(&args.network, mount.kernel_cache(), disk_cache).await?;
+    let mut setup = volume.setup(&args.network, disk_cache).await?;
     if args.read_only {
         setup.may_store = setup.store.with_patience(PERMISSION_PATIENCE).may_write().await?;
     }

@@ -2,11 +2,10 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::sync::Arc;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
-use tarn_fs::{Census, Leases, MountState, Mounted, NoKernelCache, Sealed, Vitals};
+use tarn_fs::{Census, Leases, MountState, Mounted, Sealed, Vitals};
 use tarn_s3::VolumeUrl;
 
 use crate::control::Daemon;
@@ -50,7 +49,7 @@ async fn ask_store(url: &str) -> Result<Status, Failure> {
     let url: VolumeUrl = url.parse().map_err(Failure::new)?;
     // It only dials, so nobody need be able to reach it.
     let network = NetworkArgs::at(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-    let setup = Volume::at(&url)?.setup(&network, Arc::new(NoKernelCache), None).await?;
+    let setup = Volume::at(&url)?.setup(&network, None).await?;
     Ok(Status { url: url.to_string(), census: Census::take(&setup).await?, this_mount: None })
 }
 

@@ -1,17 +1,20 @@
-//! The kernel answers from its caches, and never with something that another mount has changed.
+//! The kernel never answers with something that another mount has changed.
 
+mod late_replies;
 mod pages;
 mod pauses;
 mod starvation;
 
+use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
-use tarn_testbed::{Mount, Testbed};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
+use tarn_testbed::{Mount, Testbed, succeed};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -37,21 +40,46 @@ fn amid(bustle: impl Fn() + Sync, check: impl FnOnce()) {
     });
 }
 
+/// Whatever it could repeat, it would also repeat on a machine that has been suspended.
 #[test]
-fn the_kernel_asks_every_time_only_if_told_to() {
-    const STATS: u64 = 20_000;
+fn the_kernel_asks_every_time() {
+    const CALLS: u64 = 2_000;
     let testbed = Testbed::with_volume(TARN);
-    let replies_to_stats = |mount: Mount| {
-        fs::create_dir_all(mount.join("a/b")).unwrap();
-        (0..STATS).for_each(|_| assert!(mount.join("a/b").is_dir()));
-        let io = fs::read_to_string(format!("/proc/{}/io", mount.pid())).unwrap();
-        mount.unmount();
-        io.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse::<u64>().ok()).unwrap()
+    let mount = testbed.mount();
+    mount.run("mkdir directory; echo text > file");
+    let [root, directory, file] =
+        [".", "directory", "file"].map(|name| File::open(mount.join(name)).unwrap());
+    let replies_to = |call: &dyn Fn()| {
+        let writes = || {
+            let io = fs::read_to_string(format!("/proc/{}/io", mount.pid())).unwrap();
+            io.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse::<u64>().ok()).unwrap()
+        };
+        let before = writes();
+        (0..CALLS).for_each(|_| call());
+        (writes() - before) / CALLS
     };
-    assert!(replies_to_stats(testbed.mount()) < STATS);
-    assert!(
-        replies_to_stats(testbed.mount_with(|mount| mount.arg("--no-kernel-cache"))) > 3 * STATS
-    );
+    assert!(replies_to(&|| assert!(directory.metadata().is_ok())) >= 1);
+    assert!(replies_to(&|| assert_eq!(file.read_at(&mut [0], 0).unwrap(), 1)) >= 1);
+    // Whether the root may be searched, and then the name.
+    let walk = || drop(openat(&root, "directory", OFlags::PATH, Mode::empty()).unwrap());
+    assert!(replies_to(&walk) >= 2);
+}
+
+/// Mounts with a library preloaded, which is built from the C file `name` beside this one.
+fn mount_with_shim<'a>(
+    testbed: &'a Testbed,
+    name: &str,
+    variables: &[(&str, &OsStr)],
+) -> Mount<'a> {
+    let source = format!("{}/tests/kernel_cache/{name}", env!("CARGO_MANIFEST_DIR"));
+    let shim = testbed.scratch().join("shim.so");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&shim));
+    testbed.mount_with(|mount| mount.env("LD_PRELOAD", &shim).envs(variables.iter().copied()))
+}
+
+fn set_mode(mount: &Mount, name: &str, mode: u32) {
+    fs::set_permissions(mount.join(name), Permissions::from_mode(mode)).unwrap();
+    File::open(mount.join(name)).unwrap().sync_all().unwrap();
 }
 
 #[test]
@@ -91,8 +119,7 @@ fn a_directory_follows_changes_on_its_own_mount() {
     let bustle = || _ = statx(&root, "", flags, StatxFlags::NLINK);
     let is_stale = |made: &u64| {
         fs::create_dir(mount.join(made.to_string())).unwrap();
-        // The kernel itself can show the old count for an instant: see docs/reliability.md.
-        (0..20).all(|_| links() < 2 + made)
+        (0..20).any(|_| links() < 2 + made)
     };
     amid(bustle, || amid(bustle, || assert_eq!((1..=20_000).filter(is_stale).count(), 0)));
 }
@@ -113,7 +140,7 @@ fn attributes_of_an_inode_that_the_kernel_is_just_learning_of() {
     }
 }
 
-/// The kernel's own rename carries a cached name along, which must still be withdrawn.
+/// The kernel's own rename carries its entry for a name along.
 #[test]
 fn names_follow_renames_on_both_mounts() {
     let testbed = Testbed::with_volume(TARN);
@@ -131,7 +158,7 @@ fn names_follow_renames_on_both_mounts() {
 
 /// Each mount's programs hold the directory's lock while they wait for the other's names.
 #[test]
-fn names_are_withdrawn_from_a_busy_directory() {
+fn names_leave_a_busy_directory() {
     let testbed = Testbed::with_volume(TARN);
     let mounts = [testbed.mount(), testbed.mount()];
     thread::scope(|scope| {

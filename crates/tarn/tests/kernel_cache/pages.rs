@@ -1,15 +1,14 @@
-//! Cached pages follow the file's version, even when its size and time stay as they were.
+//! Reads and mappings follow the file's version, even when its size and time stay as they were.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::ptr;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-use rustix::param::page_size;
 use tarn_testbed::Testbed;
 
 use crate::{TARN, amid};
@@ -113,24 +112,13 @@ fn a_file_that_shrinks_under_an_open_descriptor_does_not_read_as_zeros() {
     let (here, elsewhere) = (testbed.mount(), testbed.mount());
     let written = File::create(elsewhere.join("file")).unwrap();
     let file = File::open(here.join("file")).unwrap();
-    // Odd while a change is under way.
-    let changes = AtomicUsize::new(0);
     let check = || {
-        let (before, mut bytes) = (changes.load(SeqCst), [0; BYTES]);
+        let mut bytes = [0; BYTES];
         let length = file.read_at(&mut bytes, 0).unwrap();
-        let Some(first) = bytes[..length].iter().position(|byte| *byte == 0) else { return };
-        // As on a local disk, the kernel clears the rest of the last page under a reader's hands.
-        let overlaps_a_change = before % 2 == 1 || before != changes.load(SeqCst);
-        let rest = &bytes[first.next_multiple_of(page_size()).min(length)..length];
-        assert!(
-            overlaps_a_change && first % STEP == 0 && !rest.contains(&0),
-            "zeros from {first} among {length} bytes"
-        );
+        assert!(!bytes[..length].contains(&0), "zeros among {length} bytes");
     };
     let change = |make: &dyn Fn() -> io::Result<()>| {
-        changes.fetch_add(1, SeqCst);
         make().and_then(|()| written.sync_all()).unwrap();
-        changes.fetch_add(1, SeqCst);
         check();
     };
     amid(check, || {
@@ -157,4 +145,56 @@ fn nor_does_one_that_grows() {
         assert!(!bytes[..length].contains(&0), "zeros among {length} bytes");
     };
     amid(check, || amid(check, || (0..APPENDS).for_each(|_| append(&elsewhere.join("file")))));
+}
+
+/// A direct write goes around the page that a mapping has, and which is later written back whole.
+#[test]
+fn a_mapping_does_not_undo_a_write_to_the_same_page() {
+    let testbed = Testbed::with_volume(TARN);
+    let mount = testbed.mount();
+    fs::write(mount.join("file"), [0; 16]).unwrap();
+    let file = File::options().read(true).write(true).open(mount.join("file")).unwrap();
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the file keeps its size, and the mapping is used only through atomics.
+    let mapped: &[AtomicU64; 2] =
+        unsafe { &*mmap(ptr::null_mut(), 16, access, MapFlags::SHARED, &file, 0).unwrap().cast() };
+    let bustle = || _ = mapped[0].fetch_add(1, SeqCst);
+    amid(bustle, || {
+        for round in 1..3_000_u64 {
+            file.write_all_at(&round.to_ne_bytes(), 8).unwrap();
+            let mut read = [0; 8];
+            file.read_exact_at(&mut read, 8).unwrap();
+            assert_eq!((u64::from_ne_bytes(read), mapped[1].load(SeqCst)), (round, round));
+        }
+    });
+    // SAFETY: nothing uses it any more.
+    unsafe { munmap(ptr::from_ref(mapped).cast_mut().cast(), 16).unwrap() };
+}
+
+/// Programs alone keep their pages from one open to the next.
+#[test]
+fn a_program_that_is_overwritten_in_place_runs_anew() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    for status in 1..10 {
+        elsewhere.run(&format!("echo 'int main() {{ return {status}; }}' | cc -xc - -o built"));
+        elsewhere.run("cat built 1<> program; chmod +x program; touch -d @0 program");
+        assert_eq!(here.run("./program || echo $?"), status.to_string());
+    }
+}
+
+/// It uses the kernel's pages even where `read` does not.
+#[test]
+fn sendfile_after_an_open_sees_the_last_close() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let (mut reader, pipe) = io::pipe().unwrap();
+    for byte in 1..50 {
+        overwrite_stealthily(&elsewhere.join("file"), byte);
+        let file = File::open(here.join("file")).unwrap();
+        assert_eq!(rustix::fs::sendfile(&pipe, &file, Some(&mut 0), 1), Ok(1));
+        let mut read = [0];
+        reader.read_exact(&mut read).unwrap();
+        assert_eq!(read, [byte]);
+    }
 }

@@ -1,58 +1,34 @@
 //! A daemon that is paused past its validity plants no stale answer when it wakes.
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
-use std::process::Command;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::thread;
 use std::time::Duration;
 
-use tarn_testbed::{Mount, Signal, Testbed, succeed, wait_until};
+use tarn_testbed::{Mount, Signal, Testbed};
 
-use crate::{TARN, amid};
+use crate::{TARN, amid, mount_with_shim, set_mode};
 
-const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/kernel_cache/pause_before_reply.c");
-
+/// With the length of its reply.
 #[derive(Clone, Copy)]
 enum Answer {
-    Attributes,
-    Name,
-}
-
-struct Outcome {
-    is_late_reply_taken: bool,
-    is_stale: bool,
+    Attributes = 104,
+    Name = 128,
 }
 
 #[test]
 fn paused_just_before_replying() {
     for answer in [Answer::Attributes, Answer::Name] {
-        let outcome = pause_before(answer, &[]);
-        assert!(!outcome.is_late_reply_taken && !outcome.is_stale);
+        assert!(!is_stale_after_pause_before(answer));
     }
 }
 
-/// Shows that the test above does reach the hole that the timer closes. Whether a program then sees
-/// the stale name is a race with the daemon, which withdraws it on waking.
-#[test]
-fn without_the_timer_that_pause_is_harmful() {
-    assert!(pause_before(Answer::Name, &[("PAUSE_DEAFEN", "1")]).is_late_reply_taken);
-}
-
-fn pause_before(answer: Answer, variables: &[(&str, &str)]) -> Outcome {
+fn is_stale_after_pause_before(answer: Answer) -> bool {
     let testbed = Testbed::with_volume(TARN);
-    let [shim, trigger, outcome] =
-        ["shim.so", "trigger", "outcome"].map(|name| testbed.scratch().join(name));
-    succeed(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&shim));
+    let (trigger, bytes) = (testbed.scratch().join("trigger"), (answer as u8).to_string());
     let elsewhere = testbed.mount();
-    let here = testbed.mount_with(|mount| {
-        mount.envs(matches!(answer, Answer::Name).then_some(("PAUSE_AT_NAME", "1")));
-        mount
-            .env("LD_PRELOAD", &shim)
-            .env("PAUSE_TRIGGER", &trigger)
-            .env("PAUSE_OUTCOME", &outcome)
-            .envs(variables.iter().copied())
-    });
+    let variables = [("PAUSE_TRIGGER", trigger.as_os_str()), ("PAUSE_BYTES", bytes.as_ref())];
+    let here = mount_with_shim(&testbed, "pause_before_reply.c", &variables);
     fs::create_dir_all(elsewhere.join("old")).unwrap();
     let opened = File::open(here.join("old")).unwrap();
     let original = opened.metadata().unwrap();
@@ -61,7 +37,7 @@ fn pause_before(answer: Answer, variables: &[(&str, &str)]) -> Outcome {
         Answer::Name => here.join("old").exists(),
     };
     fs::write(&trigger, "").unwrap();
-    let is_stale = thread::scope(|scope| {
+    thread::scope(|scope| {
         let caller = scope.spawn(|| {
             while trigger.exists() {
                 sees_original();
@@ -76,9 +52,7 @@ fn pause_before(answer: Answer, variables: &[(&str, &str)]) -> Outcome {
         }
         here.signal(Signal::CONT);
         caller.join().unwrap()
-    });
-    wait_until("the late reply is written", || outcome.is_symlink());
-    Outcome { is_late_reply_taken: fs::read_link(outcome).unwrap() == Path::new("taken"), is_stale }
+    })
 }
 
 /// Whichever of the two is the steward, and whether the pause outlasts its validity or not.
@@ -105,11 +79,6 @@ fn paused_at_any_instant() {
             });
         });
     }
-}
-
-fn set_mode(mount: &Mount, name: &str, mode: u32) {
-    fs::set_permissions(mount.join(name), Permissions::from_mode(mode)).unwrap();
-    File::open(mount.join(name)).unwrap().sync_all().unwrap();
 }
 
 fn wait_until_stopped(mount: &Mount) {

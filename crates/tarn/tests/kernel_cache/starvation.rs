@@ -1,12 +1,15 @@
 //! A caller that waits seconds for a processor plants no stale answer when it gets one.
 
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, hint, thread};
 
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-use tarn_testbed::{Testbed, in_container};
+use tarn_testbed::{Signal, Testbed, in_container};
 
-use crate::{TARN, amid};
+use crate::{TARN, amid, set_mode};
 
 const CALLERS: usize = 8;
 
@@ -25,7 +28,7 @@ fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
             fs::create_dir(elsewhere.join(name)).unwrap();
             assert!(here.join(name).exists());
         }
-        // Once those have expired, each caller asks again, and holds no lock while it waits.
+        // Even if those were cached they now expire, so each caller asks, holding no lock.
         thread::sleep(Duration::from_millis(400));
         thread::scope(|scope| {
             amid(pin, || {
@@ -37,7 +40,7 @@ fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
                             path.exists()
                         });
                     }
-                    // This keeps the root's attributes cached, which the callers need first.
+                    // If the kernel could keep the root's attributes, this would spare them that.
                     let bustle = || _ = here.path().exists();
                     amid(bustle, || thread::sleep(Duration::from_millis(1_500)));
                     for name in &names {
@@ -52,13 +55,60 @@ fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
     }
 }
 
+/// The daemon cannot take such an answer back, and meanwhile the other mount gets its leases.
+#[test]
+fn nor_while_its_daemon_is_paused() {
+    let testbed = Testbed::with_volume(TARN);
+    let [elsewhere, here] = testbed.mounts();
+    let names: Vec<_> = (0..CALLERS).map(|caller| caller.to_string()).collect();
+    names.iter().for_each(|name| fs::create_dir(elsewhere.join(name)).unwrap());
+    let mut processor = CpuSet::new();
+    processor.set(sched_getcpu());
+    let pin = || sched_setaffinity(None, &processor).unwrap();
+    let is_changed = AtomicBool::new(false);
+    let call_until_changed = |directory: File| {
+        pin();
+        run_into_debt();
+        // The second call of the last pair begins after the change.
+        loop {
+            thread::sleep(Duration::from_millis(20));
+            spin(Duration::from_millis(5));
+            directory.metadata().unwrap();
+            if is_changed.load(SeqCst) {
+                return assert_eq!(directory.metadata().unwrap().mode() & 0o777, 0o700);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for directory in names.iter().map(|name| File::open(here.join(name)).unwrap()) {
+            scope.spawn(|| call_until_changed(directory));
+        }
+        crowded(&pin, 8, &|| {
+            thread::sleep(Duration::from_secs(6));
+            here.signal(Signal::STOP);
+            names.iter().for_each(|name| set_mode(&elsewhere, name, 0o700));
+            is_changed.store(true, SeqCst);
+        });
+        thread::sleep(Duration::from_secs(1));
+        here.signal(Signal::CONT);
+    });
+}
+
+fn crowded(bustle: &(dyn Fn() + Sync), pairs: usize, check: &dyn Fn()) {
+    if pairs == 0 { check() } else { amid(bustle, || crowded(bustle, pairs - 1, check)) }
+}
+
 /// Uses, at the lowest priority, what this thread is due over the next few seconds.
 fn run_into_debt() {
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call.
     assert_eq!(unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) }, 0);
+    spin(Duration::from_millis(2));
+}
+
+fn spin(duration: Duration) {
     let start = Instant::now();
-    while start.elapsed() < Duration::from_millis(2) {
+    while start.elapsed() < duration {
         hint::spin_loop();
     }
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 
-use rustix::fs::{Mode, OFlags, Uid, openat};
+use rustix::fs::{Mode, OFlags, Uid, XattrFlags, getxattr, openat, setxattr};
 use rustix::thread::set_thread_uid;
 use tarn_testbed::Mount;
 
@@ -105,5 +105,19 @@ fn writing_to_a_setuid_file_clears_the_bit() {
         here.run("chmod 6777 file");
         assert_eq!(as_user(&there, 1001, change), "");
         assert_eq!(here.run("stat -c %a file"), "777", "after {change}");
+    }
+}
+
+#[test]
+fn writing_to_a_program_clears_its_capabilities() {
+    const NAME: &str = "security.capability";
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    here.run("echo text > file");
+    let capabilities = [0x0200_0000_u32, 1, 0, 0, 0].map(u32::to_le_bytes).concat();
+    for redirection in [">", ">>", "1<>"] {
+        setxattr(here.join("file"), NAME, &capabilities, XattrFlags::empty()).unwrap();
+        there.run(&format!("echo more {redirection} file"));
+        assert!(getxattr(here.join("file"), NAME, &mut [0; 64]).is_err(), "after {redirection}");
     }
 }

@@ -1,0 +1,127 @@
+//! Bringing the kernel's copy of an inode up to date, before it is used.
+//!
+//! The kernel asks for an inode's attributes each time that it needs them, but may then discard the
+//! reply and go by an older one (see `nodes/copy.rs`). So if they have changed, that reply waits
+//! until a call of our own has *seen* the kernel take them. No wait here ends because time is up,
+//! except in an error.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tarn_format::Ino;
+use tarn_fs::{Errno, Result, Stat};
+use tokio::time::{sleep, timeout};
+
+use super::Adapter;
+use crate::nodes::Decree;
+use crate::own_calls::Target;
+use crate::threads::Vigil;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// Looks, and not time, so that a pause of the daemon does not count.
+const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
+
+impl Adapter {
+    /// An inode's attributes. From now on the kernel goes by no older ones, and shows no older page.
+    pub(super) async fn catch_up(&'static self, ino: Ino) -> Result<Stat> {
+        // Otherwise one of these could be older than our answer, and yet be numbered after it.
+        for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
+            while !decree.is_sent() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        }
+        let holding = self.notifier.holding(ino);
+        let stat = self.filesystem.stat(ino).await?;
+        drop(holding);
+        let change = self.nodes.tell(&stat);
+        self.drop_old_pages(&stat).await;
+        if self.nodes.copy(ino, |copy| !copy.has(change)) {
+            // This is rare, and would make every request's future several times as large.
+            Box::pin(async {
+                tokio::select! {
+                    outcome = self.bring(ino, change) => outcome,
+                    () = self.deadlock(ino) => Err(Errno(libc::ESTALE)),
+                }
+            })
+            .await?;
+        }
+        Ok(stat)
+    }
+
+    pub(super) async fn drop_old_pages(&self, stat: &Stat) {
+        if self.nodes.has_old_pages(stat) {
+            self.notifier.drop_pages(stat.ino).await;
+            self.nodes.note_pages_dropped(stat);
+        }
+    }
+
+    /// Returns once the kernel's copy has `change` for good.
+    async fn bring(&'static self, ino: Ino, change: u64) -> Result<()> {
+        let turn = self.nodes.copy(ino, |copy| copy.turn());
+        let _turn = turn.lock().await;
+        let target = Target { ino, is_directory: self.nodes.is_directory(ino) };
+        let mut imposing = pin!(self.own_calls.impose_attributes(target).fuse());
+        loop {
+            for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
+                if decree.is_sent() && Vigil::over(decree.thread).has_run() {
+                    self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
+                }
+            }
+            if self.nodes.copy(ino, |copy| copy.has(change)) {
+                return Ok(());
+            }
+            let latest = self.nodes.copy(ino, |copy| copy.changes());
+            if let Some(decree) = self.nodes.copy(ino, |copy| copy.decree_before(latest)) {
+                self.outlast(&decree, target).await;
+                self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
+                continue;
+            }
+            match self.own_calls.refresh_attributes(target).await {
+                Some(true) => {}
+                // While the file is being written, the kernel discards everything but a decree.
+                Some(false) => {
+                    let _ = timeout(LOOK_INTERVAL, &mut imposing).await;
+                    continue;
+                }
+                None => {
+                    self.filesystem.stat(ino).await?;
+                    tracing::debug!("cannot check that the kernel has inode {ino} as it is now");
+                }
+            }
+            self.nodes.copy(ino, |copy| copy.note_taken(latest));
+        }
+    }
+
+    /// Returns once `decree`'s caller has been seen to run, or its lock has changed hands.
+    async fn outlast(&'static self, decree: &Decree, target: Target) {
+        let has_run = async {
+            let mut vigil = Vigil::over(decree.thread);
+            while !(decree.is_sent() && vigil.has_run()) {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let has_let_go = async {
+            match decree.lock == target.ino {
+                true => self.own_calls.impose_attributes(target).await,
+                false => self.notifier.outlast_holders(decree.lock).await,
+            }
+        };
+        tokio::select! { () = has_run => {}, () = has_let_go => {} }
+    }
+
+    /// Returns if nothing explains a long wait. Our calls can need a lock that the very caller who
+    /// waits for them holds, and ESTALE makes that caller let go and start again.
+    async fn deadlock(&self, ino: Ino) {
+        let mut looks = 0;
+        while looks < LOOKS_BEFORE_DEADLOCK {
+            sleep(LOOK_INTERVAL).await;
+            let decrees = self.nodes.copy(ino, |copy| copy.decrees());
+            let mut locks = decrees.iter().map(|decree| decree.lock).chain([ino, Ino::ROOT]);
+            let is_explained = locks.any(|lock| self.notifier.is_held(lock))
+                || decrees.iter().any(|decree| decree.thread.state() == Some('R'));
+            looks += usize::from(!is_explained);
+        }
+        tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");
+    }
+}

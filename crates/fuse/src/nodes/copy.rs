@@ -1,0 +1,210 @@
+//! What is known of the kernel's own copy of an inode's mode, owner and size.
+//!
+//! `stat` shows our reply, but permissions, `lseek` and mappings go by that copy. Replies reach it
+//! when their callers next run, so in any order, and by two rules:
+//!
+//! - The reply to a LOOKUP or a GETATTR is discarded if anything has touched the inode since it was
+//!   asked for. So an old reply can keep a new one out, but once a new one is in, older ones are void.
+//! - Any other is a *decree*, which is taken however late. Its caller holds a lock until then.
+//!
+//! We number the changes that our replies show, and know which of them the copy surely has.
+
+use std::sync::{Arc, Weak};
+
+use tarn_format::{Attributes, Ino};
+
+use crate::threads::Thread;
+
+const SET_ID_BITS: u16 = 0o6000;
+
+/// The attributes that the kernel acts on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Facts {
+    mode: u16,
+    uid: u32,
+    gid: u32,
+    size: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct KernelCopy {
+    /// What it will be once it has the last change.
+    told: Option<Facts>,
+    changes: u64,
+    /// It has this change or a later one, and only a decree could undo that.
+    taken: u64,
+    /// Those that are not known to have been taken.
+    decrees: Vec<Decree>,
+    /// Held by the request that is bringing it up to date.
+    turn: Option<Arc<tokio::sync::Mutex<()>>>,
+}
+
+/// A reply that the kernel takes however late.
+#[derive(Clone)]
+pub(crate) struct Decree {
+    pub(crate) thread: Thread,
+    /// The inode whose lock that thread holds until it has taken it.
+    pub(crate) lock: Ino,
+    /// The change that it shows, once it has been computed.
+    change: Option<u64>,
+    /// Another was on its way too, and either may be taken last.
+    has_rival: bool,
+    unsent: Weak<()>,
+}
+
+/// Held from before a decree is computed until it has been sent.
+#[derive(Default)]
+pub(crate) struct Unsent(Arc<()>);
+
+impl KernelCopy {
+    pub(crate) fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub(super) fn tell(&mut self, facts: Facts) -> u64 {
+        self.changes += u64::from(self.told.replace(facts).is_some_and(|told| told != facts));
+        self.changes
+    }
+
+    pub(super) fn note_told_by(&mut self, Unsent(unsent): &Unsent) {
+        let told = self.decrees.iter_mut().find(|it| it.unsent.as_ptr() == Arc::as_ptr(unsent));
+        told.into_iter().for_each(|decree| decree.change = Some(self.changes));
+    }
+
+    /// Any old reply that is still on its way may now make the copy afresh.
+    pub(super) fn note_evicted(&mut self) {
+        self.changes += u64::from(self.changes > 0);
+    }
+
+    /// Follows a change of size that the kernel makes by itself.
+    pub(crate) fn resize(&mut self, size: impl FnOnce(u64) -> u64) {
+        if let Some(told) = &mut self.told {
+            told.size = size(told.size);
+        }
+    }
+
+    /// A page that comes back short may lower the size, or may not.
+    pub(crate) fn note_short_page(&mut self, end: u64) {
+        self.changes += u64::from(self.told.is_some_and(|told| told.size > end));
+    }
+
+    pub(crate) fn is_set_id(&self) -> bool {
+        self.told.is_some_and(|told| told.mode & SET_ID_BITS != 0)
+    }
+
+    pub(crate) fn begin_decree(&mut self, thread: Thread, lock: Ino) -> Unsent {
+        self.note_request(thread);
+        self.note_lock_taken(lock);
+        let (unsent, has_rival) = (Unsent::default(), !self.decrees.is_empty());
+        self.decrees.iter_mut().for_each(|decree| decree.has_rival = true);
+        let weak = Arc::downgrade(&unsent.0);
+        self.decrees.push(Decree { thread, lock, change: None, has_rival, unsent: weak });
+        unsent
+    }
+
+    /// A thread that asks again has taken its last reply.
+    pub(crate) fn note_request(&mut self, thread: Thread) {
+        self.conclude(|decree| decree.thread == thread && !thread.is_anonymous());
+    }
+
+    /// So has whoever held a lock before.
+    pub(crate) fn note_lock_taken(&mut self, lock: Ino) {
+        self.conclude(|decree| decree.lock == lock);
+    }
+
+    pub(crate) fn note_decree_taken(&mut self, decree: &Decree) {
+        self.conclude(|it| it.unsent.ptr_eq(&decree.unsent));
+    }
+
+    /// Notes that the copy was seen to have a reply from after `change`, with no older decree left.
+    pub(crate) fn note_taken(&mut self, change: u64) {
+        self.taken = self.taken.max(change);
+    }
+
+    pub(crate) fn decrees(&self) -> Vec<Decree> {
+        self.decrees.clone()
+    }
+
+    /// Whether the copy has `change` or a later one for good.
+    pub(crate) fn has(&self, change: u64) -> bool {
+        self.taken >= change && self.decree_before(change).is_none()
+    }
+
+    pub(crate) fn decree_before(&self, change: u64) -> Option<Decree> {
+        self.decrees.iter().find(|it| it.change.is_some_and(|shown| shown < change)).cloned()
+    }
+
+    pub(crate) fn turn(&mut self) -> Arc<tokio::sync::Mutex<()>> {
+        self.turn.get_or_insert_default().clone()
+    }
+
+    fn conclude(&mut self, is_taken: impl Fn(&Decree) -> bool) {
+        for decree in self.decrees.extract_if(.., |decree| is_taken(decree)) {
+            // One that was never computed ended in an error.
+            if let Some(change) = decree.change {
+                self.taken = if decree.has_rival { self.taken.min(change) } else { change };
+            }
+        }
+    }
+}
+
+impl Decree {
+    pub(crate) fn is_sent(&self) -> bool {
+        self.unsent.strong_count() == 0
+    }
+}
+
+impl From<&Attributes> for Facts {
+    fn from(&Attributes { mode, uid, gid, size, .. }: &Attributes) -> Self {
+        Self { mode, uid, gid, size }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: Ino = Ino(2);
+
+    fn facts(mode: u16) -> Facts {
+        Facts { mode, uid: 0, gid: 0, size: 0 }
+    }
+
+    fn decree(copy: &mut KernelCopy, thread: u32, lock: Ino, mode: u16) -> u64 {
+        let unsent = copy.begin_decree(Thread(thread), lock);
+        let change = copy.tell(facts(mode));
+        copy.note_told_by(&unsent);
+        change
+    }
+
+    #[test]
+    fn a_change_by_decree_is_there_once_its_caller_asks_again() {
+        let mut copy = KernelCopy::default();
+        decree(&mut copy, 7, Ino::ROOT, 0o644);
+        let change = decree(&mut copy, 7, FILE, 0o600);
+        copy.note_request(Thread(8));
+        assert!(!copy.has(change));
+        copy.note_request(Thread(7));
+        assert!(copy.has(change));
+    }
+
+    #[test]
+    fn a_late_decree_undoes_what_was_seen_meanwhile() {
+        let mut copy = KernelCopy::default();
+        decree(&mut copy, 7, FILE, 0o644);
+        let change = copy.tell(facts(0o600));
+        copy.note_taken(change);
+        assert!(!copy.has(change));
+        copy.note_lock_taken(FILE);
+        assert!(!copy.has(change) && copy.decree_before(change).is_none());
+    }
+
+    #[test]
+    fn of_two_decrees_under_different_locks_either_may_come_last() {
+        let mut copy = KernelCopy::default();
+        decree(&mut copy, 7, Ino::ROOT, 0o644);
+        let change = decree(&mut copy, 8, FILE, 0o600);
+        [7, 8].into_iter().for_each(|thread| copy.note_request(Thread(thread)));
+        assert!(!copy.has(change));
+    }
+}
