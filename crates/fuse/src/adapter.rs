@@ -3,6 +3,7 @@
 mod attributes;
 mod catch_up;
 mod close;
+mod copy;
 mod listing;
 mod lock_owners;
 mod locks;

@@ -207,6 +207,16 @@ impl Filesystem for Requests {
         self.dispatcher().answer(Operation::Write, reply, work);
     }
 
+    fn copy_file_range(
+        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo,
+        target: FileHandle, to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
+    ) {
+        let (source, target) = ((Handle(source.0), from), (Handle(target.0), to));
+        let length = length.try_into().unwrap_or(u32::MAX);
+        let work = self.adapter().copy(thread(request), source, target, length);
+        self.dispatcher().answer(Operation::Write, reply, work);
+    }
+
     fn lseek(
         &self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
         reply: ReplyLseek,

@@ -37,6 +37,7 @@ pub(super) struct OpenFile {
     /// Who has locked through this handle, and whether with `flock`.
     pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
     pub(super) access: Access,
+    pub(super) is_synchronous: bool,
     pub(super) has_written: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,
     pub(super) bypass: Arc<Bypass>,
@@ -128,8 +129,15 @@ impl Adapter {
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         let (write_calls, bypass) = self.nodes.open(stat.ino, access);
         let (lock_owners, has_written) = Default::default();
-        let file =
-            OpenFile { ino: stat.ino, lock_owners, access, has_written, write_calls, bypass };
+        let file = OpenFile {
+            ino: stat.ino,
+            lock_owners,
+            access,
+            is_synchronous: open.flags & libc::O_DSYNC != 0,
+            has_written,
+            write_calls,
+            bypass,
+        };
         self.files.lock().insert(handle, Arc::new(file));
         if self.is_stopping.load(Ordering::Relaxed) {
             return Err(Errno(libc::ENOTCONN));

@@ -58,6 +58,7 @@ replies! {
     |reply: ReplyDirectory, (): ()| reply.ok();
     |reply: ReplyData, bytes: Bytes| reply.data(&bytes);
     |reply: ReplyWrite, length: u32| reply.written(length);
+    |reply: ReplyCopyFileRange, length: u32| reply.copied(length.into());
     |reply: ReplyLseek, offset: u64| reply.offset(offset);
     |reply: ReplyAttr, stat: Stat| reply.attr(&LIFE, &file_attr(&stat));
     |reply: ReplyEntry, stat: Stat| reply.entry(&LIFE, &file_attr(&stat), Generation(0));

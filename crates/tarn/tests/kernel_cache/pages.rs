@@ -183,6 +183,20 @@ fn a_program_that_is_overwritten_in_place_runs_anew() {
     }
 }
 
+#[test]
+fn a_copy_sees_the_last_close_through_a_descriptor_that_stays_open() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    overwrite_stealthily(&elsewhere.join("file"), 0);
+    let (file, copy) =
+        (File::open(here.join("file")).unwrap(), File::create(here.join("copy")).unwrap());
+    for byte in 1..50 {
+        overwrite_stealthily(&elsewhere.join("file"), byte);
+        assert_eq!(rustix::fs::copy_file_range(&file, Some(&mut 0), &copy, Some(&mut 0), 1), Ok(1));
+        assert_eq!(fs::read(here.join("copy")).unwrap(), [byte]);
+    }
+}
+
 /// It uses the kernel's pages even where `read` does not.
 #[test]
 fn sendfile_after_an_open_sees_the_last_close() {

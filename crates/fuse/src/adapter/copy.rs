@@ -1,0 +1,45 @@
+//! `copy_file_range`, which the kernel would otherwise carry out from its pages.
+
+use fuser::WriteFlags;
+use tarn_fs::{Errno, Handle, Result};
+
+use super::{Adapter, Write};
+use crate::threads::Thread;
+
+const PIECE_BYTES: u32 = 1 << 20;
+
+impl Adapter {
+    /// Returns how much was copied. Each end is a handle and an offset.
+    pub(crate) async fn copy(
+        &self,
+        thread: Thread,
+        (source, from): (Handle, u64),
+        (target, to): (Handle, u64),
+        length: u32,
+    ) -> Result<u32> {
+        let file = self.file(target)?;
+        // After our reply the kernel would neither sync, nor spare what a mapping has just stored.
+        if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
+            return Err(Errno(libc::EOPNOTSUPP));
+        }
+        let mut copied = 0;
+        while copied < length {
+            let piece = async {
+                let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
+                let data = self.filesystem.read(source, from + done, wanted).await?;
+                if data.is_empty() {
+                    return Ok(0);
+                }
+                let flags = WriteFlags::empty();
+                self.write(target, Write { thread, offset: to + done, data, flags, open_flags: 0 })
+                    .await
+            };
+            match piece.await {
+                Err(error) if copied == 0 => return Err(error),
+                Err(_) | Ok(0) => break,
+                Ok(written) => copied += written,
+            }
+        }
+        Ok(copied)
+    }
+}
