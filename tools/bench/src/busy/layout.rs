@@ -58,11 +58,14 @@ pub(super) fn owner_prefix(worker: usize) -> String {
     format!("worker{worker}-")
 }
 
-/// One of the worker's usual logs, or if that is `in_use`, the next that is not.
+/// One of the worker's usual logs, or if that is `in_use`, the next that is not. If a stall has
+/// put them all in use, the least used: a queue on one log would take many seconds to clear.
 pub(super) fn choose_log(worker: usize, in_use: &[String], choices: &mut Seeded) -> String {
     let usual = choices.zipf(USUAL_LOGS);
-    let mut logs = (usual..LOGS_PER_WORKER).map(|index| log(worker, index));
-    logs.find(|log| !in_use.contains(log)).unwrap_or_else(|| log(worker, usual))
+    let logs = || (usual..LOGS_PER_WORKER).map(|index| log(worker, index));
+    let users = |log: &String| in_use.iter().filter(|other| *other == log).count();
+    let free = logs().find(|log| !in_use.contains(log));
+    free.or_else(|| logs().min_by_key(users)).expect("the usual logs are among them")
 }
 
 fn choose_directory(shared: bool, worker: usize, choices: &mut Seeded) -> String {

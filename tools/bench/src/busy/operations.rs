@@ -116,7 +116,9 @@ impl Operator {
         in_use.push(log.clone());
         drop(in_use);
         let outcome = self.write(log.clone(), id, None);
-        self.logs_in_use.lock().retain(|other| *other != log);
+        let mut in_use = self.logs_in_use.lock();
+        let ours = in_use.iter().position(|other| *other == log).expect("it was added above");
+        in_use.swap_remove(ours);
         outcome
     }
 
