@@ -3,16 +3,19 @@
 //! While the steward serves it, a mount never reads the head. Otherwise it watches the head,
 //! dials whoever that names, and takes over if [`takeover::grounds`] says so.
 
+mod errand;
 mod linking;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tarn_format::{Epoch, Head, WriterId};
 use tarn_host::Moment;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use self::errand::Errand;
 use self::linking::Attempt;
 use super::Shared;
 use super::takeover::{self, Sighting, Trouble};
@@ -49,6 +52,7 @@ pub(super) enum Signal {
 struct Supervisor {
     shared: Arc<Shared>,
     link: Option<Attempt>,
+    errand: Option<Errand>,
     steward: Option<(Epoch, StewardHandle)>,
     /// Mounts that have come to join a steward that may be about to start here.
     early: Vec<(Moment, Applicant)>,
@@ -73,6 +77,7 @@ pub(super) async fn supervise(
     let mut supervisor = Supervisor {
         shared,
         link: None,
+        errand: None,
         steward: None,
         early: Vec::new(),
         trouble: None,
@@ -80,7 +85,7 @@ pub(super) async fn supervise(
         looked_at: now,
         look_at: now,
     };
-    supervisor.consider(first, None).await;
+    supervisor.consider(first, None);
     loop {
         let now = supervisor.now();
         supervisor.early.retain(|(arrived, _)| now - *arrived < Timing::PATIENCE);
@@ -90,17 +95,20 @@ pub(super) async fn supervise(
         if !must_look {
             supervisor.trouble = None;
         }
+        let may_look = must_look && supervisor.errand.is_none();
+        let report = OptionFuture::from(supervisor.errand.as_mut().map(|it| &mut it.report));
         tokio::select! {
             biased;
-            Some(signal) = signals.recv() => supervisor.handle(signal, has_left).await,
-            () = sleep(supervisor.look_at - now), if must_look => supervisor.look().await,
+            Some(signal) = signals.recv() => supervisor.handle(signal, has_left),
+            Some(report) = report => supervisor.handle_report(report),
+            () = sleep(supervisor.look_at - now), if may_look => supervisor.look(),
             () = sleep(Timing::PATIENCE), if !supervisor.early.is_empty() => {}
         }
     }
 }
 
 impl Supervisor {
-    async fn handle(&mut self, signal: Signal, has_left: bool) {
+    fn handle(&mut self, signal: Signal, has_left: bool) {
         let now = self.now();
 
         match signal {
@@ -122,7 +130,7 @@ impl Supervisor {
                     self.dial(steward);
                 }
             }
-            Signal::Succeed(current) => self.take_over(*current, now, Succession::Vacancy).await,
+            Signal::Succeed(current) => self.claim(*current, now, Succession::Vacancy),
             Signal::Connected { link_number } => {
                 if self.link.as_ref().is_some_and(|link| link.number == link_number) {
                     self.trouble().connected_at.get_or_insert(now);
@@ -142,10 +150,11 @@ impl Supervisor {
                     if was_refused
                         && self.is_mounting()
                         && !self.has_held_office
+                        && !self.is_claiming()
                         && self.shared.setup.may_store
                         && self.trouble().may_have_crashed(ended.epoch)
                     {
-                        self.replace_sighted(Succession::Crash).await;
+                        self.replace_sighted(Succession::Crash);
                     }
                 }
             }
@@ -153,33 +162,22 @@ impl Supervisor {
             Signal::Failed(error) => self.fail(error),
             Signal::Starving => {}
             Signal::Restart => {
-                (self.link, self.steward, self.look_at) = (None, None, now);
+                (self.link, self.errand, self.steward, self.look_at) = (None, None, None, now);
                 self.shared.with_state(|state| self.shared.disconnect(state));
             }
         }
     }
 
-    async fn replace_sighted(&mut self, succession: Succession) {
+    fn replace_sighted(&mut self, succession: Succession) {
         if let Some(seen) = &self.trouble().sighting {
             let (current, first_seen) = (seen.current.clone(), seen.first_seen);
-            self.take_over(current, first_seen, succession).await;
+            self.claim(current, first_seen, succession);
         }
     }
 
-    async fn look(&mut self) {
-        if self.shared.with_state(|state| state.is_served()) {
-            // The steward has answered since this look was planned.
-            return;
-        }
-        // Only a head read after we were welcomed can show that we are no longer listed.
-        let writer = self.shared.with_state(|state| state.writer_id());
-        self.trouble();
-        let read = head::read(&self.shared.setup, self.precedence()).await;
-        self.take_in(read, writer).await;
-    }
-
-    /// Acts on a read of the head that began while this mount was `writer`.
-    async fn take_in(
+    /// Acts on a read of the head that began while this mount was `writer`. Only such a one can show
+    /// that it is no longer listed.
+    fn take_in(
         &mut self,
         read: Result<(Versioned, Option<Duration>), MountError>,
         writer: Option<WriterId>,
@@ -189,7 +187,7 @@ impl Supervisor {
         self.look_after(LOOK_INTERVAL);
         match read {
             Ok((current, age)) if current.head.volume == self.shared.reader.volume() => {
-                self.consider(Sighting::new(current, age, now), writer).await;
+                self.consider(Sighting::new(current, age, now), writer);
             }
             failed => {
                 let error = failed.err().unwrap_or(MountError::NoVolume);
@@ -200,7 +198,7 @@ impl Supervisor {
         }
     }
 
-    async fn consider(&mut self, sighting: Sighting, writer: Option<WriterId>) {
+    fn consider(&mut self, sighting: Sighting, writer: Option<WriterId>) {
         let (shared, now) = (self.shared.clone(), self.now());
         let head = sighting.current.head.clone();
         if let Some(writer) =
@@ -223,9 +221,7 @@ impl Supervisor {
         });
         let is_unreachable = trouble.steward_is_unreachable(now, Timing::FIRST_CONTACT);
         match (grounds, steward) {
-            (Some(succession), _) if shared.setup.may_store => {
-                self.replace_sighted(succession).await
-            }
+            (Some(succession), _) if shared.setup.may_store => self.replace_sighted(succession),
             (Some(_), _) if self.trouble().nobody_took_over(now) => self.begin_vigil(&head),
             (None, Some(steward)) if is_unreachable && self.is_mounting() => {
                 self.fail(MountError::StewardUnreachable(steward.address));

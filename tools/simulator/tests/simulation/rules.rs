@@ -319,3 +319,15 @@ fn a_handover_survives_the_loss_of_any_party_to_it() {
         }
     }
 }
+
+#[test]
+fn a_struggling_store_gets_nobody_sealed_though_stewards_come_and_go() {
+    use Outage::{Crawling, Sluggish, WriteStorm};
+    for (outages, for_ms) in [([WriteStorm, Sluggish], 40_000), ([WriteStorm, Crawling], 10_000)] {
+        let scenario = Scenario::new().with(|plan| plan.mounts = 6);
+        (outages.into_iter())
+            .fold(scenario, |it, outage| it.strike(1500, All, StoreDown(outage), for_ms))
+            .never(&["sealing a mount's lane", "has lapsed"])
+            .reaches(&["joined the volume epoch=2"]);
+    }
+}

@@ -3,22 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::Epoch;
+use tarn_format::{Epoch, WriterId};
 use tarn_host::{Channel, DialError, Link, Moment, Task};
 use tokio::time::timeout;
 
 use super::LOOK_INTERVAL;
 use super::{Signal, Supervisor};
-use crate::head::{self, Swap, Versioned};
+use crate::Timing;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::mount::Shared;
-use crate::mount::takeover;
-use crate::steward::{Applicant, StewardHandle, Succession, Term};
-use crate::{MountError, Timing};
+use crate::steward::{Applicant, StewardHandle, Term};
 
 const DIAL_DEADLINE: Duration = Duration::from_secs(2);
 const WELCOME_DEADLINE: Duration = Duration::from_secs(15);
-const TAKEOVER_DEADLINE: Duration = Duration::from_secs(5);
 
 pub(super) struct Attempt {
     pub(super) number: u64,
@@ -70,44 +67,17 @@ impl Supervisor {
         });
     }
 
-    pub(super) async fn take_over(
-        &mut self,
-        current: Versioned,
-        first_seen: Moment,
-        succession: Succession,
-    ) {
+    pub(super) fn take_office(&mut self, term: Term, reserved: Option<WriterId>) {
         let shared = self.shared.clone();
-        let network = &shared.setup.network;
-        let (writer, shares_lane) =
-            shared.with_state(|state| (state.writer_id(), state.shares_lane));
-        let (next, host_writer) = takeover::claim(current.head, writer, network.address());
-        let (current, sent) = match timeout(
-            TAKEOVER_DEADLINE,
-            head::swap(&shared.setup, current.version, next, self.precedence()),
-        )
-        .await
-        {
-            Ok(Swap::Won { current, sent }) => (*current, sent),
-            Ok(Swap::Refused(why)) => return self.fail(MountError::HeadUnwritable(why)),
-            // When mounts start together all but one lose, and what they found names the winner.
-            Ok(Swap::Lost(Some(found))) => {
-                return Box::pin(self.take_in(head::decode(found), writer)).await;
-            }
-            Ok(Swap::Lost(None)) | Err(_) => return self.look_after(Duration::ZERO),
-        };
-        let epoch = current.head.epoch;
-        // The swap succeeded, so no renewal followed the one that we saw.
-        let inherited_validity = first_seen + Timing::VALIDITY + Timing::DRIFT;
-        let term = Term { current, sent, inherited_validity, succession, host_writer, shares_lane };
+        let epoch = term.current.head.epoch;
         let signals = shared.signals.clone();
         let ended = move || _ = signals.send(Signal::StewardEnded(epoch));
         let steward =
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
         self.early.drain(..).for_each(|(_, applicant)| steward.admit(applicant));
         (self.steward, self.has_held_office) = (Some((epoch, steward)), true);
-        let reserved = host_writer.filter(|_| writer.is_none());
         self.start_link(
-            Whereabouts { epoch, address: network.address() },
+            Whereabouts { epoch, address: shared.setup.network.address() },
             async move |shared, link_number| {
                 let (ours, theirs) = Link::pair();
                 let (join, joining) = shared.prepare_join(link_number, true, reserved).await;
