@@ -54,6 +54,11 @@ without() {
     fi
 }
 
+if ! $only_checks && is_caught "nothing" ::; then
+    echo "The tests fail with every rule in place."
+    exit 1
+fi
+
 without "close waits for the store" random_plans \
     coordination 's/(is_durable && is_shown)/(is_durable | true \&\& is_shown)/'
 without "close waits for previews" a_close_waits \
@@ -70,7 +75,7 @@ without "a release waits for the kernel" a_sealed_mounts_keys \
     coordination 's/join_all(forgetting).await;/drop(join_all(forgetting));/'
 without "a release spares the grants that it crossed" random_plans \
     coordination 's/\*number > grants_seen/*number > grants_seen + 1000/'
-without "validity counts from the heartbeat" validity_counts_from \
+without "validity counts from the heartbeat" a_slow_sealer \
     coordination 's/valid_until.max(sent + validity)/valid_until.max(now + validity)/'
 without "a sealed mount is waited out" a_sealed_mounts_keys \
     coordination 's/is_recorded && self.now >= peer.valid_until/is_recorded/'
@@ -84,9 +89,9 @@ without "a stale join is ignored" a_join_for_an_earlier \
     coordination 's/_ if epoch < self.committed.head.epoch\n *|| /_ if epoch.0 == u64::MAX \&\& /'
 without "only a listed id is sealed" no_seal_is_made \
     coordination 's/_ if !is_recorded || /_ if /'
-without "a newcomer waits to be listed" a_newcomer_has_no_id \
+without "a newcomer waits to be listed" no_seal_is_made \
     coordination 's/Joined if is_recorded && /Joined if /'
-without "only committed garbage is deleted" a_deposed_steward \
+without "only committed garbage is deleted" random_plans \
     coordination 's/lot.revision <= revision/lot.revision <= revision + 9/'
 without "an open orphan is spared" an_open_orphan \
     coordination 's/inodes.open.contains_key(ino)/inodes.open.contains_key(ino) \& false/'
@@ -101,14 +106,14 @@ without "authority counts from the swap" authority_counts_from \
 without "validity stays within authority" authority_counts_from \
     coordination 's/(renewed_at + term - arrived).min(term)/(renewed_at + term - arrived).max(term)/'
 without "silence counts only while the store answers" silence_counts_only \
-    coordination 's/self.now < self.renewal.renewed_at + Timing::VALIDITY && //;s/sighting.first_seen.max(answering_since);/sighting.first_seen;/;s/first_read >= SECOND_LOOK/first_read >= SECOND_LOOK * 0/'
+    coordination 's/self.now < self.renewal.renewed_at + Timing::VALIDITY && //;s/since.max(self.renewal.steady_since)/since/;s/sighting.first_seen.max(answering_since);/sighting.first_seen;/;s/first_read >= SECOND_LOOK/first_read >= SECOND_LOOK * 0/'
 without "an fsync needs validity" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \
     fs 's/let committed = self.commit_inode(ino).await;/let committed = Ok(());/'
 without "an offer brings what it depends on" an_offer_depends \
     coordination 's/depends_on: origin.depends_on.clone()/depends_on: Frontier([(id.writer, id.sequence)].into())/'
-without "a view is kept only on the same index" a_handover_survives \
+without "a view is kept only on the same index" a_seal_is_never_deleted \
     coordination 's/progress.revision >= self.index_revision/progress.revision + 99 >= self.index_revision/'
 without "a leaver declares no leases" a_mount_that_has_asked \
     coordination 's/writer.retained = Holdings::default();//'
@@ -116,7 +121,7 @@ without "a visitor reads the head for every call" a_visitor_reads_the_head \
     coordination 's/vigil.confirmed_by >= look/vigil.confirmed_by >= look.min(Look(0))/'
 without "a visitor reads the lanes" a_visitor_reads_the_lanes \
     coordination 's/tails.catch_up(&self.setup.store).await.map_err(|error| error.to_string())?;//'
-without "a visitor reads the lanes for every call" a_visitor_follows \
+without "a visitor reads the lanes for every call" a_vigil_finds \
     upkeep 's/self.beyond.as_ref() == Some(&slots)/self.beyond.is_some()/'
 without "a visitor shows only what is durable" a_visitor_shows_nothing \
     coordination 's/Ok(result) if shared.setup.may_store/Ok(result) if shared.setup.may_store | true/'

@@ -30,7 +30,7 @@ struct Cast {
     writer: Client,
     carrier: Client,
     reader: Client,
-    /// The writer's, and named `file`.
+    /// The writer's.
     file: Ino,
     /// The carrier's.
     other_file: Ino,
@@ -105,15 +105,20 @@ impl Cast {
     }
 
     /// The writer misses a fold, so that its view cannot be kept, and joins a new steward.
-    async fn join_with_an_old_view(&self) {
+    async fn join_with_an_old_view(&self, before_welcome: impl Future<Output = ()>) {
         self.set(&self.writer, 1).await;
-        let fold = async {
-            self.steward.call(Call::CollectGarbage).await.unwrap();
+        let cut = Cut { process: self.writer.process.id, kind: CutKind::Both };
+        self.world.switch.cut(cut);
+        self.afflict(&self.writer, Outage::Headless);
+        self.steward.call(Call::CollectGarbage).await.unwrap();
+        let recovery = async {
             self.kill(&self.steward);
-            chronicle::next_mention(TAKEOVER).await;
+            self.world.switch.break_connections(cut.process, 1.0);
+            self.world.switch.mend(cut);
+            chronicle::next_mention(WRITER_JOINS).await;
+            before_welcome.await;
         };
-        self.without(&self.writer, CutKind::Both, fold).await;
-        chronicle::next_mention(WRITER_JOINS).await;
+        self.without(&self.carrier, CutKind::Both, recovery).await;
     }
 }
 
@@ -186,9 +191,16 @@ fn offers_outlast_the_link_that_brought_them() {
         cast.set(&cast.writer, 1).await;
         cast.expect(&cast.steward, 1).await;
         cast.afflict(&cast.writer, Outage::Headless);
-        cast.kill(&cast.steward);
-        chronicle::next_mention(WRITER_JOINS).await;
-        cast.without(&cast.writer, CutKind::Refusing, cast.expect(&cast.reader, 1)).await;
+        let cut = Cut { process: cast.writer.process.id, kind: CutKind::Refusing };
+        let recovery = async {
+            cast.kill(&cast.steward);
+            chronicle::next_mention(WRITER_JOINS).await;
+            cast.world.switch.cut(cut);
+            sleep(MOMENT).await;
+        };
+        cast.without(&cast.carrier, CutKind::Both, recovery).await;
+        cast.expect(&cast.reader, 1).await;
+        cast.world.switch.mend(cut);
     };
     play(script, logs("link broke writer=2"));
 }
@@ -245,7 +257,7 @@ fn a_batch_of_a_forgotten_writer_is_not_applied_again() {
 #[test]
 fn a_new_view_gets_the_outbox() {
     let script = async |cast: &Cast| {
-        cast.join_with_an_old_view().await;
+        cast.join_with_an_old_view(async {}).await;
         cast.expect(&cast.writer, 1).await;
     };
     play(script, logs("joined the volume epoch=2 writer=2"));
@@ -254,8 +266,11 @@ fn a_new_view_gets_the_outbox() {
 #[test]
 fn a_slot_that_settles_before_the_welcome_reaches_the_view_and_the_steward() {
     let script = async |cast: &Cast| {
-        cast.join_with_an_old_view().await;
-        cast.relieve(&cast.writer, Outage::Laneless);
+        let landing = async {
+            cast.relieve(&cast.writer, Outage::Laneless);
+            sleep(MOMENT).await;
+        };
+        cast.join_with_an_old_view(landing).await;
         cast.expect(&cast.writer, 1).await;
         cast.expect(&cast.reader, 1).await;
     };
@@ -289,27 +304,26 @@ fn a_close_waits_for_the_new_steward_to_show_the_directory_time() {
 }
 
 /// The writer's segment lands, but it never hears so, and its next join does not tell of it. If the
-/// steward that tried to seal it had published that, the carrier would have stored only its own.
+/// steward that tried to seal it had published that, the carrier would have stored only the rest.
 #[test]
 fn what_a_seal_finds_is_not_published_until_the_head_records_it() {
     let script = async |cast: &Cast| {
-        let name = (Ino::ROOT, "file".to_owned());
         chronicle::record(2, Fact::Harmed);
         cast.relieve(&cast.writer, Outage::Laneless);
         cast.afflict(&cast.writer, Outage::Unanswered);
-        cast.writer.call(Call::Unlink(name.clone())).await.unwrap();
-        cast.steward.call(Call::Unlink(name.clone())).await.unwrap_err();
+        cast.set(&cast.writer, 1).await;
+        cast.set(&cast.steward, 2).await;
         let sealing = async {
             chronicle::next_mention("sending a seal").await;
             cast.afflict(&cast.steward, Outage::Headless);
             sleep(MOMENT).await;
             cast.relieve(&cast.carrier, Outage::Laneless);
-            cast.carrier.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            cast.set(&cast.carrier, 3).await;
             workload::sync(&cast.carrier).await.unwrap();
             cast.kill(&cast.steward);
         };
         cast.without(&cast.writer, CutKind::Refusing, sealing).await;
-        let _ = cast.reader.call(Call::Lookup(name)).await;
+        cast.expect(&cast.reader, 3).await;
     };
     play(script, logs("joined the volume epoch=2 writer=2"));
 }

@@ -1,0 +1,37 @@
+//! Visitors that read the store alone.
+
+use std::time::Duration;
+
+use tarn_format::{Ino, Kind};
+use tokio::time::sleep;
+
+use super::{assert_sound, mount};
+use crate::history::{Call, Fact};
+use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
+use crate::run::simulate;
+use crate::world::Role;
+use crate::{Plan, chronicle};
+
+/// The writer can renew nothing, but a commit that it made before is still on its way.
+#[test]
+fn a_vigil_finds_a_segment_that_lands_under_the_same_head() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let writer = mount(world).await;
+        let node = world.add_node(Role::Visitor, None);
+        let visitor = world.mount(&node).await.unwrap().unwrap();
+        let name = (Ino::ROOT, "file".to_owned());
+        chronicle::record(writer.process.id, Fact::Harmed);
+        writer.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
+        let [headless, laneless] =
+            [Outage::Headless, Outage::Laneless].map(|it| (Some(writer.process.id), it));
+        *world.bucket.outages.lock() = vec![headless, laneless];
+        world.switch.cut(Cut { process: visitor.process.id, kind: CutKind::Both });
+        visitor.call(Call::Lookup(name.clone())).await.unwrap_err();
+        *world.bucket.outages.lock() = vec![headless];
+        sleep(Duration::from_secs(1)).await;
+        visitor.call(Call::Lookup(name)).await.unwrap();
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("will read the lanes"), 1, "{}", outcome.transcript());
+}
