@@ -60,6 +60,10 @@ visitor that reads lanes may rightly lack a change that a stalled writer stores 
 far it has read each writer, and the judge checks that all of that survives, that it has all that was
 acknowledged, and that its answers are those of exactly these batches.
 
+A steward that had lost only the store then kept its visitors from reading it: each vigil dropped the link,
+the steward summoned the missing mount, and that ended the vigil before its first look. One random seed
+showed it. A summons now only prompts a look.
+
 **Still open.** Nothing keeps a file for a visitor that opened it with no steward. Polling the head
 while it has files open would only narrow that, since a writer can come, delete, sweep and go between
 two polls, and an idle visitor would no longer be free.

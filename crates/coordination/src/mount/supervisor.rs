@@ -122,7 +122,9 @@ impl Supervisor {
                 }
             }
             Signal::Redirect(steward) => {
-                let is_current = self.shared.with_state(|state| steward.epoch >= state.epoch);
+                let is_current = self.shared.with_state(|state| {
+                    steward.epoch >= state.epoch && !self.shared.vigil_answers_call(state)
+                });
                 if is_current && !has_left && !self.is_linked_to(&steward) {
                     if let Some((epoch, _)) = self.steward.take() {
                         tracing::info!(%epoch, "no longer the steward: its successor has called");

@@ -63,6 +63,13 @@ impl Shared {
         state.vigil_since(look).is_some()
     }
 
+    /// Takes a look instead of going to a steward that calls, which may still have no store. If it
+    /// has, its next swap ends the vigil. False if there is no vigil.
+    pub(super) fn vigil_answers_call(&self, state: &mut State) -> bool {
+        self.has_looked(state, state.next_look());
+        state.vigil.is_some()
+    }
+
     /// Answers from the store alone, for as long as `head` stands.
     pub(super) fn begin_vigil(self: &Arc<Self>, state: &mut State, head: &Head) {
         match head.steward {

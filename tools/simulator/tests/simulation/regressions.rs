@@ -96,6 +96,15 @@ fn a_visitor_that_is_mounting_gives_the_writers_time_to_take_over() {
 }
 
 #[test]
+fn a_steward_without_the_store_does_not_keep_calling_its_visitors_away_from_it() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors) = (1, 2))
+        .with(|plan| (plan.service.delay_max_ms, plan.network_delay_max_ms) = (80, 1))
+        .strike(1500, Steward, StoreCut(Outage::Silent), 40_000)
+        .reaches(&["will read the lanes"]);
+}
+
+#[test]
 fn a_visitor_sits_out_a_short_outage() {
     Scenario::new()
         .with(|plan| (plan.mounts, plan.visitors) = (1, 2))
