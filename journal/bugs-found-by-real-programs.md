@@ -63,6 +63,14 @@ in flight, but the next caller could take the lock and hang in turn, so that was
 daemon now has a shell as its child, 1.7 MB resident, which the kernel signals when the daemon's
 main thread ends, and which then aborts the connection (`fuse/src/mount/sentinel.rs`).
 
+Stopping a container kills that shell too, and then the hang came back, once. We blamed the daemon's calls
+on its own mount, but those already let go of the device; with the sentinel killed first, the test above hung
+in the same notification as before. So the cloned descriptor was built after all (`fuse/src/device.rs`).
+The next caller can still take the lock and wait, but a request that nobody has read can be interrupted, so
+killing that caller frees everything. What is left is a notification that waits for a page whose write-back
+or read-ahead nobody has read, since no process owns those. The kernel's request timeout would end
+that, but also every long wait for a file lock.
+
 ## A close waited for ever on a dying writer
 
 stress-ng's `iomix` hung in its second run, with seven processes in `close`. A close must not commit

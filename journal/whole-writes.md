@@ -72,7 +72,10 @@ counted, and a writer that is computing or blocked elsewhere is no longer waited
 - A thread that waits for a FUSE reply cannot be killed, and keeps `/dev/fuse` open. Stopping a
   container kills the sentinel too, so the first version could have hung for good. Each such thread now
   closes its copy of the connection first.
-- If the mount is out of the tree, there is no way in. Then we commit, and refuse the next piece with
+- If the mount is out of the tree, the thread opens the writer's own descriptor in `/proc`. Holding the
+  root open would make every `umount` fail, and holding a private copy of the mount needs root and would
+  keep the daemon alive after one.
+- If `/proc` does not show the writer either, there is no way in. Then we commit, and refuse the next piece with
   `EINTR` if it could be the same call's. That call returns the count that was committed.
 
 A rename commits the file that it moves, and relied on the kernel's having locked it. But another mount

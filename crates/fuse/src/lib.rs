@@ -19,6 +19,7 @@
 mod adapter;
 mod bypass;
 mod convert;
+mod device;
 mod double_vision;
 mod meter;
 mod mount;

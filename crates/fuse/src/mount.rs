@@ -78,7 +78,7 @@ impl Mount {
         if let Err(error) = sentinel::post(&entry) {
             tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
         }
-        let notifier = Arc::new(Notifier::new(session.as_fd().try_clone_to_owned()?));
+        let notifier = Arc::new(Notifier::new(session.as_fd())?);
         let can_map_direct_handles =
             offered.get().is_some_and(|flags| flags.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
         if !can_map_direct_handles {

@@ -1,12 +1,13 @@
 //! Tells the kernel to drop what it has cached.
 //!
 //! Dropping a name or a page takes a lock that a caller may hold while it waits for us. A thread
-//! that waits for such a lock cannot be killed (see `mount/sentinel.rs`), so those notifications
-//! are sent only while no request that holds the lock is known to be open.
+//! that waits for such a lock cannot be killed (see `device.rs`), so those notifications are sent
+//! only while no request that holds the lock is known to be open, and on a descriptor of their own.
 
 use std::collections::HashMap;
+use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tarn_format::Ino;
+
+use crate::device;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
@@ -23,6 +26,8 @@ const PAGES_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Notifier {
     device: OwnedFd,
+    /// The session's descriptor, through which all requests are read.
+    session: RawFd,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
     holders: Mutex<HashMap<Ino, usize>>,
 }
@@ -32,8 +37,10 @@ pub(crate) struct Notifier {
 pub(crate) struct Holding<'a>(&'a Notifier, Ino);
 
 impl Notifier {
-    pub(crate) fn new(device: OwnedFd) -> Self {
-        Self { device, holders: Mutex::default() }
+    pub(crate) fn new(session: BorrowedFd<'_>) -> io::Result<Self> {
+        // Where only `fusermount3` may open the device, the sentinel must do.
+        let device = device::reopen(session).or_else(|_| session.try_clone_to_owned())?;
+        Ok(Self { device, session: session.as_raw_fd(), holders: Mutex::default() })
     }
 
     pub(crate) fn device(&self) -> BorrowedFd<'_> {
@@ -56,7 +63,7 @@ impl Notifier {
 
     /// Has the kernel discard the attributes in the lookups that are under way. It never blocks.
     pub(crate) fn void_replies(&self, ino: Ino) {
-        self.invalidate_inode(ino, -1, 0);
+        self.send(INVALIDATE_INODE, &stretch_of(ino, -1, 0));
     }
 
     pub(crate) async fn drop_pages(self: &Arc<Self>, ino: Ino) {
@@ -66,9 +73,8 @@ impl Notifier {
 
     /// Those that a mapping has changed are written first.
     pub(crate) async fn drop_pages_at_once(self: &Arc<Self>, ino: Ino, bytes: Range<u64>) {
-        let (this, start, length) = (self.clone(), bytes.start, bytes.end - bytes.start);
-        let drop = move || this.invalidate_inode(ino, start as i64, length);
-        let _ = tokio::task::spawn_blocking(drop).await;
+        let body = stretch_of(ino, bytes.start as i64, bytes.end - bytes.start);
+        self.send_apart(INVALIDATE_INODE, body).await;
     }
 
     /// Returns once whoever held `directory`'s lock has let go of it.
@@ -82,8 +88,7 @@ impl Notifier {
         let length = (name.len() as u32).to_ne_bytes();
         let body = [&directory.0.to_ne_bytes()[..], &length, &[0; 4], name, &[0]].concat();
         self.quiet(directory).await;
-        let this = self.clone();
-        let _ = tokio::task::spawn_blocking(move || this.send(INVALIDATE_ENTRY, &body)).await;
+        self.send_apart(INVALIDATE_ENTRY, body).await;
     }
 
     async fn quiet(&self, ino: Ino) {
@@ -92,9 +97,17 @@ impl Notifier {
         }
     }
 
-    fn invalidate_inode(&self, ino: Ino, pages_from: i64, length: u64) {
-        let body = [ino.0.to_ne_bytes(), pages_from.to_ne_bytes(), length.to_ne_bytes()];
-        self.send(INVALIDATE_INODE, body.as_flattened());
+    async fn send_apart(self: &Arc<Self>, code: i32, body: Vec<u8>) {
+        let send = |this: Arc<Self>, body: Vec<u8>| {
+            device::without([self.session], "notification", move || {
+                this.send(code, &body);
+                Some(())
+            })
+        };
+        // There may be no thread to spare, and what the kernel has must go all the same.
+        while send(self.clone(), body.clone()).await.is_err() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     fn send(&self, code: i32, body: &[u8]) {
@@ -108,6 +121,10 @@ impl Notifier {
             Err(error) => panic!("the kernel refused to drop what it has cached: {error}"),
         }
     }
+}
+
+fn stretch_of(ino: Ino, pages_from: i64, length: u64) -> Vec<u8> {
+    [ino.0.to_ne_bytes(), pages_from.to_ne_bytes(), length.to_ne_bytes()].concat()
 }
 
 impl Drop for Holding<'_> {

@@ -7,16 +7,16 @@
 
 use std::collections::HashMap;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::path::Path;
 use std::sync::OnceLock;
-use std::thread;
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
 use tarn_format::Ino;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
-use crate::MountEntry;
 use crate::threads::Thread;
+use crate::{MountEntry, device};
 
 const NAME_BYTES: usize = 256;
 /// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
@@ -64,9 +64,10 @@ impl OwnCalls {
         self.open_root().map(|root| self.held_root.set(root));
     }
 
-    pub(crate) async fn lock(&'static self, ino: Ino) -> Option<FileLock> {
+    /// If the mount is out of the tree, it reaches the file through a descriptor of its `writer`.
+    pub(crate) async fn lock(&'static self, ino: Ino, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target { ino, is_directory: false }, Some(locked), touch);
+        let call = self.start(Target { ino, is_directory: false }, Some((locked, writer)), touch);
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
@@ -106,43 +107,36 @@ impl OwnCalls {
     fn start<T: Send + 'static>(
         &'static self,
         target: Target,
-        locked: Option<Sender<Unlock>>,
+        locking: Option<(Sender<Unlock>, Thread)>,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
-        let (end, ended) = oneshot::channel();
-        let _ = thread::Builder::new().name("own-call".into()).spawn(move || {
-            self.let_go_of_devices();
+        device::without(self.devices, "own-call", move || {
+            let (locked, writer) = locking.unzip();
             let call = Call { ino: target.ino, locked };
             self.running.lock().insert(Thread::current(), call);
             let inode = match self.held_root.get() {
                 Some(root) => target.open(root.as_fd()),
                 None => self.open_root().and_then(|root| target.open(root.as_fd())),
             };
+            let inode = inode
+                .or_else(|| writer?.descriptors().find_map(|path| self.open_as(&path, target.ino)));
             let outcome = inode.and_then(|inode| make(inode.as_fd()));
             self.running.lock().remove(&Thread::current());
-            outcome.map(|outcome| end.send(outcome));
-        });
-        ended
-    }
-
-    /// A thread that waits for an answer cannot be killed. If it kept the connection open, it would
-    /// wait for ever once the others were dead.
-    fn let_go_of_devices(&self) {
-        for device in self.devices {
-            // SAFETY: this thread first gets a table of its own, and never uses these descriptors.
-            unsafe {
-                libc::syscall(libc::SYS_close_range, device, device, libc::CLOSE_RANGE_UNSHARE)
-            };
-        }
+            outcome
+        })
     }
 
     fn open_root(&self) -> Option<OwnedFd> {
-        let root =
-            open(&self.mount.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        self.open_as(&self.mount.directory, Ino::ROOT)
+    }
+
+    /// Opens `path` if that is `ino` of this mount, and asks no filesystem about it.
+    fn open_as(&self, path: &Path, ino: Ino) -> Option<OwnedFd> {
+        let opened = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
-        let found = statx(&root, "", flags, StatxFlags::empty()).ok()?;
+        let found = statx(&opened, "", flags, StatxFlags::empty()).ok()?;
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
-        (device == self.mount.device && found.stx_ino == Ino::ROOT.0).then_some(root)
+        (device == self.mount.device && found.stx_ino == ino.0).then_some(opened)
     }
 }
 

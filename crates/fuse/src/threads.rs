@@ -1,5 +1,6 @@
 //! What `/proc` shows of the threads that make requests.
 
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, process};
@@ -94,10 +95,19 @@ impl Thread {
         is_vectored.then_some(third_argument)
     }
 
+    /// A link to each file that it has open.
+    pub(crate) fn descriptors(self) -> impl Iterator<Item = PathBuf> {
+        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        entries.into_iter().flatten().flatten().map(|entry| entry.path())
+    }
+
     fn read(self, name: &str) -> Option<String> {
-        let path = self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))?;
         // A thread's name may be any bytes.
-        Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+        Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
+    }
+
+    fn path_of(self, name: &str) -> Option<String> {
+        self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))
     }
 }
 

@@ -85,17 +85,16 @@ impl WriteCalls {
     ///
     /// Unless `proof` shows that, it takes the kernel's `lock` on the file. If that cannot be had,
     /// the call is cut short.
-    pub(crate) async fn between_calls(
+    pub(crate) async fn between_calls<F: Future<Output = Option<FileLock>>>(
         &self,
         proof: Proof,
-        lock: impl Future<Output = Option<FileLock>>,
+        lock: impl FnOnce(Thread) -> F,
     ) -> Turn<'_> {
         let mut turn = self.0.lock().await;
-        if turn.conclude(proof) {
-            return turn;
-        }
+        turn.conclude(proof);
+        let Progress::After(Piece { thread: writer, .. }) = *turn else { return turn };
         drop(turn);
-        let lock = lock.await;
+        let lock = lock(writer).await;
         let mut turn = self.0.lock().await;
         match (lock, &*turn) {
             (Some(lock), _) => {
@@ -110,23 +109,24 @@ impl WriteCalls {
 
     /// The turn for a request whose caller holds the kernel's lock on the file.
     pub(crate) async fn while_locked(&self) -> Turn<'_> {
-        self.between_calls(Proof::Locked, ready(None)).await
+        self.between_calls(Proof::Locked, |_| ready(None)).await
     }
 
     /// Lets the call that is under way finish, and fails all later ones.
-    pub(crate) async fn stop(&self, lock: impl Future<Output = Option<FileLock>>) {
+    pub(crate) async fn stop<F: Future<Output = Option<FileLock>>>(
+        &self,
+        lock: impl FnOnce(Thread) -> F,
+    ) {
         *self.between_calls(Proof::Nothing, lock).await = Progress::Stopped;
     }
 }
 
 impl Progress {
-    /// Applies `proof`, and returns whether a commit may go ahead.
-    fn conclude(&mut self, proof: Proof) -> bool {
+    fn conclude(&mut self, proof: Proof) {
         if matches!(self, Self::After(piece) | Self::CutAfter(piece) if piece.is_last_given(proof))
         {
             *self = Self::BetweenCalls;
         }
-        !matches!(self, Self::After(_))
     }
 }
 

@@ -98,8 +98,9 @@ fn a_synchronous_call_is_committed_in_one_piece() {
 fn a_call_that_stalls_half_way() {
     const BYTES: usize = 20_000;
     let testbed = Testbed::with_volume(TARN);
-    let [elsewhere, slow, plain] = testbed.mounts();
-    for (name, here) in [("plain", plain), ("contained", testbed.mount_with(in_container))] {
+    let [elsewhere, slow, plain, detached] = testbed.mounts();
+    let contained = testbed.mount_with(in_container);
+    for (name, here) in [("plain", plain), ("contained", contained), ("detached", detached)] {
         let source = format!("{name}-source");
         fs::write(elsewhere.join(&source), [7; BYTES]).unwrap();
         let source = File::open(slow.join(source)).unwrap();
@@ -111,6 +112,9 @@ fn a_call_that_stalls_half_way() {
         };
         assert_eq!(buffer[0], 7);
         let file = File::create(here.join(name)).unwrap();
+        if name == "detached" {
+            unmount(here.path(), UnmountFlags::DETACH).unwrap();
+        }
         slow.signal(Signal::STOP);
         let committed_meanwhile = thread::scope(|scope| {
             scope.spawn(|| assert_eq!((&file).write(buffer).unwrap(), buffer.len()));
@@ -160,12 +164,12 @@ fn a_writer_that_has_moved_on() {
     }
 }
 
-/// The daemon cannot make calls on a mount that is out of the tree, so it ends the writer's call
-/// where the commit cut it.
+/// A daemon that cannot see the writer has no way into a mount that is out of the tree, so it ends
+/// the writer's call where the commit cut it.
 #[test]
 fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
     let testbed = Testbed::with_volume(TARN);
-    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let (here, elsewhere) = (testbed.mount_with(in_container), testbed.mount());
     let file = File::create(here.join("file")).unwrap();
     unmount(here.path(), UnmountFlags::DETACH).unwrap();
     let (mut ends, mut committed) = (vec![0], Vec::new());

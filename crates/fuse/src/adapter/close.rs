@@ -56,8 +56,9 @@ impl Adapter {
             self.is_stopping.store(true, Ordering::Relaxed);
             files.values().cloned().collect()
         };
-        let stop =
-            async |file: &Arc<OpenFile>| file.write_calls.stop(self.own_calls.lock(file.ino)).await;
+        let stop = async |file: &Arc<OpenFile>| {
+            file.write_calls.stop(|writer| self.own_calls.lock(file.ino, writer)).await
+        };
         join_all(files.iter().map(stop)).await;
     }
 
@@ -68,7 +69,8 @@ impl Adapter {
         proof: Proof,
         commit: impl Future<Output = T>,
     ) -> T {
-        let _turn = file.write_calls.between_calls(proof, self.own_calls.lock(file.ino)).await;
+        let lock = |writer| self.own_calls.lock(file.ino, writer);
+        let _turn = file.write_calls.between_calls(proof, lock).await;
         commit.await
     }
 }

@@ -52,7 +52,8 @@ pub(crate) struct Opened {
 
 impl Adapter {
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
-        let (handle, stat) = self.open_handle(ino, open, self.own_calls.lock(ino)).await?;
+        let (handle, stat) =
+            self.open_handle(ino, open, |writer| self.own_calls.lock(ino, writer)).await?;
         self.register(handle, stat, open).await
     }
 
@@ -66,7 +67,7 @@ impl Adapter {
         let (found, open) = self.make_or_find(&place, &node, open).await?;
         let decree = self.begin_naming(open.thread, place.directory, &found);
         // A call of our own could need the directory's lock, which this caller holds.
-        let opened = self.open_handle(found.ino, open, ready(None)).await;
+        let opened = self.open_handle(found.ino, open, |_| ready(None)).await;
         let (handle, stat) = opened.inspect_err(|_| self.forget(found.ino, 1))?;
         self.nodes.tell_by(&decree, &stat);
         Ok(Decreed(self.register(handle, stat, open).await?, decree))
@@ -104,11 +105,11 @@ impl Adapter {
         }
     }
 
-    async fn open_handle(
+    async fn open_handle<F: Future<Output = Option<FileLock>>>(
         &self,
         ino: Ino,
         open: Open,
-        lock: impl Future<Output = Option<FileLock>>,
+        lock: impl FnOnce(Thread) -> F,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
         if !mode.truncate {

@@ -1,6 +1,8 @@
 //! Renames and removals that race on different mounts.
 
+use std::ffi::CString;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Barrier;
 use std::thread;
@@ -8,7 +10,8 @@ use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
-use tarn_testbed::{Mount, Signal, Testbed, side_by_side};
+use rustix::process::{Pid, WaitOptions, kill_process, waitpid};
+use tarn_testbed::{Mount, Signal, Testbed, side_by_side, wait_until};
 
 use crate::{errno, names, testbed};
 
@@ -264,6 +267,35 @@ fn a_daemon_that_is_killed_while_it_withdraws_a_name_leaves_nobody_waiting() {
         here.signal(Signal::KILL);
         here.wait_for_exit();
         let _ = caller.join().unwrap();
+        there.unmount();
+    }
+    testbed.fsck();
+}
+
+/// As when a container is stopped. Nothing then aborts the connection while the withdrawal waits.
+#[test]
+fn if_its_sentinel_is_killed_too_every_process_can_still_be_killed() {
+    let testbed = testbed();
+    for delay_ms in [5, 15, 30] {
+        let [there, here] = testbed.mounts();
+        let [old, new] = ["old", "new"].map(|parent| format!("{delay_ms}/{parent}/moving"));
+        here.run(&format!("mkdir -p {old} {delay_ms}/new; sync ."));
+        here.run(&format!("kill -KILL $(cat /proc/{0}/task/{0}/children)", here.pid()));
+        fs::rename(there.join(&old), there.join(&new)).unwrap();
+        let [from, to] =
+            [new, old].map(|it| CString::new(here.join(it).as_os_str().as_bytes()).unwrap());
+        // SAFETY: the child makes two system calls, and neither allocates nor takes a lock.
+        let caller = unsafe {
+            match libc::fork() {
+                0 => libc::_exit(libc::rename(from.as_ptr(), to.as_ptr())),
+                child => Pid::from_raw(child).unwrap(),
+            }
+        };
+        thread::sleep(Duration::from_millis(delay_ms));
+        here.signal(Signal::KILL);
+        kill_process(caller, Signal::KILL).unwrap();
+        wait_until("it is dead", || waitpid(Some(caller), WaitOptions::NOHANG).unwrap().is_some());
+        here.wait_for_exit();
         there.unmount();
     }
     testbed.fsck();
