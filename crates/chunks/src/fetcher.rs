@@ -100,7 +100,7 @@ impl Fetcher {
         let mut state = self.state.lock();
         let cached: Vec<_> = stretch.spans().map(|span| state.memory.get(span)).collect();
         let flights = stretch.spans().filter_map(|span| state.flights.get(&span));
-        let joined = flights.map(|flight| flight.urgency).max_by_key(|u| *u == Urgency::Background);
+        let joined = flights.map(|flight| flight.urgency).max();
         let mut launches = Vec::new();
         if stretch.spans().chain(advice.trigger).any(|span| state.lacks(span)) {
             let has_room = state.flights.len() + advice.window.len() as usize <= self.flights_max
@@ -110,7 +110,7 @@ impl Fetcher {
                 if !is_needed && !self.may_guess() {
                     continue;
                 }
-                let urgency = if is_needed { urgency } else { Urgency::Background };
+                let urgency = if is_needed { urgency } else { Urgency::Guess };
                 state.board(part, urgency);
                 launches.push((part, urgency));
             }
@@ -138,7 +138,7 @@ impl Fetcher {
             Ok(spans)
         });
         let Some(joined) = joined else { return arrival.await };
-        let outranks = (urgency, joined) == (Urgency::Foreground, Urgency::Background);
+        let outranks = urgency == Urgency::Foreground && joined != urgency;
         let patience = BACKGROUND_PATIENCE + Duration::from_micros(stretch.len() * SPAN_BYTES);
         tokio::select! {
             biased;
@@ -162,14 +162,14 @@ impl Fetcher {
             return;
         }
         let parts = state.plan(stretch);
-        parts.iter().for_each(|part| state.board(*part, Urgency::Background));
+        parts.iter().for_each(|part| state.board(*part, Urgency::Guess));
         drop(state);
-        parts.into_iter().for_each(|part| self.launch(part, Urgency::Background, Route::Shared));
+        parts.into_iter().for_each(|part| self.launch(part, Urgency::Guess, Route::Shared));
     }
 
     /// Whether the store can spare a request that no program is waiting for.
     pub(crate) fn may_guess(&self) -> bool {
-        self.sources.store.health() < Health::Throttling
+        self.sources.store.has_room_for_guesses()
     }
 
     pub(crate) fn shed_memory(&self) {

@@ -55,7 +55,7 @@ impl Store {
         let take_progress = || has_progressed.is_some_and(|it| it.swap(false, Ordering::Relaxed));
         let _turn = match urgency {
             Urgency::Foreground => None,
-            Urgency::Background => Some(self.background_turn().await),
+            Urgency::Background | Urgency::Guess => Some(self.background_turn().await),
         };
         let transfer = Duration::from_micros(size.min(SIZE_MAX));
         let mut deadline = DEADLINE + transfer;
@@ -68,6 +68,9 @@ impl Store {
         let mut copies = Copies::default();
 
         while !patience.is_zero() {
+            if urgency == Urgency::Guess && copies.is_empty() && !self.has_room_for_guesses() {
+                return Err(StoreError::Unavailable("it has no room for a guess".to_owned()));
+            }
             let is_stalled = self.patience.saturating_sub(patience) >= STALLED_AFTER;
             if is_stalled && urgency == Urgency::Foreground && self.meter.allow_complaint() {
                 tracing::warn!(key, reason, "a request is still waiting for the store");
@@ -122,7 +125,7 @@ impl Store {
     }
 
     fn next_pause(&self, backoff: &mut Duration, urgency: Urgency) -> Duration {
-        if urgency == Urgency::Background && self.is_strained() {
+        if urgency != Urgency::Foreground && self.is_strained() {
             *backoff = BACKOFF_MAX;
         }
         let pause = self.jitter(*backoff);

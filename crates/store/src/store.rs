@@ -17,13 +17,15 @@ use crate::{Backend, Condition, Health, Listed, Object, RequestError, Usage, Ver
 const PATIENCE: Duration = Duration::from_secs(30);
 const KEYS_PER_DELETE: usize = 1000;
 
-/// Who is waiting for a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Who is waiting for a request, from the most pressing to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// A program is blocked on it.
     Foreground,
-    /// Prefetch and upkeep, which give way when the store is strained.
+    /// Upkeep, which slows down when the store is strained.
     Background,
+    /// Prefetch, which is then given up.
+    Guess,
 }
 
 /// How a create-if-absent was settled.
@@ -88,6 +90,11 @@ impl Store {
         self.health() != Health::Well
     }
 
+    /// Whether it can spare a request that may turn out not to be needed.
+    pub fn has_room_for_guesses(&self) -> bool {
+        self.health() < Health::Throttling
+    }
+
     /// How long a request that can wait should, to leave the store to those that cannot. It stays
     /// short while most requests get through in time, and is zero if all have for a second.
     pub fn pushback(&self) -> Duration {
@@ -124,7 +131,7 @@ impl Store {
     ) -> Result<Object, StoreError> {
         let _turn = match urgency {
             Urgency::Foreground => Some(self.read_turn().await?),
-            Urgency::Background => None,
+            Urgency::Background | Urgency::Guess => None,
         };
         let size = size_of(range.as_ref());
         let hedge_delay = match range {
@@ -136,7 +143,7 @@ impl Store {
         let operation =
             Operation { key, size, urgency, hedge_delay, has_progressed: Some(has_progressed) };
         let send = || {
-            let is_background = urgency == Urgency::Background;
+            let is_background = urgency != Urgency::Foreground;
             self.meter.readings.lock().usage.background_gets += u64::from(is_background);
             self.meter.get_watched(key, range.clone(), &progress)
         };

@@ -20,7 +20,7 @@ use crate::span::Stretch;
 /// An unmount is waiting. Chunks that take longer to gather are left for the next pause.
 const GATHERING_TIME_MAX: Duration = Duration::from_secs(2);
 /// How often to see whether a store that had no room for a guess has some now.
-const GUESSING_PAUSE: Duration = Duration::from_secs(1);
+const GUESSING_PAUSE: Duration = Duration::from_secs(5);
 
 impl Reader {
     /// The chunks that this mount has read since the last call, for the steward's `note_reads`.
@@ -63,11 +63,13 @@ impl Reader {
     pub fn follow_hint(&self, table: Place) {
         let reader = Arc::clone(&self.shared);
         self.shared.tasks.spawn(async move {
-            while !reader.fetcher.may_guess() {
+            loop {
+                if reader.fetcher.may_guess()
+                    && let Some(entries) = reader.read_hint(table).await
+                {
+                    return *reader.copies.lock() = Copies::new(&entries);
+                }
                 sleep(GUESSING_PAUSE).await;
-            }
-            if let Some(entries) = reader.read_hint(table).await {
-                *reader.copies.lock() = Copies::new(&entries);
             }
         });
     }
@@ -95,7 +97,7 @@ impl super::Shared {
     async fn read_hint(&self, table: Place) -> Option<Vec<Entry>> {
         let identity = Identity::Block(self.volume, table.object, table.offset);
         let advice = Advice::only(Stretch::covering(table));
-        match self.decode(identity, table, advice, Urgency::Background, Route::Shared).await {
+        match self.decode(identity, table, advice, Urgency::Guess, Route::Shared).await {
             Ok(content) => Some(hint::decode(table.object, &content)),
             Err(ReadError::Missing(_) | ReadError::Damaged(..)) => Some(Vec::new()),
             Err(ReadError::Store(_)) => None,

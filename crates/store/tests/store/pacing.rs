@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::poll;
 use tarn_store::RequestError::Throttled;
-use tarn_store::Urgency::{self, Background, Foreground};
+use tarn_store::Urgency::{self, Background, Foreground, Guess};
 use tarn_store::{Condition, Created, Health, Store, StoreError};
 use tokio::time::{Instant, advance, sleep, timeout};
 
@@ -199,4 +199,13 @@ async fn a_process_that_has_waited_out_its_pushback_does_not_take_the_store_for_
     sleep(store.pushback()).await;
     read(&store, Foreground).await.unwrap();
     assert_eq!(store.health(), Health::Throttling);
+}
+
+#[tokio::test(start_paused = true)]
+async fn guesses_are_given_up_once_the_store_turns_them_away() {
+    let (store, backend) = scripted([]);
+    *backend.otherwise.lock() = Failed(USUAL_MS, Throttled);
+    let outcomes = join_all((0..200).map(|_| read(&store, Guess))).await;
+    assert!(outcomes.iter().all(Result::is_err));
+    assert_eq!(store.usage().gets, 64);
 }
