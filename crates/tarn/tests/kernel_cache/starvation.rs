@@ -65,26 +65,24 @@ fn nor_while_its_daemon_is_paused() {
     let mut processor = CpuSet::new();
     processor.set(sched_getcpu());
     let pin = || sched_setaffinity(None, &processor).unwrap();
+    // The first `statx` of a mount takes two requests.
+    assert!(here.path().is_dir());
     let is_changed = AtomicBool::new(false);
-    let call_until_changed = |directory: File| {
+    let call_twice = |directory: File| {
         pin();
         run_into_debt();
-        // The second call of the last pair begins after the change.
-        loop {
-            thread::sleep(Duration::from_millis(20));
-            spin(Duration::from_millis(5));
-            directory.metadata().unwrap();
-            if is_changed.load(SeqCst) {
-                return assert_eq!(directory.metadata().unwrap().mode() & 0o777, 0o700);
-            }
+        directory.metadata().unwrap();
+        if is_changed.load(SeqCst) {
+            assert_eq!(directory.metadata().unwrap().mode() & 0o777, 0o700);
         }
     };
     thread::scope(|scope| {
-        for directory in names.iter().map(|name| File::open(here.join(name)).unwrap()) {
-            scope.spawn(|| call_until_changed(directory));
-        }
-        crowded(&pin, 8, &|| {
-            thread::sleep(Duration::from_secs(6));
+        crowded(&pin, 4, &|| {
+            for directory in names.iter().map(|name| File::open(here.join(name)).unwrap()) {
+                scope.spawn(move || call_twice(directory));
+                thread::sleep(Duration::from_millis(50));
+            }
+            thread::sleep(Duration::from_millis(200));
             here.signal(Signal::STOP);
             names.iter().for_each(|name| set_mode(&elsewhere, name, 0o700));
             is_changed.store(true, SeqCst);
@@ -103,12 +101,8 @@ fn run_into_debt() {
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call.
     assert_eq!(unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) }, 0);
-    spin(Duration::from_millis(2));
-}
-
-fn spin(duration: Duration) {
     let start = Instant::now();
-    while start.elapsed() < duration {
+    while start.elapsed() < Duration::from_millis(2) {
         hint::spin_loop();
     }
 }
