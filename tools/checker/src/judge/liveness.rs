@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Case, Promise, Verdict};
-use crate::history::{Action, CONTESTED, Operation, Outcome, SECOND, Subject, Time};
+use crate::history::{Action, CONTESTED, Manner, Operation, Outcome, SECOND, Subject, Time};
 
 /// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
 const REJOINING: Time = 20 * SECOND;
@@ -11,6 +11,9 @@ const REJOINING: Time = 20 * SECOND;
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for operation in &case.history.operations {
         if !case.timeline.excuses_failure(operation) {
+            if operation.action != Action::Read(Manner::Lingering) {
+                verdict.note_unexcused(operation);
+            }
             verdict.check(&[Promise::Undisturbed], !is_error(operation), || {
                 format!("an error on a mount that no fault had touched\n{operation}")
             });

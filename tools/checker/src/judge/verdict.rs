@@ -70,6 +70,8 @@ pub(crate) struct Verdict {
     sessions: usize,
     seconds: i64,
     longest_wait_seconds: f64,
+    /// Among the calls that no fault would have excused from failing.
+    longest_unexcused_wait_seconds: f64,
     faults: BTreeMap<String, usize>,
     pub promises: BTreeMap<Promise, Tally>,
 }
@@ -106,6 +108,7 @@ impl Verdict {
             sessions: history.sessions.len(),
             seconds: (last - first) / SECOND,
             longest_wait_seconds: longest.unwrap_or(0) as f64 / SECOND as f64,
+            longest_unexcused_wait_seconds: 0.0,
             faults,
             promises: PROMISES.iter().map(|(promise, _)| (*promise, Tally::default())).collect(),
         }
@@ -128,6 +131,11 @@ impl Verdict {
         }
     }
 
+    pub(super) fn note_unexcused(&mut self, operation: &Operation) {
+        let seconds = (operation.end - operation.start) as f64 / SECOND as f64;
+        self.longest_unexcused_wait_seconds = self.longest_unexcused_wait_seconds.max(seconds);
+    }
+
     pub(crate) fn broken(&self) -> Vec<Promise> {
         let broken = self.promises.iter().filter(|(_, tally)| tally.violations > 0);
         broken.map(|(promise, _)| *promise).collect()
@@ -140,8 +148,8 @@ impl fmt::Display for Verdict {
         writeln!(
             out,
             "{operations} operations in {seconds} s on {sessions} mounts: {changes} changes, \
-             {fsyncs} fsyncs, {errors} errors, longest wait {:.1} s",
-            self.longest_wait_seconds
+             {fsyncs} fsyncs, {errors} errors, longest wait {:.1} s ({:.1} s with no excuse)",
+            self.longest_wait_seconds, self.longest_unexcused_wait_seconds
         )?;
         writeln!(
             out,
