@@ -1,6 +1,6 @@
 //! The system calls behind each action.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::Path;
@@ -68,7 +68,7 @@ impl<'a> Caller<'a> {
                 let flags = if commit == Commit::Synchronous { libc::O_DSYNC } else { 0 };
                 let file = open(
                     path,
-                    File::options().write(true).create(true).mode(RUNNABLE).custom_flags(flags),
+                    options_for(id).write(true).create(true).mode(RUNNABLE).custom_flags(flags),
                 )?;
                 let write = || file.write_all_at(&bytes, slot * size).during("write");
                 if closing_dups { while_closing_dups(&file, write) } else { write() }?;
@@ -84,7 +84,7 @@ impl<'a> Caller<'a> {
                 finish_names(&[&staged, path], commit)
             }
             Action::Append { commit, .. } => {
-                let mut file = open(path, File::options().append(true).create(true))?;
+                let mut file = open(path, options_for(id).append(true).create(true))?;
                 file.write_all(&bytes).during("write")?;
                 self.finish(file, commit)
             }
@@ -208,6 +208,11 @@ impl<'a> Caller<'a> {
     }
 }
 
+/// Every other writer may also read, since the kernel may then send its writes another way.
+fn options_for(id: OperationId) -> OpenOptions {
+    File::options().read(id.0.is_multiple_of(2)).clone()
+}
+
 /// Changes a file by its name, having made the file if it was not there.
 fn with_file(path: &Path, change: impl Fn() -> io::Result<()>) -> io::Result<Outcome> {
     match change() {
@@ -222,7 +227,7 @@ fn with_file(path: &Path, change: impl Fn() -> io::Result<()>) -> io::Result<Out
 /// Unless it starts from nothing it writes too much, so that there are bytes that must not return.
 fn rewrite(id: OperationId, path: &Path, size: u64, hole: u64, shrink: Shrink) -> io::Result<File> {
     let on_open = shrink == Shrink::OnOpen;
-    let file = open(path, File::options().write(true).create(true).truncate(on_open))?;
+    let file = open(path, options_for(id).write(true).create(true).truncate(on_open))?;
     let written = if on_open { size } else { size + hole + 4_112 };
     file.write_all_at(&generate(id, written), 0).during("write")?;
     match shrink {

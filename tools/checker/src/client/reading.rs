@@ -120,9 +120,13 @@ fn read_blindly(mut file: &File) -> io::Result<Outcome> {
     Ok(Outcome::Contents(describe(&bytes)))
 }
 
+/// As a web server does, it sends as much as `fstat` says that there is.
 fn splice(file: &File) -> io::Result<Outcome> {
+    let mut left = file.metadata().during("fstat")?.len() as usize;
     let (copy, mut offset) = (File::from(memfd_create("copy", MemfdFlags::CLOEXEC)?), 0);
-    while sendfile(&copy, file, Some(&mut offset), 1 << 20).during("sendfile")? > 0 {}
+    while let sent @ 1.. = sendfile(&copy, file, Some(&mut offset), left).during("sendfile")? {
+        left -= sent;
+    }
     read_blindly(&copy)
 }
 

@@ -45,7 +45,7 @@ pub(crate) enum Manner {
     Shrinking,
     /// Through a descriptor that was opened earlier.
     Held,
-    /// The same, by `sendfile`, which uses the page cache even where `read` does not.
+    /// The same, by `fstat` and `sendfile`, which uses the page cache even where `read` does not.
     Spliced,
     Mapped,
     /// By running it. It is a program that prints its own pages.

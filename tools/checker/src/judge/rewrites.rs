@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use super::contents::{check_freshness, excerpt, pieces_read, writer};
 use super::{Case, Promise, Verdict};
 use crate::content::{Origin, Piece};
-use crate::history::{Action, Operation, Time};
+use crate::history::{Action, Manner, Operation, Time};
 
 const PAGE: u64 = 4_096;
 
@@ -36,16 +36,17 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
 }
 
 /// Zeros come from the hole of a version that the reader could have met, not from past its end.
-/// As on a local disk, the kernel may clear the rest of the last page under a reader's hands.
+/// As on a local disk, the kernel may clear the rest of the last page under `sendfile`.
 fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writes: &[&Operation]) {
     let owed = writes.iter().rfind(|write| write.saved && write.end < reader.start);
     let since = owed.map_or(Time::MIN, |write| write.start);
+    let unit = if reader.action == Action::Read(Manner::Spliced) { PAGE } else { 1 };
     let is_in_hole = |position| {
         writes.iter().any(|write| {
             let Action::Rewrite { size, hole, .. } = write.action else { return false };
             write.start <= reader.end
                 && write.settled() >= since
-                && (size..(size + hole).next_multiple_of(PAGE)).contains(&position)
+                && (size..(size + hole).next_multiple_of(unit)).contains(&position)
         })
     };
     let mut end = 0;

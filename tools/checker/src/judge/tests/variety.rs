@@ -41,6 +41,17 @@ fn a_read_that_races_a_shortening_finds_no_zeros() {
 }
 
 #[test]
+fn only_sendfile_may_find_zeros_in_the_rest_of_the_last_page() {
+    assert_breaks(&[Intact], |story, wrong| {
+        let new = story.done(1, "f", rewrite(SIZE, 0));
+        story.rewind(2);
+        let read = Action::Read(if wrong { Manner::Held } else { Manner::Spliced });
+        let zeros = Piece { origin: Origin::Zeros, length: SIZE };
+        story.add(2, "f", read, Outcome::Contents(vec![whole(new), zeros]));
+    });
+}
+
+#[test]
 fn an_extended_attribute_is_as_fresh_as_a_name() {
     assert_breaks(&[Visible], |story, wrong| {
         let label = Action::Label { size: SIZE, commit: Commit::Bare };
