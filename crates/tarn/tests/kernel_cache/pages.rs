@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::param::page_size;
 use tarn_testbed::Testbed;
 
 use crate::{TARN, amid};
@@ -211,4 +212,31 @@ fn sendfile_after_an_open_sees_the_last_close() {
         reader.read_exact(&mut read).unwrap();
         assert_eq!(read, [byte]);
     }
+}
+
+/// Only the page in which the file now ends can be padded, as a mapping's is.
+#[test]
+fn sendfile_of_a_file_that_shrinks_sends_no_page_of_zeros() {
+    const BYTES: usize = 60_000;
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let written = File::create(elsewhere.join("file")).unwrap();
+    let file = File::open(here.join("file")).unwrap();
+    let check = || {
+        let (mut reader, pipe) = io::pipe().unwrap();
+        file.metadata().unwrap();
+        let sent = rustix::fs::sendfile(&pipe, &file, Some(&mut 0), BYTES);
+        assert!(matches!(sent, Ok(_) | Err(rustix::io::Errno::INTR)), "{sent:?}");
+        let mut bytes = vec![0; sent.unwrap_or(0)];
+        reader.read_exact(&mut bytes).unwrap();
+        assert!(bytes.chunks(page_size()).all(|page| page[0] == 7), "among {} bytes", bytes.len());
+    };
+    amid(check, || {
+        amid(check, || {
+            for _ in 0..500 {
+                written.write_all_at(&[7; BYTES], 0).and_then(|()| written.sync_all()).unwrap();
+                written.set_len(100).and_then(|()| written.sync_all()).unwrap();
+            }
+        });
+    });
 }
