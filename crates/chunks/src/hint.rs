@@ -10,8 +10,6 @@
 mod collector;
 mod recorder;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tarn_format::{ChunkId, Identity, ObjectId, PackBuilder, Place, VolumeId, frame};
@@ -44,16 +42,19 @@ struct Line {
 
 /// Where a hint's copies are.
 #[derive(Default)]
-pub(crate) struct Copies(BTreeMap<ChunkId, Place>);
+pub(crate) struct Copies(Vec<(ChunkId, Place)>);
 
 impl Copies {
     pub(crate) fn new(entries: &[Entry]) -> Self {
-        Self(entries.iter().map(|entry| (entry.id, entry.place)).collect())
+        let mut copies = Vec::from_iter(entries.iter().map(|entry| (entry.id, entry.place)));
+        copies.sort_unstable_by_key(|(id, _)| *id);
+        Self(copies)
     }
 
     /// The copy of the chunk at `place`. A chunk that has been hollowed has another length.
     pub(crate) fn of(&self, id: ChunkId, place: Place) -> Option<Place> {
-        self.0.get(&id).copied().filter(|copy| copy.length == place.length)
+        let at = self.0.binary_search_by_key(&id, |(id, _)| *id).ok()?;
+        Some(self.0[at].1).filter(|copy| copy.length == place.length)
     }
 }
 

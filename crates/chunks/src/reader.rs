@@ -188,6 +188,8 @@ impl Reader {
     /// Empties the caches in memory. The one on disk stays.
     pub fn shed_memory(&self) {
         self.shared.decoded.lock().clear();
+        self.shared.recorder.lock().forget_seen();
+        *self.shared.read_ahead.lock() = ReadAhead::default();
         self.shared.fetcher.shed_memory();
     }
 

@@ -43,6 +43,11 @@ impl Recorder {
         }
     }
 
+    /// A chunk may then be reported twice, which the collector allows for.
+    pub(crate) fn forget_seen(&mut self) {
+        self.seen.clear();
+    }
+
     pub(crate) fn take_report(&mut self) -> Option<Bytes> {
         let report =
             Report { reporter: self.reporter, reads: std::mem::take(&mut self.unreported) };

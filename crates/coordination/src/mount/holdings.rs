@@ -164,7 +164,8 @@ impl Holdings {
         scraps.filter(|stretch| is_idle(stretch)).take(STRETCHES_MAX / 2).cloned().collect()
     }
 
-    fn age(&mut self, now: Moment) {
+    /// Forgets the keys that are no longer in use.
+    pub(super) fn age(&mut self, now: Moment) {
         let [current, previous] = &mut self.recent;
         let elapsed = now - self.period_began;
         if elapsed > RECENT || current.read.len() + current.written.len() > RECENT_KEYS_MAX {

@@ -191,6 +191,10 @@ impl Mount {
 
     /// Drops from memory what can be read again from the disk cache, if there is one.
     pub fn shed_caches(&self) {
+        // Thousands of small things, each of which keeps a page of the heap from being given back.
+        self.shared.with_state(|state| {
+            state.session.iter_mut().for_each(|session| session.holdings.age(state.now));
+        });
         if self.shared.setup.cache.disk.is_some() {
             self.shared.with_state(|state| state.view.index.clone()).shed_blocks();
             self.shared.reader.shed_memory();
