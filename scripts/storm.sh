@@ -115,9 +115,8 @@ if [[ ! -e $dir/volumes.json ]]; then
     bench host0 "${fleet[@]}" --seconds 0 >/dev/null
     kill "$store"
     wait "$store" || true
-    rm "$dir/objects/lock"
 fi
-cp --archive --link "$dir/objects" "$run/objects"
+cp --archive --link "$dir/objects" "$run/objects" && rm -f "$run/objects/lock"
 serve "$run/objects" "$descriptors"
 [[ -z $link ]] || limit_link "$link"
 

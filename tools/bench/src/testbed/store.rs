@@ -45,6 +45,8 @@ pub(crate) struct Store {
     /// Those of a `tarn store`; `None` for any other service.
     settings: Option<serde_json::Value>,
     pub(crate) daemon: Option<Daemon>,
+    /// It keeps its connections, since a fleet asks more questions than a machine has ports.
+    asker: ureq::Agent,
 }
 
 impl Store {
@@ -55,7 +57,8 @@ impl Store {
             (outside, _) => (outside.clone().unwrap_or_default(), None),
         };
         let bucket = options.bucket.clone();
-        let mut store = Self { endpoint, bucket, settings: None, daemon };
+        let asker = ureq::Agent::config_builder().proxy(None).build().into();
+        let mut store = Self { endpoint, bucket, settings: None, daemon, asker };
         store.settings = store.ask("settings").ok();
         Ok(store)
     }
@@ -106,8 +109,7 @@ impl Store {
 
     fn ask<T: serde::de::DeserializeOwned>(&self, question: &str) -> Result<T> {
         let url = format!("{}/_tarn/{question}", self.endpoint);
-        let request = ureq::get(&url).config().proxy(None).build();
-        let mut reply = request.call().with_context(|| format!("cannot get {url}"))?;
+        let mut reply = self.asker.get(&url).call().with_context(|| format!("cannot get {url}"))?;
         Ok(serde_json::from_reader(reply.body_mut().as_reader())?)
     }
 }
