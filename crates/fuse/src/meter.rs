@@ -52,7 +52,7 @@ struct Counters {
 /// Times a request until it is dropped.
 pub(crate) struct Stopwatch<'a>(&'a Counters, Instant);
 
-/// The requests of one kind so far. Those that the kernel's caches answer never get here.
+/// The requests of one kind so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timings {
     /// The kind.

@@ -91,7 +91,8 @@ impl Filesystem for Requests {
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
         let changes = attribute_changes(changes, drop_privileges);
-        let work = self.adapter().set_attributes(thread(request), Ino(ino.0), handle, changes);
+        let caller = (thread(request), request.uid());
+        let work = self.adapter().set_attributes(caller, Ino(ino.0), handle, changes);
         self.dispatcher().answer(Operation::SetAttr, reply, work);
     }
 

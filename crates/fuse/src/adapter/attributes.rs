@@ -1,7 +1,7 @@
 //! Reading and setting attributes.
 
 use tarn_format::Ino;
-use tarn_fs::{AttributeChanges, Errno, Handle, Result, Stat};
+use tarn_fs::{AttributeChanges, Errno, Handle, Result, SetTime, Stat};
 
 use super::Adapter;
 use crate::nodes::Unsent;
@@ -36,7 +36,7 @@ impl Adapter {
 
     pub(crate) async fn set_attributes(
         &self,
-        thread: Thread,
+        (thread, user): (Thread, u32),
         ino: Ino,
         handle: Option<Handle>,
         changes: AttributeChanges,
@@ -45,6 +45,7 @@ impl Adapter {
         if is_own && self.own_calls.lend_lock(thread).await {
             return Err(Errno(libc::ECANCELED));
         }
+        self.refuse_former_owner(user, ino, &changes).await?;
         let _holding = self.notifier.holding(ino);
         let decree = self.nodes.copy(ino, |copy| copy.begin_decree(thread, ino));
         let stat = match is_own {
@@ -53,6 +54,24 @@ impl Adapter {
         };
         self.nodes.tell_by(&decree, &stat);
         Ok(Decreed(stat, decree))
+    }
+
+    /// Through a descriptor, the kernel allows what only an owner may do without asking who that is.
+    async fn refuse_former_owner(
+        &self,
+        user: u32,
+        ino: Ino,
+        changes: &AttributeChanges,
+    ) -> Result<()> {
+        let AttributeChanges { mode, uid, gid, accessed, modified, .. } = *changes;
+        let needs_owner = mode.is_some()
+            || uid.or(gid).is_some()
+            || [accessed, modified].iter().any(|time| matches!(time, Some(SetTime::To(_))));
+        let was_owner = user != 0 && self.nodes.copy(ino, |copy| copy.is_owned_by(user));
+        if needs_owner && was_owner && self.filesystem.stat(ino).await?.attributes.uid != user {
+            return Err(Errno(libc::EPERM));
+        }
+        Ok(())
     }
 
     /// Clears the set-id bits, if there are any.

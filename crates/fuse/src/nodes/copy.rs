@@ -88,6 +88,10 @@ impl KernelCopy {
         self.changes += u64::from(self.told.is_some_and(|told| told.size > end));
     }
 
+    pub(crate) fn is_owned_by(&self, user: u32) -> bool {
+        self.told.is_some_and(|told| told.uid == user)
+    }
+
     pub(crate) fn is_set_id(&self) -> bool {
         self.told.is_some_and(|told| told.mode & SET_ID_BITS != 0)
     }

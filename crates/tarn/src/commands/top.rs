@@ -22,7 +22,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 #[derive(clap::Args)]
 #[command(after_help = "\
 Rates are over the last interval, for this mount alone. Percentiles are rounded up to a power of
-two. What the kernel answers from its own caches is not counted.
+two.
 
 Examples:
   tarn top /mnt/ws-42

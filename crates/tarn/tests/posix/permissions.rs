@@ -73,6 +73,20 @@ fn race_modes_against(bustle: impl Fn(), [here, there]: [&Mount; 2], changed: &s
 }
 
 #[test]
+fn an_open_descriptor_does_not_keep_its_user_the_owner() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    here.run("install -o 1001 -m 644 /dev/null file");
+    let file = File::open(there.join("file")).unwrap();
+    here.run("chown 1002 file");
+    let change_mode = move || {
+        set_thread_uid(Uid::from_raw(1001)).unwrap();
+        rustix::fs::fchmod(file, Mode::RWXO)
+    };
+    assert_eq!(thread::spawn(change_mode).join().unwrap(), Err(rustix::io::Errno::PERM));
+}
+
+#[test]
 fn a_setgid_directory_passes_its_group_on() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
