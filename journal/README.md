@@ -45,7 +45,7 @@ Before any code, we read [what other systems did](prior-art.md).
 
 | The question | The answer |
 | --- | --- |
-| [What may the kernel cache?](kernel-caching.md) | What can be withdrawn before its lease moves. |
+| [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 
