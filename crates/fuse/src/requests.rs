@@ -91,7 +91,7 @@ impl Filesystem for Requests {
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
         let changes = attribute_changes(changes, drop_privileges);
-        let caller = (thread(request), request.uid());
+        let caller = (thread(request), request.uid().unwrap_or_default());
         let work = self.adapter().set_attributes(caller, Ino(ino.0), handle, changes);
         self.dispatcher().answer(Operation::SetAttr, reply, work);
     }
