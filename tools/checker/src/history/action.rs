@@ -71,7 +71,7 @@ pub(crate) struct Mode {
     pub async_close: bool,
     pub rejoin: bool,
     pub read_only: bool,
-    /// Its keys may only read, so it depends on other mounts to recover the volume.
+    /// Its keys may only read.
     pub visitor: bool,
 }
 

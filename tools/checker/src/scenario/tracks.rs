@@ -117,6 +117,8 @@ pub(super) const VISITS: &[Strike] = &[
     Handover(Others, Blow::Cut(Remote::Store, 8)),
     Handover(Leaver, Blow::Kill),
     Kill(Steward, Deleted),
+    // Long enough for them to turn to its lane, which it then carries on writing.
+    Pause(Steward, Daemon, 15),
 ];
 /// Everybody dies while the store is silent, so nothing that was still on its way can land.
 pub(super) const BLACKOUTS: &[Strike] = &[
