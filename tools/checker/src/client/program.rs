@@ -30,9 +30,10 @@ pub(super) fn unwrapped(bytes: &[u8]) -> &[u8] {
 
 pub(super) fn run(path: &Path) -> io::Result<Outcome> {
     let output = Command::new(path).stdin(Stdio::null()).output();
-    // A file that is overwritten in place is empty until its first write is committed.
+    // A file that is overwritten in place is empty until its first write is committed. A mount
+    // that dies while the header is being read gives the same error, but then fails a stat too.
     if output.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENOEXEC)) {
-        return Ok(Outcome::Contents(Vec::new()));
+        return path.metadata().during("stat").map(|_| Outcome::Contents(Vec::new()));
     }
     unless_absent(output.during("exec"), |output| match output.status.success() {
         true => Ok(Outcome::Contents(describe(&output.stdout))),

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 
 use super::mapping::Mapping;
 use super::program;
@@ -124,7 +124,8 @@ fn read_blindly(mut file: &File) -> io::Result<Outcome> {
 fn splice(file: &File) -> io::Result<Outcome> {
     let mut left = file.metadata().during("fstat")?.len() as usize;
     let (copy, mut offset) = (File::from(memfd_create("copy", MemfdFlags::CLOEXEC)?), 0);
-    while let sent @ 1.. = sendfile(&copy, file, Some(&mut offset), left).during("sendfile")? {
+    let mut send = |left| retry_on_intr(|| sendfile(&copy, file, Some(&mut offset), left));
+    while let sent @ 1.. = send(left).during("sendfile")? {
         left -= sent;
     }
     read_blindly(&copy)
