@@ -7,8 +7,6 @@ use tarn_chunks::CacheConfig;
 use tarn_host::{HostRef, Network};
 use tarn_store::Store;
 
-use crate::KernelCache;
-
 /// Everything that a mount needs from outside.
 #[derive(Clone)]
 pub struct Setup {
@@ -20,8 +18,6 @@ pub struct Setup {
     pub may_store: bool,
     /// The way to the other mounts.
     pub network: Arc<dyn Network>,
-    /// The cache above.
-    pub kernel: Arc<dyn KernelCache>,
     /// The caches below.
     pub cache: CacheConfig,
 }

@@ -19,7 +19,6 @@ mod census;
 mod config;
 mod error;
 mod head;
-mod kernel_cache;
 mod lane;
 mod lease;
 mod message;
@@ -30,7 +29,6 @@ mod steward;
 pub use census::{Census, Leases, MountState, Mounted, Sealed};
 pub use config::{Setup, Timing};
 pub use error::{MountError, Unavailable};
-pub use kernel_cache::{KernelCache, NoKernelCache};
 pub use mount::{
     ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake, Transaction, Vitals,
 };

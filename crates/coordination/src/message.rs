@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tarn_format::{DurableBatch, Epoch, Head, Ino, Key, LooseBatch, Manifest, Seat, WriterId};
+use tarn_format::{DurableBatch, Epoch, Head, Ino, LooseBatch, Manifest, Seat, WriterId};
 use tarn_host::Link;
 
 use crate::MountError;
@@ -20,7 +20,7 @@ use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::Preview;
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 6;
+const PROTOCOL_VERSION: u32 = 7;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,8 +54,6 @@ pub(crate) struct Join {
     pub(crate) leases: Vec<Lease>,
     /// Its own batches and those that it carries, each after all that it depends on.
     pub(crate) offers: Vec<LooseBatch>,
-    /// Keys that its kernel may still serve, though it may have given them up itself.
-    pub(crate) kept: Vec<Key>,
     /// Why it will only read, for a census to show.
     pub(crate) lapse: Option<String>,
     /// False for a visitor.

@@ -30,8 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub use tarn_coordination::{
-    Census, KernelCache, Leases, MountError, MountState, Mounted, NoKernelCache, Sealed, Setup,
-    Timing, Vitals,
+    Census, Leases, MountError, MountState, Mounted, Sealed, Setup, Timing, Vitals,
 };
 use tarn_coordination::{Life, Mount, Transaction};
 use tarn_format::{Time, Totals};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
-use tarn_fs::{NoKernelCache, Setup};
+use tarn_fs::Setup;
 use tarn_host::HostRef;
 use tarn_s3::{S3Backend, VolumeUrl};
 use tarn_store::Store;
@@ -75,7 +75,6 @@ impl Volume {
             store: self.store,
             may_store: true,
             network: Arc::new(network),
-            kernel: Arc::new(NoKernelCache),
             cache,
         })
     }

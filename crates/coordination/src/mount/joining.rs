@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Key, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::Shared;
@@ -37,28 +37,11 @@ impl Shared {
         hosts_steward: bool,
         reserved: Option<WriterId>,
     ) -> (Join, Joining) {
-        let (mut kept, forgetting) = self.with_state(|state| {
-            self.dispatch(state);
-            state.forgettings += 1;
-            self.setup.kernel.forget_most()
-        });
-        let shared = self.clone();
-        let note_done = move |()| {
-            shared.with_state(|state| state.forgettings -= 1);
-            shared.progress.notify_waiters();
-        };
-        self.setup.host.spawn(forgetting.map(note_done).boxed());
+        self.with_state(|state| self.dispatch(state));
         self.until(|state| {
             let bytes = state.writer.as_ref().map_or(0, |writer| writer.outbox.bytes());
-            (bytes <= UNDURABLE_BYTES_MAX && state.forgettings == 0).then(|| {
-                self.describe(
-                    state,
-                    link_number,
-                    hosts_steward,
-                    reserved,
-                    std::mem::take(&mut kept),
-                )
-            })
+            (bytes <= UNDURABLE_BYTES_MAX)
+                .then(|| self.describe(state, link_number, hosts_steward, reserved))
         })
         .await
     }
@@ -69,7 +52,6 @@ impl Shared {
         link_number: u64,
         hosts_steward: bool,
         reserved: Option<WriterId>,
-        kept: Vec<Key>,
     ) -> (Join, Joining) {
         let (mut leases, mut offers) = Default::default();
         if let Some(writer) = &mut state.writer {
@@ -91,7 +73,6 @@ impl Shared {
             progress: state.progress().filter(|_| self.setup.may_store),
             leases,
             offers,
-            kept,
             lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,

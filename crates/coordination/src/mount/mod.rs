@@ -118,7 +118,7 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Makes everything durable, and gives back the leases. Nothing may be cached above any more.
+    /// Makes everything durable, and gives back the leases.
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {

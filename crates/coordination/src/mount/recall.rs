@@ -1,14 +1,12 @@
 //! Giving leases back.
 //!
-//! The mount stops using the keys at once. It tells the steward only when the kernel has
-//! forgotten them too, and the steward has every batch that wrote them. Neither waits for the
-//! store, so a live mount always answers in time.
+//! The mount stops using the keys at once. It tells the steward only when that has every batch
+//! that wrote them. That does not wait for the store, so a live mount always answers in time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
 use tarn_format::Key;
 
 use super::Shared;
@@ -21,12 +19,11 @@ use crate::message::ToSteward;
 /// How long a large batch gets to become durable, which spares everybody carrying it.
 const LARGE_BATCH_PATIENCE: Duration = Duration::from_millis(300);
 
-/// Ranges that are being given back, and the kernel's forgetting of them.
+/// Ranges that are being given back.
 #[derive(Default)]
 struct Release {
     recall: Option<u64>,
     ranges: Vec<Surrender>,
-    forgetting: Vec<BoxFuture<'static, ()>>,
 }
 
 impl Shared {
@@ -61,11 +58,9 @@ impl Shared {
             session.holdings.spare_recent(state.now, &mut claim);
             session.pinned(state.now).for_each(|pinned| claim.stop_at(&pinned.needed));
             claim.stop_at(&writer.fresh_keys());
-            match claim.mode {
-                Mode::Shared => {
-                    release.ranges.push(Surrender { range: claim.wanted, keep_shared: true })
-                }
-                Mode::Exclusive => self.add_to_release(&mut release, claim),
+            let keep_shared = claim.mode == Mode::Shared;
+            if keep_shared || !claim.wanted.is_empty() {
+                release.ranges.push(Surrender { range: claim.wanted, keep_shared });
             }
         }
         self.release(state, release);
@@ -76,11 +71,7 @@ impl Shared {
         let mut release = Release::default();
         for wanted in session.holdings.clutter(state.now) {
             if !session.pinned(state.now).any(|pinned| overlap(&pinned.needed, &wanted)) {
-                let nothing = wanted.start.clone()..wanted.start.clone();
-                self.add_to_release(
-                    &mut release,
-                    Claim { needed: nothing, wanted, mode: Mode::Exclusive },
-                );
+                release.ranges.push(Surrender { range: wanted, keep_shared: false });
             }
         }
         if !release.ranges.is_empty() {
@@ -88,19 +79,7 @@ impl Shared {
         }
     }
 
-    fn add_to_release(&self, release: &mut Release, claim: Claim) {
-        let (range, forgetting) = self.setup.kernel.forget(&claim.needed, claim.wanted);
-        if !range.is_empty() {
-            release.ranges.push(Surrender { range, keep_shared: false });
-            release.forgetting.push(forgetting);
-        }
-    }
-
-    fn release(
-        self: &Arc<Self>,
-        state: &mut State,
-        Release { recall, ranges, forgetting }: Release,
-    ) {
+    fn release(self: &Arc<Self>, state: &mut State, Release { recall, ranges }: Release) {
         let (Some(writer), Some(session)) = (&state.writer, &mut state.session) else { return };
         ranges.iter().for_each(|given| session.holdings.give_up(given));
         let grants_seen = session.grants_seen;
@@ -114,7 +93,6 @@ impl Shared {
 
         let (shared, link_number) = (self.clone(), state.link_number);
         let finish = async move {
-            join_all(forgetting).await;
             if let Some(ticket) = large {
                 let revealed =
                     shared.until(|state| (!state.has_secrets_through(ticket)).then_some(()));

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
 use tarn_chunks::Peer;
-use tarn_format::{DurableBatch, Key, Manifest};
+use tarn_format::{DurableBatch, Manifest};
 use tarn_host::{Moment, Task};
 use tarn_store::Version;
 
@@ -113,7 +112,6 @@ impl Shared {
                     state.revision = Some((revision, now));
                 }
                 state.lease_until = state.lease_until.max(Some(sent + lease));
-                self.setup.kernel.set_validity(session.valid_until);
                 state.revive_if_allowed();
                 self.progress.notify_waiters();
             }
@@ -213,24 +211,14 @@ impl Shared {
         }
     }
 
-    fn handle_preview(self: &Arc<Self>, state: &mut State, round: u64, mut previews: Vec<Preview>) {
+    fn handle_preview(&self, state: &mut State, round: u64, mut previews: Vec<Preview>) {
         previews.retain(|preview| Some(preview.batch.writer) != state.writer_id());
-        let mut directories: Vec<_> = previews.iter().map(|preview| preview.key.ino()).collect();
-        directories.sort_unstable();
-        directories.dedup();
         // A writer may have ended since it announced, and then its batch may never come.
         let is_member = |writer| state.roster.members.iter().any(|(member, _)| *member == writer);
         state
             .view
             .add_previews(previews.into_iter().filter(|preview| is_member(preview.batch.writer)));
-        let forget =
-            |attributes: Key| self.setup.kernel.forget(&attributes.alone(), attributes.alone()).1;
-        let forgetting = join_all(directories.into_iter().map(Key::first_of).map(forget));
-        let (shared, link_number) = (self.clone(), state.link_number);
-        let answer = forgetting.map(move |_| {
-            shared.with_state(|state| state.send_on(link_number, &ToSteward::Previewed { round }));
-        });
-        self.setup.host.spawn(answer.boxed());
+        state.send_on(state.link_number, &ToSteward::Previewed { round });
     }
 
     fn handle_folded(self: &Arc<Self>, state: &mut State, manifest: &Manifest, marks: Vec<Mark>) {

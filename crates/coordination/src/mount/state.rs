@@ -48,8 +48,6 @@ pub(super) struct State {
     /// The latest revision of the head that a steward has spoken of, and when it first did.
     pub(super) revision: Option<(u64, Moment)>,
     pub(super) roster: Roster,
-    /// How many times the kernel has been asked to forget for a join, and has not finished.
-    pub(super) forgettings: usize,
     /// Whether the last steward to say had small batches ride in its lane.
     pub(super) shares_lane: bool,
 
@@ -124,7 +122,6 @@ impl State {
             epoch: head.epoch,
             revision: None,
             roster: Roster::default(),
-            forgettings: 0,
             shares_lane: false,
             lease_until: None,
             lapse: None,
@@ -213,7 +210,6 @@ impl Shared {
             }
         }
         state.watches.clear();
-        self.setup.kernel.set_validity(Moment::default());
         self.rearm.notify_one();
         self.progress.notify_waiters();
     }

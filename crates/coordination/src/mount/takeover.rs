@@ -128,10 +128,7 @@ impl Trouble {
 
 /// Why this mount should take over now, if it should.
 pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Option<Succession> {
-    let is_forgetting = state.forgettings > 0
-        || state.session.as_ref().is_some_and(|session| !session.releasing.is_empty());
-    // Until its kernel has forgotten, it could not join even itself, and would hold everybody up.
-    let sighting = trouble.sighting.as_ref().filter(|_| !is_forgetting)?;
+    let sighting = trouble.sighting.as_ref()?;
     let head = &sighting.current.head;
     let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
     let age = sighting.age(state.now);

@@ -1,7 +1,7 @@
 //! Reading a volume that has no working steward, with keys that cannot write.
 //!
 //! Such a *visitor* cannot become steward, seal a lane, or leave word that it exists. So each
-//! operation waits for a *look* that began after it did, and the kernel caches nothing. A look reads
+//! operation waits for a *look* that began after it did. A look reads
 //! the lanes that the head lists, and then finds the head unchanged. That shows all that is durable
 //! and nothing else, whether their writers are dead or not. Any other head ends the vigil.
 

@@ -109,7 +109,7 @@ impl Steward {
         };
         let seat = peer.record.seat;
         // Only a writer that was listed all along has kept its leases all along.
-        self.table.reset(seat, &join.leases, if join.writer.is_some() { &join.kept } else { &[] });
+        self.table.reset(seat, &join.leases);
         self.take_offers(writer, join.offers);
         self.rounds.excuse(writer);
         Ok(())

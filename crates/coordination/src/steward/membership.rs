@@ -79,7 +79,7 @@ impl Steward {
             ..Peer::new(peer.record.clone(), peer.heard_at)
         };
         let seat = peer.record.seat;
-        self.table.reset(seat, &[], &[]);
+        self.table.reset(seat, &[]);
         self.rounds.excuse(writer);
         self.previews.retain(|batch| batch.writer != writer);
         self.broadcast(&ToMount::Roster(self.roster()));

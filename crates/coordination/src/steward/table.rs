@@ -159,25 +159,14 @@ impl LeaseTable {
         self.must_review = true;
     }
 
-    /// Takes everything from `seat` but `leases`, and shared leases on `kept`.
-    pub(super) fn reset(&mut self, seat: Seat, leases: &[Lease], kept: &[Key]) {
+    /// Takes everything from `seat` but `leases`.
+    pub(super) fn reset(&mut self, seat: Seat, leases: &[Lease]) {
         self.cancel_requests(seat);
         self.grants.remove(&seat);
         self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
         self.update(&Key::everything(), |holders| holders.lowered(seat, None));
         for Lease { range, mode } in leases {
-            // Leases never conflict with each other, so any holder in the way has only kept the key.
-            self.update(range, |holders| match holders.blocking(seat, *mode) {
-                0 => holders.raised(seat, *mode),
-                _ => Holders::default().raised(seat, *mode),
-            });
-        }
-        for key in kept {
-            // Another writer can only have the key if the kernel has no copy after all.
-            self.update(&key.alone(), |holders| match holders.blocking(seat, Mode::Shared) {
-                0 => holders.raised(seat, Mode::Shared),
-                _ => holders,
-            });
+            self.update(range, |holders| holders.raised(seat, *mode));
         }
     }
 

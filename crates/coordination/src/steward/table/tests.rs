@@ -104,10 +104,10 @@ fn a_directory_with_two_writers_is_leased_a_name_at_a_time() {
 }
 
 #[test]
-fn a_mount_that_rejoins_keeps_only_what_its_kernel_serves() {
+fn a_mount_that_rejoins_keeps_only_what_it_declares() {
     let mut table = LeaseTable::default();
     ask(&mut table, A, greedy(inodes(1..2), Mode::Exclusive));
-    table.reset(A, &[], &[Key::first_of(Ino(7))]);
+    table.reset(A, &[Lease { range: inodes(7..8), mode: Mode::Shared }]);
     assert_eq!(
         ask(&mut table, B, greedy(inodes(1..2), Mode::Exclusive)),
         grant(B, inodes(0..7), Mode::Exclusive)
