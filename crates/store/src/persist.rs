@@ -77,7 +77,7 @@ impl Store {
             }
             if !copies.is_empty() {
                 // A large one may only be short of bandwidth, and now has less.
-                deadline += deadline - DEADLINE;
+                deadline = (deadline * 2 - DEADLINE).min(self.patience + transfer);
             }
             copies.send(self.host.now(), send());
             let mut hedge = hedge_delay;

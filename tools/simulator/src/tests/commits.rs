@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use tarn_format::{Ino, Kind};
+use tarn_store::Urgency;
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, mount};
 use crate::client::Finish;
 use crate::history::{Answer, Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Plan, chronicle, workload};
 
@@ -74,5 +77,20 @@ fn a_close_in_a_directory_that_nobody_else_has_seen_waits_for_no_other_mount() {
         steward.call(Call::Stat(directory)).await.unwrap();
     });
     assert!(was_answered, "{}", outcome.transcript());
+    assert_sound(&outcome);
+}
+
+/// One copy is never answered, and each of the hundred after it is turned away at once.
+#[test]
+fn a_request_outlasts_any_number_of_retries() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (_, store) = world.tool();
+        let failing = async {
+            world.outage((None, Outage::Silent), Duration::from_millis(100)).await;
+            world.outage((None, Outage::Failing), Duration::from_secs(60)).await;
+        };
+        let creating = store.create("object", vec![0; 1 << 20].into(), Urgency::Foreground);
+        join(creating, failing).await.0.unwrap_err();
+    });
     assert_sound(&outcome);
 }
