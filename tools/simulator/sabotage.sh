@@ -71,8 +71,6 @@ without "a grant follows the offers that wrote its keys" an_offered_batch \
     coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" a_carried_batch \
     coordination 's/writer.outbox.push(now, loose);//'
-without "a release waits for the kernel" a_sealed_mounts_keys \
-    coordination 's/join_all(forgetting).await;/drop(join_all(forgetting));/'
 without "a release spares the grants that it crossed" random_plans \
     coordination 's/\*number > grants_seen/*number > grants_seen + 1000/'
 without "validity counts from the heartbeat" a_slow_sealer \
@@ -181,8 +179,6 @@ without "fix for latent seals" is_soon_found \
     coordination 's/self.probe_lane(state);//'
 without "fix for previews under a carried change" under_another_mounts_change \
     coordination 's/sequence_through(ticket);/sequence_through(0);/'
-without "fix for kept names" a_name_that_a_kernel \
-    coordination 's/_ => Holders::default().raised(seat, \*mode)/_ => holders.raised(seat, *mode)/'
 without "fix for the locks of strays" a_sealed_mounts_lock \
     coordination 's/!is_member && self.roster.has_strays/false/'
 without "fix for wars of succession" no_war_of_succession \
@@ -191,8 +187,6 @@ without "fix for idle mounts" idle_mounts_replace \
     coordination 's/else { session.hears_steward(self.now) }/else { session.hears_steward(self.now) | true }/'
 without "fix for a steward that stopped again" has_stopped_renewing \
     coordination 's/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
-without "fix for stuck successors" a_jammed_mount_declines \
-    coordination 's/.filter(|_| !is_forgetting)//'
 without "fix for a stuck steward" own_mount_cannot_answer \
     coordination 's/is_stuck && self.rivals/is_stuck \& false \&\& self.rivals/'
 without "fix for a steward that is stuck again" stands_aside_again \
@@ -207,4 +201,6 @@ without "fix for slow joins" slow_to_store \
     coordination 's/bytes <= UNDURABLE_BYTES_MAX &&/bytes == 0 \&\&/'
 without "fix for feuding newcomers" newcomers_that_refuse \
     coordination 's/&& !self.has_held_office//'
+without "fix for a deadline that overflows" a_request_outlasts \
+    store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/'
 exit $missed

@@ -78,6 +78,11 @@ pub(crate) fn has_lapsed_since(process: ProcessId, position: usize) -> bool {
     CURRENT.with_borrow(|chronicle| chronicle.history[position..].iter().any(is_lapse))
 }
 
+pub(crate) fn has_joined_since(position: usize) -> bool {
+    let is_join = |event: &Event| matches!(event.fact, Fact::Joined(_));
+    CURRENT.with_borrow(|chronicle| chronicle.history.iter().skip(position).any(is_join))
+}
+
 pub(crate) fn violation(text: String) {
     tracing::error!("{text}");
     CURRENT.with_borrow_mut(|chronicle| chronicle.violations.push(text));

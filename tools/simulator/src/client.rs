@@ -13,7 +13,6 @@ use tarn_fs::{
 
 use crate::chronicle;
 use crate::history::{Answer, Call, Cover, Data, Edit, Fact, Name, Returned};
-use crate::machine::kernel::Kernel;
 use crate::machine::process::Process;
 use crate::reference::MODE;
 
@@ -24,7 +23,6 @@ const DEAD: Errno = Errno(libc::ENOTCONN);
 pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
     filesystem: Arc<Filesystem>,
-    pub(crate) kernel: Kernel,
     async_close: bool,
     /// The files that are being edited or read. One program at a time does either, because the
     /// history does not describe staged writes.
@@ -56,11 +54,10 @@ impl Client {
     pub(crate) fn new(
         process: Arc<Process>,
         filesystem: Arc<Filesystem>,
-        kernel: Kernel,
         async_close: bool,
     ) -> Self {
         let (claimed, directories, staging) = Default::default();
-        Self { process, filesystem, kernel, async_close, claimed, directories, staging }
+        Self { process, filesystem, async_close, claimed, directories, staging }
     }
 
     /// Whether an inode that has been looked up is a directory.
@@ -70,10 +67,6 @@ impl Client {
 
     /// Makes any call that needs no open file.
     pub(crate) async fn call(&self, call: Call) -> Result<Answer> {
-        if let Some(answer) = self.kernel.recall(&call) {
-            self.note(call, answer.clone(), chronicle::position());
-            return Ok(answer);
-        }
         let commits = matches!(call, Call::Rename(..) | Call::Link(..));
         let _alone = if commits { Some(self.staging.write().await) } else { None };
         self.submit(call.clone(), async move |client| client.perform(&call).await).await
@@ -84,13 +77,6 @@ impl Client {
         match self.call(call).await? {
             Answer::Inode(ino) => Ok(ino),
             other => unreachable!("{other:?} names no inode"),
-        }
-    }
-
-    /// Asks the kernel something that it can answer by itself.
-    pub(crate) fn sample_kernel(&self) {
-        if let Some((call, answer)) = self.kernel.sample().filter(|_| !self.process.is_dead()) {
-            self.note(call, answer, chronicle::position());
         }
     }
 
@@ -208,9 +194,6 @@ impl Client {
         let work = async move {
             let answer = work(client.clone()).await;
             let batch = chronicle::take_batch();
-            if batch.is_some() {
-                client.kernel.note_change(&call);
-            }
             let returned = Returned { call, answer: answer.clone(), began, batch };
             chronicle::record(client.process.id, Fact::Returned(returned));
             answer
@@ -218,7 +201,7 @@ impl Client {
         self.process.run(work).await.unwrap_or(Err(DEAD))
     }
 
-    /// Records an answer that came from the kernel, or along with another.
+    /// Records an answer that came along with another.
     fn note(&self, call: Call, answer: Answer, began: (usize, Duration)) {
         let returned = Returned { call, answer: Ok(answer), began, batch: None };
         chronicle::record(self.process.id, Fact::Returned(returned));
@@ -239,7 +222,7 @@ impl Client {
     }
 
     async fn perform(&self, call: &Call) -> Result<Answer> {
-        let (filesystem, ticket) = (&self.filesystem, self.kernel.ticket());
+        let filesystem = &self.filesystem;
         match call {
             Call::Make((parent, name), kind) => {
                 let node =
@@ -252,8 +235,7 @@ impl Client {
                 filesystem.remove_directory(*parent, name.as_bytes()).await.map(done)
             }
             Call::Rename(from, to, mode) => {
-                let rename = filesystem.rename(borrow(from), borrow(to), *mode, |_| true);
-                self.kernel.moving([from, to], rename).await.map(done)
+                filesystem.rename(borrow(from), borrow(to), *mode, |_| true).await.map(done)
             }
             Call::SetMode(ino, mode) => {
                 let changes = AttributeChanges { mode: Some(*mode), ..Default::default() };
@@ -262,14 +244,13 @@ impl Client {
             Call::Lookup((parent, name)) => {
                 let began = chronicle::position();
                 let stat = filesystem.lookup(*parent, name.as_bytes()).await?;
-                self.note(Call::Stat(stat.ino), self.show(&stat, ticket), began);
+                self.note(Call::Stat(stat.ino), self.show(&stat), began);
                 if stat.attributes.kind == Kind::Directory {
                     self.directories.lock().insert(stat.ino);
-                    self.kernel.remember(call, &Answer::Inode(stat.ino), ticket);
                 }
                 Ok(Answer::Inode(stat.ino))
             }
-            Call::Stat(ino) => Ok(self.show(&filesystem.stat(*ino).await?, ticket)),
+            Call::Stat(ino) => Ok(self.show(&filesystem.stat(*ino).await?)),
             Call::List(directory) => {
                 let listing = filesystem.list(*directory, None, usize::MAX).await?.into_iter();
                 let text = |name| String::from_utf8(name).unwrap_or_default();
@@ -278,25 +259,19 @@ impl Client {
             Call::Lock(ino, owner) => filesystem.lock(*ino, whole_file(*owner)).await.map(done),
             Call::Unlock(ino, owner) => filesystem.unlock(*ino, whole_file(*owner)).await.map(done),
             Call::CollectGarbage => filesystem.collect_garbage().await.map(done),
-            Call::Unmount => {
-                self.kernel.clear();
-                filesystem.unmount().await.map(done)
-            }
+            Call::Unmount => filesystem.unmount().await.map(done),
             other => unreachable!("{other:?} needs an open file"),
         }
     }
 
-    /// The answer to a stat, which the kernel keeps.
-    fn show(&self, Stat { ino, attributes }: &Stat, ticket: u64) -> Answer {
+    fn show(&self, Stat { ino, attributes }: &Stat) -> Answer {
         let has_size = attributes.kind == Kind::File && !self.claimed.lock().contains(ino);
-        let answer = Answer::Stat {
+        Answer::Stat {
             mode: attributes.mode,
             links: attributes.links,
             size: has_size.then_some(attributes.size),
             modified: attributes.modified,
-        };
-        self.kernel.remember(&Call::Stat(*ino), &answer, ticket);
-        answer
+        }
     }
 }
 

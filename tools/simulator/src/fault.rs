@@ -66,7 +66,7 @@ pub enum Fault {
     Leave,
     /// SIGSTOP, then SIGCONT.
     Pause,
-    /// Its kernel does not finish forgetting, as when a caller gets no processor.
+    /// It takes in nothing more once a steward has welcomed it, as if a bug had wedged that task.
     Jam,
     /// Its connections are reset.
     Reset,
@@ -171,8 +171,12 @@ impl World {
                 node.process.resume();
             }
             Fault::Jam => {
-                node.client().iter().for_each(|client| client.kernel.jam(duration));
+                // A mount cannot tell that it is jammed, so several would pass the office round.
+                let has_company = self.living().iter().any(|it| it.process.is_jammed());
+                let _excuse = has_company.then(|| Disaster::new(self));
+                node.process.jam(true);
                 sleep(duration).await;
+                node.process.jam(false);
             }
             Fault::Reset => self.switch.break_connections(process, 0.7),
             Fault::Cut(kind) => {

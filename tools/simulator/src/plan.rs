@@ -63,8 +63,6 @@ pub struct Plan {
     pub hardware: Hardware,
     /// The longest that a packet travels, in milliseconds.
     pub network_delay_max_ms: u64,
-    /// Whether the kernels cache answers.
-    pub kernel_caches: bool,
     /// Whether a mount that has lapsed may write again.
     pub rejoins: bool,
     /// Whether a close returns without waiting for the store.
@@ -107,7 +105,6 @@ impl Plan {
             service: Service { delay_max_ms: 30, ..Service::default() },
             hardware: Hardware::default(),
             network_delay_max_ms: 2,
-            kernel_caches: true,
             rejoins: false,
             async_close: false,
             cache_bytes: 96 << 20,
@@ -152,7 +149,6 @@ impl Plan {
                 skew: Duration::from_secs(dice.pick(&[0, 1, 10_000])),
             },
             network_delay_max_ms: dice.pick(&[0, 1, 2, 10]),
-            kernel_caches: dice.chance(0.6),
             rejoins: dice.chance(0.3),
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
             async_close: dice.chance(0.1),

@@ -18,7 +18,6 @@ use crate::chronicle::{self, NOBODY};
 use crate::client::Client;
 use crate::dice::Dice;
 use crate::history::{Answer, Call, Fact, Returned};
-use crate::machine::kernel::Kernel;
 use crate::machine::network::Switch;
 use crate::machine::process::Process;
 use crate::machine::store::{Bucket, Wire};
@@ -111,13 +110,11 @@ impl World {
 
     pub(crate) async fn mount(&self, node: &Node) -> Option<Result<Client, MountError>> {
         let process = &node.process;
-        let kernel = Kernel::new(process.clone(), &self.dice, self.plan.kernel_caches);
         let setup = Setup {
             host: process.clone(),
             store: self.store_for(process, node.role),
             may_store: node.role == Role::Writer,
             network: self.switch.plug(process.clone(), node.address.clone()),
-            kernel: Arc::new(kernel.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },
         };
         tracing::info!("process {} mounts at {} as a {:?}", process.id, node.address, node.role);
@@ -131,9 +128,8 @@ impl World {
             let returned = Returned { call: Call::Mount, answer, began, batch: None };
             chronicle::record(process.id, Fact::Returned(returned));
         }
-        let client = mounted.map(|filesystem| {
-            Client::new(process.clone(), filesystem, kernel, options.async_close)
-        });
+        let client =
+            mounted.map(|filesystem| Client::new(process.clone(), filesystem, options.async_close));
         *node.client.lock() = client.as_ref().ok().cloned();
         Some(client)
     }
@@ -164,12 +160,7 @@ impl World {
                 Program { job: self.job.clone(), client: client.clone(), role: node.role };
             while rest(program.step().await).await {}
         };
-        let sampler = async {
-            while self.plan.kernel_caches && rest(self.dice.millis(1, 250)).await {
-                client.sample_kernel();
-            }
-        };
-        futures::join!(join_all((0..self.job.workload.programs).map(program)), sampler);
+        join_all((0..self.job.workload.programs).map(program)).await;
     }
 
     /// Ends a process with no warning. Its machine resets its connections, if it can be heard.

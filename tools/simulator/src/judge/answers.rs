@@ -6,7 +6,6 @@
 //! visitor with no steward may answer from a copy that lacks changes, until one is acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tarn_format::{BatchId, Ino, WriterId};
 use tarn_fs::Errno;
@@ -16,13 +15,11 @@ use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned};
 use crate::reference::Reference;
 
-/// How long the kernel may repeat what a mount told it before joining again.
-const AFTERGLOW: Duration = Duration::from_millis(1100);
-
 struct Replay<'a> {
     chronicle: &'a Chronicle,
     truth: Reference,
-    illusions: Vec<Illusion>,
+    /// The tree as a mount sees it, with changes that are doomed.
+    illusions: BTreeMap<ProcessId, Reference>,
     /// What each visitor found in the store, and the last position at which a call may begin.
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
     lost: BTreeMap<BatchId, Vec<&'a Returned>>,
@@ -32,18 +29,11 @@ struct Replay<'a> {
     is_calm: bool,
 }
 
-/// The tree as one mount sees it, with changes that are doomed.
-struct Illusion {
-    process: ProcessId,
-    tree: Reference,
-    ended: Option<Duration>,
-}
-
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let mut replay = Replay {
         chronicle,
         truth: Reference::new(),
-        illusions: Vec::new(),
+        illusions: BTreeMap::new(),
         glimpses: BTreeMap::new(),
         lost: BTreeMap::new(),
         visitors: chronicle.visitors(),
@@ -89,9 +79,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
 impl<'a> Replay<'a> {
     fn is_right(&self, process: ProcessId, returned: &Returned) -> bool {
         let survives = returned.batch.is_some_and(|batch| self.chronicle.survives(batch));
-        let illusions = self.illusions.iter().filter(|it| it.process == process && !survives);
+        let illusion = self.illusions.get(&process).filter(|_| !survives);
         let glimpse = self.glimpses.get(&process).filter(|(_, until)| returned.began.0 <= *until);
-        let others = illusions.map(|illusion| &illusion.tree).chain(glimpse.map(|(tree, _)| tree));
+        let others = illusion.into_iter().chain(glimpse.map(|(tree, _)| tree));
         [&self.truth].into_iter().chain(others).any(|tree| self.agrees(tree, returned))
     }
 
@@ -135,13 +125,11 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn advance(&mut self, Event { at, process, fact }: &'a Event) {
-        self.illusions.retain(|it| it.ended.is_none_or(|ended| *at < ended + AFTERGLOW));
+    fn advance(&mut self, Event { process, fact, .. }: &'a Event) {
         match fact {
             Fact::Returned(returned @ Returned { batch: Some(batch), .. }) => {
                 if self.chronicle.survives(*batch) {
-                    let illusions = self.illusions.iter_mut().map(|illusion| &mut illusion.tree);
-                    for tree in illusions.chain([&mut self.truth]) {
+                    for tree in self.illusions.values_mut().chain([&mut self.truth]) {
                         tree.apply(&returned.call, new_inode(returned));
                     }
                 } else {
@@ -157,27 +145,18 @@ impl<'a> Replay<'a> {
             }
             Fact::Joined(id) => {
                 self.glimpses.remove(process);
-                if self.ids.insert(*process, *id) == Some(*id) {
-                    return;
-                }
-                for illusion in self.illusions.iter_mut().filter(|it| it.process == *process) {
-                    illusion.ended.get_or_insert(*at);
+                if self.ids.insert(*process, *id) != Some(*id) {
+                    self.illusions.remove(process);
                 }
             }
-            Fact::Killed => self.illusions.retain(|illusion| illusion.process != *process),
-            Fact::Calm => (self.is_calm, self.illusions) = (true, Vec::new()),
+            Fact::Killed => _ = self.illusions.remove(process),
+            Fact::Calm => (self.is_calm, self.illusions) = (true, BTreeMap::new()),
             _ => {}
         }
     }
 
     fn illusion(&mut self, process: ProcessId) -> &mut Reference {
-        let current =
-            self.illusions.iter().position(|it| it.process == process && it.ended.is_none());
-        let position = current.unwrap_or_else(|| {
-            self.illusions.push(Illusion { process, tree: self.truth.clone(), ended: None });
-            self.illusions.len() - 1
-        });
-        &mut self.illusions[position].tree
+        self.illusions.entry(process).or_insert_with(|| self.truth.clone())
     }
 }
 

@@ -51,6 +51,9 @@ pub(crate) struct Process {
 struct Tasks {
     is_dead: bool,
     pauses: u32,
+    is_jammed: bool,
+    /// The task that took in the last welcome, and so follows the steward.
+    follower: Option<u64>,
     wakers: BTreeMap<u64, Waker>,
     spawned: u64,
     /// The time of the last poll, and how many there have been at that time.
@@ -91,6 +94,10 @@ impl Process {
         self.change(|tasks| tasks.pauses -= 1);
     }
 
+    pub(crate) fn jam(&self, is_jammed: bool) {
+        self.change(|tasks| tasks.is_jammed = is_jammed);
+    }
+
     pub(crate) fn kill(&self) {
         self.change(|tasks| tasks.is_dead = true);
     }
@@ -101,6 +108,15 @@ impl Process {
 
     pub(crate) fn is_paused(&self) -> bool {
         self.tasks.lock().pauses > 0
+    }
+
+    pub(crate) fn is_jammed(&self) -> bool {
+        self.tasks.lock().is_jammed
+    }
+
+    fn is_wedged(&self, task: u64) -> bool {
+        let tasks = self.tasks.lock();
+        tasks.is_jammed && tasks.follower == Some(task)
     }
 
     fn change(&self, change: impl FnOnce(&mut Tasks)) {
@@ -164,7 +180,15 @@ impl Host for Process {
             let mut delay = None;
             poll_fn(|context| match () {
                 () if process.is_dead() => Poll::Ready(()),
-                () if process.schedule(&mut delay, context) => process.step(&mut task, context),
+                () if process.is_wedged(number) => Poll::Pending,
+                () if process.schedule(&mut delay, context) => {
+                    let (before, _) = chronicle::position();
+                    let outcome = process.step(&mut task, context);
+                    if chronicle::has_joined_since(before) {
+                        process.tasks.lock().follower = Some(number);
+                    }
+                    outcome
+                }
                 () => Poll::Pending,
             })
             .await;

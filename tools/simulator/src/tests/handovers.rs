@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::join;
 use tarn_format::Ino;
-use tarn_fs::RenameMode;
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -13,43 +12,6 @@ use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Plan, chronicle, workload};
-
-/// A mount tells a new steward of a name that it is only waiting for, and dies. The name's holder
-/// joins after it, and must still count as its only holder.
-#[test]
-fn a_name_that_a_kernel_may_have_cached_does_not_weaken_a_lease_on_it() {
-    let outcome = simulate(&Plan::calm(), 0, async |world| {
-        let (steward, holder) = (mount(world).await, mount(world).await);
-        let (mover, reader) = (mount(world).await, mount(world).await);
-        let [source, target] = ["source", "target"].map(|name| (Ino::ROOT, name.to_owned()));
-        make_file(&mover, "source").await;
-        make_file(&holder, "target").await;
-        holder.call(Call::Unlink(target.clone())).await.unwrap();
-        chronicle::record(mover.process.id, Fact::Harmed);
-        let cut = Cut { process: holder.process.id, kind: CutKind::Refusing };
-        world.switch.cut(cut);
-        let handover = async {
-            sleep(Duration::from_millis(50)).await;
-            let dying = async {
-                chronicle::next_mention("this mount is now the steward").await;
-                sleep(Duration::from_millis(200)).await;
-                world.kill(&world.node(mover.process.id).unwrap());
-                world.switch.mend(cut);
-            };
-            join(world.leave(&world.node(steward.process.id).unwrap()), dying).await;
-        };
-        let _ =
-            join(mover.call(Call::Rename(source, target.clone(), RenameMode::Replace)), handover)
-                .await;
-        sleep(Duration::from_secs(8)).await;
-        reader.call(Call::Lookup(target.clone())).await.unwrap_err();
-        make_file(&holder, "target").await;
-        let _ = reader.call(Call::Lookup(target)).await;
-        sleep(Duration::from_secs(1)).await;
-    });
-    assert_sound(&outcome);
-    assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "{}", outcome.transcript());
-}
 
 /// A waiter keeps its lease on a file's locks through a hasty takeover. The holder has been sealed,
 /// but does not know, and may go on believing in its lock for as long as its validity lasts.
@@ -222,54 +184,21 @@ fn the_only_survivor_seals_the_others_as_soon_as_it_has_stood_aside() {
     assert!(stood_aside_once.contains(&wait), "{}", outcome.transcript());
 }
 
-/// Every mount but the last has a kernel that will not forget, and so could not join even itself.
-/// They find that out when the first of them to take over summons the rest.
-#[test]
-fn a_jammed_mount_declines_the_office() {
-    for seed in 0..8 {
-        let outcome = simulate(&Plan::calm(), seed, async |world| {
-            let steward = mount(world).await;
-            let ino = make_file(&steward, "file").await;
-            let jammed = [mount(world).await, mount(world).await, mount(world).await];
-            let sound = mount(world).await;
-            for client in &jammed {
-                client.call(Call::Stat(ino)).await.unwrap();
-                client.kernel.jam(Duration::from_secs(60));
-                chronicle::record(client.process.id, Fact::Harmed);
-            }
-            let dying = async {
-                sleep(Duration::from_millis(100)).await;
-                world.kill(&world.node(steward.process.id).unwrap());
-            };
-            join(sound.call(Call::SetMode(ino, 0)), dying).await.0.unwrap();
-            sleep(Duration::from_secs(2)).await;
-        });
-        assert_sound(&outcome);
-        let terms = |process| outcome.lines_of(process, "this mount is now the steward");
-        assert!(terms(2) + terms(3) + terms(4) <= 1 && terms(5) == 1, "{}", outcome.transcript());
-    }
-}
-
-/// The only other mount is stuck too, so nobody takes over until a newcomer arrives much later.
+/// Nobody can take over at first, and the steward cannot seal its own mount.
 #[test]
 fn a_steward_that_is_still_stuck_stands_aside_again() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (steward, other) = (mount(world).await, mount(world).await);
         let ino = make_file(&steward, "file").await;
-        other.call(Call::Stat(ino)).await.unwrap();
-        for client in [&steward, &other] {
-            client.kernel.jam(Duration::from_secs(60));
-            chronicle::record(client.process.id, Fact::Harmed);
-        }
-        world.bucket.outages.lock().push((Some(other.process.id), Outage::Headless));
-        let arriving = async {
-            sleep(Duration::from_secs(12)).await;
-            mount(world).await.call(Call::SetMode(ino, 0)).await.unwrap();
-        };
-        let _ = join(other.call(Call::SetMode(ino, 1)), arriving).await;
+        steward.process.jam(true);
+        chronicle::record(steward.process.id, Fact::Harmed);
+        chronicle::record(other.process.id, Fact::Harmed);
+        let headless = (Some(other.process.id), Outage::Headless);
+        let outage = world.outage(headless, Duration::from_secs(12));
+        join(other.call(Call::SetMode(ino, 0)), outage).await.0.unwrap();
         sleep(Duration::from_secs(2)).await;
     });
     assert_sound(&outcome);
     assert!(outcome.lines_of(1, "its own mount is stuck") >= 2, "{}", outcome.transcript());
-    assert_eq!(outcome.lines_of(3, "this mount is now the steward"), 1);
+    assert_eq!(outcome.lines_of(2, "this mount is now the steward"), 1);
 }

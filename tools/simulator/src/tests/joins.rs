@@ -39,8 +39,7 @@ struct Cast {
 /// Runs `script`, lets every lane catch up, and audits the volume.
 fn play(script: impl AsyncFn(&Cast), check: impl Fn(&Outcome) -> bool) {
     for seed in 0..SEEDS {
-        let plan = Plan { kernel_caches: false, ..Plan::calm() };
-        let outcome = simulate(&plan, seed, async |world| {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
             let (steward, writer) = (mount(world).await, mount(world).await);
             let (carrier, reader) = (mount(world).await, mount(world).await);
             let other_file = make_file(&carrier, "other").await;

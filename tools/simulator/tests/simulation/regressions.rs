@@ -151,10 +151,10 @@ fn a_store_whose_clock_has_jumped_starts_no_war_of_succession() {
 #[test]
 fn a_steward_whose_own_mount_cannot_answer_gives_way() {
     let jammed = |target| Scenario::new().strike(1000, target, Jam, 40_000);
-    jammed(Steward).reaches(&["its own mount is stuck", "sealing a mount's lane"]);
-    // Here it is a successor, whose mount cannot even join.
+    jammed(Steward).reaches(&["its own mount is stuck", "joined the volume epoch=2"]);
+    // Here it is a successor.
     jammed(Member).strike(1010, Steward, Kill, 20_000).reaches(&["its own mount is stuck"]);
-    // If a newcomer takes over first, the jammed mount finds out in time that it cannot join.
+    // Here a newcomer takes over first.
     jammed(Member).strike(1010, Steward, Kill, 0).reaches(&["sealing a mount's lane"]);
 }
 
@@ -165,15 +165,6 @@ fn idle_mounts_replace_a_steward_that_is_cut_off_before_it_can_seal_them() {
         .with(|plan| (plan.workload.rest, plan.workload.rest_max_ms) = (1.0, 60_000))
         .strike(5000, Steward, Cut(CutKind::Both), 45_000)
         .reaches(&["another mount has taken over"]);
-}
-
-#[test]
-fn mounts_that_cannot_join_leave_the_office_to_one_that_can() {
-    Scenario::new()
-        .with(|plan| plan.mounts = 5)
-        .strike(500, Member, Leave, 5000)
-        .strike(1000, All, Jam, 45_000)
-        .reaches(&["its own mount is stuck"]);
 }
 
 #[test]
@@ -192,10 +183,10 @@ fn a_steward_that_is_cut_off_as_it_leaves_seals_nobody() {
 
 #[test]
 fn a_successor_that_is_cut_off_while_mounts_are_joining_seals_nobody() {
-    // The jam makes one mount's join late.
+    // The pause makes one mount's join late.
     let Scenario(plan) = Scenario::new()
         .with(|plan| (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (5, 0.1, 100))
-        .strike(900, Bystander("the steward is retiring"), Jam, 600)
+        .strike(900, Bystander("the steward is retiring"), Pause, 600)
         .strike(900, Logging("now the steward epoch=2"), Cut(CutKind::Both), 8000)
         .strike(1000, Steward, Leave, 30_000);
     for seed in 0..24 {

@@ -170,6 +170,7 @@ fn authority_counts_from_when_the_swap_was_sent() {
 fn an_unanswered_recall_stops_validity() {
     Scenario::new()
         .doing(&[Directory, MoveDirectory, Stat, Stat])
+        .strike(1500, Member, Jam, 2000)
         .reaches(&["withholding validity"]);
 }
 
