@@ -5,6 +5,8 @@
 #     scripts/bench-busy.sh                           # every row, in a quarter of an hour
 #     scripts/bench-busy.sh plain x5 steward-leave
 #     TARN=../old/target/release/tarn DURATION=60 scripts/bench-busy.sh plain
+#
+# x5 is five times the load, and x5-loopback the same with no delay and a single host.
 set -euo pipefail
 scripts=$(dirname "$(realpath "$0")")
 source "$scripts/require.sh"
@@ -12,7 +14,7 @@ require jq:jq
 
 rows=("$@")
 ((${#rows[@]})) || rows=(
-    plain overlap append overwrite replace fsyncs x5 x7 heavy-tail join
+    plain overlap append overwrite replace fsyncs x4 x5 x5-loopback heavy-tail join
     {writer,steward}-{leave,kill,pause,cut,cut_peers}
 )
 # shellcheck disable=SC2016 # These are jq's variables.
@@ -44,6 +46,7 @@ for row in "${rows[@]}"; do
     overlap) load=(--overlap-fsyncs) ;;
     append | overwrite | replace) load=(--hot "$row") ;;
     fsyncs) load=(--fsyncs 7500) ;;
+    x[0-9]*-loopback) load=(--load "${row//[^0-9.]/}") network=(--hosts 1 --round-trip 0) ;;
     x[0-9]*) load=(--load "${row#x}") ;;
     heavy-tail) network=(--store-flag --tail-rate=0.05) ;;
     join) load=(--event join) ;;
