@@ -31,7 +31,13 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                 }
                 Greeting::Census => shared.signal(Signal::Census(sender)),
                 Greeting::Summons { writer, steward } => {
-                    let is_here = shared.with_state(|state| state.writer_id() == Some(writer));
+                    let is_here = shared.with_state(|state| {
+                        if state.writer.is_none() {
+                            // An earlier steward's welcome may be on its way, with the id just denied.
+                            state.epoch = state.epoch.max(steward.epoch);
+                        }
+                        state.writer_id() == Some(writer)
+                    });
                     sender.send(&is_here);
                     if is_here {
                         shared.signal(Signal::Redirect(steward));

@@ -87,3 +87,25 @@ fn a_mount_that_has_queued_for_the_store_outlasts_a_read_that_times_out() {
     });
     assert_sound(&outcome);
 }
+
+/// The newcomer's welcome is held up until a successor has asked after its id, and sealed that.
+#[test]
+fn a_newcomer_that_has_denied_an_id_does_not_take_it_from_a_late_welcome() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, _successor) = (mount(world).await, mount(world).await);
+        chronicle::record(steward.process.id, Fact::Harmed);
+        let cut = Cut { process: steward.process.id, kind: CutKind::Mute };
+        let takeover = async {
+            chronicle::next_mention("registering a newcomer").await;
+            world.switch.cut(cut);
+            world.bucket.outages.lock().push((Some(3), Outage::Headless));
+            chronicle::next_mention("sealing a mount's lane: it is gone").await;
+            world.switch.mend(cut);
+            sleep(Duration::from_millis(300)).await;
+            world.bucket.outages.lock().clear();
+        };
+        join(mount(world), takeover).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.lines_of(3, "joined the volume epoch=1"), 0, "{}", outcome.transcript());
+}
