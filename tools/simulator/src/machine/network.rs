@@ -187,7 +187,8 @@ impl Switch {
                 sleep(HANDSHAKE_POLL).await;
             }
             self.travel(from.id, to).await;
-            messages.drain(..).for_each(|message| _ = delivered.send(message));
+            // A sender has room for more once its buffer is freed, whatever the receiver keeps.
+            messages.drain(..).for_each(|sent| _ = delivered.send(Bytes::copy_from_slice(&sent)));
         }
     }
 }
