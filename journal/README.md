@@ -16,6 +16,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Must a lease wait for the store before it moves?](carrying-batches.md) | No: the next holder stores the changes too. |
 | [A log for each mount, or one for all?](shared-lane.md) | One each, until they are busy. |
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
+| [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |

@@ -49,3 +49,30 @@ If it has not after 250 ms the next is asked too. If none can, the steward's mou
 they recover as from a crash when the store is back. It costs a request and some 50 ms for each
 handover, during which everybody is still being served. It replaced a special case for a steward
 with one peer.
+
+## Serving through the swap
+
+On 25 machines of their own the stall was still 247 to 377 ms. We had put that down to closes. With
+every operation's time written out, on [25 namespaces](../docs/benchmarks.md#on-several-hosts), the
+slowest were **reads**: they sat out the gap, and then went to the store for bytes that only the
+departed steward had cached. Closes came next, and half of those had been due *before* the gap.
+
+The gap was the slower of two things: the successor's swap, and the slowest of the 25 PUTs that let
+the mounts join. Removing either alone would have gained little. Once
+[a join needed no PUT](joining-without-the-store.md), the swap could go too (4ce10eb). The steward
+now stops swapping when it names its successor, but goes on passing leases until that mount has won
+and drops its link, or for half a second. No rule of safety is new: to the protocol this is a takeover
+from a steward that is still alive. It ignores a request to leave meanwhile, since the head that it
+gave away lists that mount, and the successor would wait for it and then seal it.
+
+| longest stall, ms; a shared machine, under other load | |
+| --- | --- |
+| before (676166e) | 240, 242, 268, 276 |
+| joins that need no PUT | 255, 298; in turn with the next row, the machine overloaded |
+| **and serving through the swap** | 192, 233; later 179, 200, 202 |
+
+What is left of the gap is 35 to 50 ms of dialling and joining. The slowest operation is still a read
+that then needs the store, and the slowest close is 130 to 170 ms.
+
+**Not built:** keeping the old steward's process for half a second more, to serve what it has cached.
+It would save the reads some 35 ms, down to the closes, and make every such unmount slower.
