@@ -7,7 +7,7 @@ use tarn_format::{LaneEnd, WriterId};
 use tarn_host::{Channel, DialError, Moment};
 
 use super::peer::{Demand, Standing};
-use super::{End, Event, Steward};
+use super::{End, Event, HICCUP, Steward};
 use crate::Timing;
 use crate::lane::Lane;
 use crate::message::{Greeting, Stored, ToMount, Whereabouts, split};
@@ -26,11 +26,14 @@ pub(super) enum Summoned {
 
 impl Steward {
     /// Tells an absent writer where to join, and finds out whether it is there at all.
-    pub(super) fn summon(&mut self, writer: WriterId) {
+    pub(super) fn summon(&mut self, writer: WriterId, delay: Duration) {
         let network = self.setup.network.clone();
         let address = self.peers[&writer].record.address.clone();
         let steward = Whereabouts { epoch: self.committed.head.epoch, address: network.address() };
         let job = self.job(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             loop {
                 let ask = async {
                     let (sender, mut receiver) =
@@ -61,7 +64,15 @@ impl Steward {
             return;
         };
         match outcome {
-            Summoned::Coming => peer.heard_at = self.now,
+            // A summons can overtake the end of the old link, or the welcome that was sent on it.
+            Summoned::Coming => {
+                peer.heard_at = self.now;
+                self.summon(writer, HICCUP);
+            }
+            Summoned::Gone if peer.accounted_for => {
+                peer.grace = REFUSED_GRACE;
+                self.summon(writer, HICCUP);
+            }
             Summoned::Refused if !peer.is_presumed_dead => peer.grace = REFUSED_GRACE,
             Summoned::Refused | Summoned::Gone => self.evict(writer, "it is gone"),
         }

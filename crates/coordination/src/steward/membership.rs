@@ -1,5 +1,7 @@
 //! Moving each listed writer from one [`Standing`] to the next.
 
+use std::time::Duration;
+
 use tarn_format::{LaneEnd, WriterId};
 
 use super::peer::{Peer, Standing};
@@ -51,7 +53,7 @@ impl Steward {
                 }
                 // Until the head lists it, its id may yet go to another mount: no seal may be made.
                 _ if !is_recorded || Some(writer) == self.host_writer => {}
-                Standing::Absent if peer.job.is_none() => self.summon(writer),
+                Standing::Absent if peer.job.is_none() => self.summon(writer, Duration::ZERO),
                 _ if peer.is_live() => self.evict_if_overdue(writer),
                 _ => {}
             }

@@ -109,3 +109,21 @@ fn a_newcomer_that_has_denied_an_id_does_not_take_it_from_a_late_welcome() {
     assert_sound(&outcome);
     assert_eq!(outcome.lines_of(3, "joined the volume epoch=1"), 0, "{}", outcome.transcript());
 }
+
+/// It cannot read the head, so only a summons can bring it back, and the first may come too soon.
+#[test]
+fn a_mount_whose_link_is_reset_is_summoned_until_it_comes() {
+    let plan = Plan { network_delay_max_ms: 10, ..Plan::calm() };
+    for seed in 0..200 {
+        let outcome = simulate(&plan, seed, async |world| {
+            let (_steward, member) = (mount(world).await, mount(world).await);
+            world.bucket.outages.lock().push((Some(member.process.id), Outage::Headless));
+            for _ in 0..10 {
+                world.switch.break_connections(member.process.id, 1.0);
+                sleep(Duration::from_secs(4)).await;
+            }
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions("sealing a mount's lane"), 0, "{}", outcome.transcript());
+    }
+}
