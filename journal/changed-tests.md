@@ -33,3 +33,30 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | Its visitors finish before the last writers are killed (f21be6b) | **No rule changed.** A visitor with no writer left waits and fails, as documented, so the rig's own ending was a fault that it had not recorded. |
 | It allows zeros in the rest of a page that is cut (48b1fc1) | **Looser than its first version, which had never fired.** A read that overlaps no change must still match exactly. |
 | The first sabotage is now run against `blackouts`, after `kills` missed it once on a starved machine (8939943) | **Stricter.** `kills` is unchanged and still runs. The new scenario kills mounts while the store is silent, so a PUT that close did not wait for can never land. |
+
+## When joining, visitors and the kernel's caching were redone
+
+These were read, not tried with their rules removed, except by `sabotage.sh`.
+
+| Change | Verdict |
+| --- | --- |
+| A visitor must read a crashed volume, where it had to refuse it (18c125b) | **Stricter.** The simulator and the history checker each lost an excuse, and visitors are now surveyed when every writer is dead. The sabotage for an error that no longer exists went with it. |
+| Such a visitor may lack a change until it is acknowledged (18c125b) | **As strict as promise 2**, and a new excuse. The answer must equal the tree of exactly the batches that it logged, none of which may be lost later, and no call that begins after an acknowledgement may use that tree. |
+| The model's `vigil` has one look, by a visitor that is not among its mounts (18c125b) | **Stricter on the store, narrower otherwise.** Fresh and Ordered now hold of lanes too, in three scenarios. One visitor that both looks and joins is left to the simulator. |
+| The model's Fresh also forbids a change under a lease, and two rules went (316d29a) | **Stricter.** The two rules are no longer in the code, and 14 others each have a counterexample. |
+| A mount may show a doomed batch until it has a new id, not until it joins (60674b7) | **Looser, as it must be:** outboxes now outlive a join. Only a mount that made or carried the batch is excused, and not in the last survey. The 1.1 s allowed for the kernel has since gone. |
+| Four new outages, of which two restart the 15 s limit on a wait (60674b7) | **Stricter.** No old fault is excused more, and a seal of an unharmed mount is now a violation. The other two count towards the 10 s that excuse everybody, so a few more random plans do. |
+| The audit waits 20 s after a slow store (002d254) | **As strict.** It did so already for late writes. A write that lands after a collection is for the next. |
+| `mounts_that_went_to_the_wrong_successor_…` strikes at two moments (4ce10eb) | **Stricter.** The old moment has new words and keeps its assertion. |
+| The test of a mount that queued for the store marks it as harmed (d252559) | **As strict.** That excuses its 21 s wait, which the test causes. It must still mount. |
+| `a_jammed_mount_declines_the_office` allowed one jammed steward (228caaf) | **Looser**, and deleted within the half hour along with its rule. |
+| Two mounts that are jammed at once excuse everybody's progress (ef624af) | **Looser.** The fault that it stood for, a kernel that will not forget, is gone, and a wedged task is only a supposition. Their answers and data are still judged. Nothing shows any more that a volume outlasts two wedged mounts. |
+| Four scripts for joins were reshaped to depend less on luck (4a84916) | **As strict.** The last now also requires the right answer, where it had ignored it. |
+| The simulator copies each message on delivery (a4b9fa7) | **As strict.** Sharing the buffer had made a stall that no real wire can. |
+| Seals give their reasons in words (dc4ab4d); a failed import leaves a claim, not nothing (194cd8c) | **As strict**, and the test of `status` stricter. Every line that a test requires to be absent can still be logged. |
+| `kernel_cache/` requires that the kernel always asks, and lost two excuses (6b470d6) | **Stricter.** No zeros at all in a shrinking file, and no old link count even for an instant. |
+| `kernel_cache/pauses.rs` lost its control, with the timer (6b470d6) | **As strict as the promise, but nothing shows that it can fail.** `the_kernel_asks_every_time` is what now guards that. |
+| The starved caller makes two calls, not a loop of them (06905d8) | **It reaches its moment more often, and does not say when it has not.** A caller that was not starved asserts nothing. |
+| The test of cut calls on a detached mount uses a contained daemon (35e7c33) | **Stricter.** A plain one no longer cuts calls, and `a_call_that_stalls_half_way` requires that. |
+| `busy` spreads fsyncs over its logs when all are in use (ddb7a5f) | **Kinder after a stall**, and no check changed. It had measured the kernel's lock on one file. Tails after a long stall are not comparable with earlier ones. |
+| The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. This one was judged by its own author. |
