@@ -103,7 +103,7 @@ without "authority counts from the swap" authority_counts_from \
     coordination 's/self.renewal.renewed_at = sent;/self.renewal.renewed_at = self.now;/'
 without "validity stays within authority" authority_counts_from \
     coordination 's/(renewed_at + term - arrived).min(term)/(renewed_at + term - arrived).max(term)/'
-without "silence counts only while the store answers" silence_counts_only \
+without "silence counts only while the store answers" cut_off_while_mounts_are_joining \
     coordination 's/self.now < self.renewal.renewed_at + Timing::VALIDITY && //;s/since.max(self.renewal.steady_since)/since/;s/sighting.first_seen.max(answering_since);/sighting.first_seen;/;s/first_read >= SECOND_LOOK/first_read >= SECOND_LOOK * 0/'
 without "an fsync needs validity" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
@@ -123,7 +123,7 @@ without "a visitor reads the lanes for every call" a_vigil_finds \
     upkeep 's/self.beyond.as_ref() == Some(&slots)/self.beyond.is_some()/'
 without "a visitor shows only what is durable" a_visitor_shows_nothing \
     coordination 's/Ok(result) if shared.setup.may_store/Ok(result) if shared.setup.may_store | true/'
-without "a visitor is waited out" a_silent_visitor \
+without "a visitor is waited out" a_volume_closes_only \
     coordination 's/peer.is_live() && self.now >= peer.valid_until/peer.is_live()/'
 without "a join brings its own offers" a_join_brings_what_its_mount_had \
     coordination 's/filter(|pending| pending.offered)/filter(|it| it.offered \&\& it.loose.batch.id.writer != self.id)/'
@@ -147,7 +147,7 @@ without "a new view gets the outbox" a_new_view_gets \
     coordination 's/_ = view.apply_loose(&pending.loose)/_ = pending/'
 without "a new view gets the untold slots" a_slot_that_settles \
     coordination 's/untold.filter(is_news)/untold.take(0).filter(is_news)/'
-without "untold slots are reported" a_slot_that_settles \
+without "untold slots are reported" random_plans \
     coordination 's/unfolded_after(joining.settled_slot)/unfolded_after(u64::MAX)/'
 without "a join announces afresh" a_close_waits_for_the_new_steward \
     coordination 's/writer.announce_afresh();//'
@@ -169,7 +169,7 @@ without "fix for half-swept orphans" a_half_swept_orphan \
     fs 's/require(present == allocated, libc::ESTALE)/Ok(())/'
 without "fix for the second wait" the_only_survivor \
     coordination 's/ && !stood_aside//'
-without "fix for the wrong successor" went_to_the_wrong_successor \
+without "fix for the wrong successor" wait_at_a_paused_successor \
     coordination 's/(is_settled || link.address/(is_settled | true || link.address/'
 without "fix for giving up early" has_just_come_back \
     coordination 's/self.revived_at = state.now;//'
@@ -190,13 +190,13 @@ without "fix for a steward that stopped again" has_stopped_renewing \
 without "fix for a stuck steward" own_mount_cannot_answer \
     coordination 's/is_stuck && self.rivals/is_stuck \& false \&\& self.rivals/'
 without "fix for a steward that is stuck again" stands_aside_again \
-    coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/'
+    coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/;s/self.waited(\*since) > HOST_GRACE/self.now - *since > HOST_GRACE/'
 without "fix for a leaver that is cut off" cut_off_as_it_leaves \
     coordination 's/=> LEAVER_DEFERENCE/=> LEAVER_DEFERENCE * 0/;s/(HICCUP..self.abstention())/(HICCUP..HICCUP)/'
 without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
     coordination 's/(rivals \/ 2).min(1)/0/'
 without "fix for a mute steward" hears_but_is_not_heard \
-    coordination 's/heartbeat.hears_steward)/heartbeat.hears_steward | true)/'
+    coordination 's/(None, _) => rivals \/ 2/(None, _) => 0/'
 without "fix for slow joins" slow_to_store \
     coordination 's/bytes <= UNDURABLE_BYTES_MAX &&/bytes == 0 \&\&/'
 without "fix for feuding newcomers" newcomers_that_refuse \

@@ -104,6 +104,7 @@ impl Cast {
     }
 
     /// The writer misses a fold, so that its view cannot be kept, and joins a new steward.
+    /// A call is waiting, which must find the writer's own change.
     async fn join_with_an_old_view(&self, before_welcome: impl Future<Output = ()>) {
         self.set(&self.writer, 1).await;
         let cut = Cut { process: self.writer.process.id, kind: CutKind::Both };
@@ -117,7 +118,8 @@ impl Cast {
             chronicle::next_mention(WRITER_JOINS).await;
             before_welcome.await;
         };
-        self.without(&self.carrier, CutKind::Both, recovery).await;
+        let recovery = self.without(&self.carrier, CutKind::Both, recovery);
+        join(recovery, self.expect(&self.writer, 1)).await;
     }
 }
 
@@ -257,7 +259,6 @@ fn a_batch_of_a_forgotten_writer_is_not_applied_again() {
 fn a_new_view_gets_the_outbox() {
     let script = async |cast: &Cast| {
         cast.join_with_an_old_view(async {}).await;
-        cast.expect(&cast.writer, 1).await;
     };
     play(script, logs("joined the volume epoch=2 writer=2"));
 }
@@ -270,7 +271,6 @@ fn a_slot_that_settles_before_the_welcome_reaches_the_view_and_the_steward() {
             sleep(MOMENT).await;
         };
         cast.join_with_an_old_view(landing).await;
-        cast.expect(&cast.writer, 1).await;
         cast.expect(&cast.reader, 1).await;
     };
     play(script, logs("joined the volume epoch=2 writer=2"));

@@ -1,17 +1,17 @@
-//! Visitors that read the store alone.
+//! Visitors that read the store alone, or are about to.
 
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
 use tokio::time::sleep;
 
-use super::{assert_sound, mount};
+use super::{assert_sound, make_file, mount};
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::world::Role;
-use crate::{Plan, chronicle};
+use crate::{Plan, chronicle, workload};
 
 /// The writer can renew nothing, but a commit that it made before is still on its way.
 #[test]
@@ -34,4 +34,25 @@ fn a_vigil_finds_a_segment_that_lands_under_the_same_head() {
     });
     assert_sound(&outcome);
     assert_eq!(outcome.mentions("will read the lanes"), 1, "{}", outcome.transcript());
+}
+
+/// The next writer would find the volume closed, and wait for nobody.
+#[test]
+fn a_volume_closes_only_once_its_visitors_validity_has_run_out() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let writer = mount(world).await;
+        let ino = make_file(&writer, "file").await;
+        let node = world.add_node(Role::Visitor, None);
+        let visitor = world.mount(&node).await.unwrap().unwrap();
+        visitor.call(Call::Stat(ino)).await.unwrap();
+        chronicle::record(visitor.process.id, Fact::Harmed);
+        world.switch.cut(Cut { process: visitor.process.id, kind: CutKind::Both });
+        world.bucket.outages.lock().push((Some(visitor.process.id), Outage::Silent));
+        world.leave(&world.node(writer.process.id).unwrap()).await;
+        let writer = mount(world).await;
+        writer.call(Call::SetMode(ino, 0)).await.unwrap();
+        workload::sync(&writer).await.unwrap();
+        let _ = visitor.call(Call::Stat(ino)).await;
+    });
+    assert_sound(&outcome);
 }

@@ -169,11 +169,14 @@ fn idle_mounts_replace_a_steward_that_is_cut_off_before_it_can_seal_them() {
 
 #[test]
 fn a_steward_that_is_cut_off_as_it_leaves_seals_nobody() {
-    let Scenario(plan) = Scenario::new()
-        .with(|plan| (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (4, 0.1, 100))
-        .strike(900, Logging("its mount is leaving"), Cut(CutKind::Both), 5500)
-        .strike(1000, Steward, Leave, 30_000);
-    for seed in 0..24 {
+    let cues = ["naming a successor", "its mount is leaving"];
+    for (seed, cue) in (0..24).flat_map(|seed| cues.map(|cue| (seed, cue))) {
+        let Scenario(plan) = Scenario::new()
+            .with(|plan| {
+                (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (4, 0.1, 100)
+            })
+            .strike(900, Logging(cue), Cut(CutKind::Both), 5500)
+            .strike(1000, Steward, Leave, 30_000);
         let outcome = run(&plan, seed);
         // It may be sealed itself.
         let is_right = outcome.violations.is_empty() && outcome.mentions("sealing a mount") <= 1;
