@@ -100,21 +100,20 @@ pub(crate) async fn read_patiently(
     let (began, mut reads) = (host.now(), Copies::default());
     loop {
         reads.send(host.now(), store.direct().get(Head::KEY, None));
-        let wait = setup.backed_off(2 * RESEND_AFTER).min(FIRST_SILENCE_MAX / 4);
-        let (error, patience) = match timeout(wait, reads.first_finished()).await {
-            Err(_) => (timed_out(), FIRST_SILENCE_MAX),
-            Ok(Err(error @ (RequestError::Throttled | RequestError::Unknown(_)))) => {
-                (error, Timing::FIRST_CONTACT)
-            }
-            Ok(answer) => return interpret(answer),
-        };
-        let is_there = store.silence() < Timing::TURN;
-        if host.now() - began >= if is_there { Timing::TURN } else { patience } {
-            return interpret(Err(error));
-        }
-        if reads.is_empty() {
+        let mut wait = setup.backed_off(2 * RESEND_AFTER).min(FIRST_SILENCE_MAX / 4);
+        let (mut error, mut patience) = (timed_out(), FIRST_SILENCE_MAX);
+        let is_there = || store.silence() < Timing::TURN;
+        while let Ok(answer) = timeout(wait, reads.first_finished()).await {
+            error = match answer {
+                Err(error @ (RequestError::Throttled | RequestError::Unknown(_))) => error,
+                answer => return interpret(answer),
+            };
             let pause = setup.backed_off(Duration::ZERO);
-            sleep(if is_there { pause } else { pause.min(RESEND_AFTER) }).await;
+            wait = if is_there() { pause } else { pause.min(RESEND_AFTER) };
+            patience = Timing::FIRST_CONTACT;
+        }
+        if host.now() - began >= if is_there() { Timing::TURN } else { patience } {
+            return interpret(Err(error));
         }
     }
 }

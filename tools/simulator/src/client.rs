@@ -22,7 +22,7 @@ const DEAD: Errno = Errno(libc::ENOTCONN);
 #[derive(Clone)]
 pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
-    filesystem: Arc<Filesystem>,
+    pub(crate) filesystem: Arc<Filesystem>,
     async_close: bool,
     /// The files that are being edited or read. One program at a time does either, because the
     /// history does not describe staged writes.

@@ -127,3 +127,20 @@ fn a_mount_whose_link_is_reset_is_summoned_until_it_comes() {
         assert_eq!(outcome.mentions("sealing a mount's lane"), 0, "{}", outcome.transcript());
     }
 }
+
+#[test]
+fn a_mount_whose_first_read_was_lost_still_backs_off() {
+    let mut throttled = 0;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        chronicle::record(1, Fact::Harmed);
+        world.bucket.service.lock().throttled = 1.0;
+        let troubles = async {
+            world.outage((None, Outage::Silent), Duration::from_millis(200)).await;
+            sleep(Duration::from_secs(20)).await;
+            world.bucket.service.lock().throttled = 0.0;
+        };
+        throttled = join(mount(world), troubles).await.0.filesystem.vitals().store.throttled;
+    });
+    assert_sound(&outcome);
+    assert!((1..12).contains(&throttled), "{throttled}");
+}
