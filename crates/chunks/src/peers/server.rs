@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::wire::{QUEUEING_INTERVAL, REQUESTS_MAX, Reply, Request};
 use crate::fetcher::{Fetcher, Route};
 use crate::read_ahead::Advice;
+use crate::span::STRIPE_SPANS;
 use crate::tasks::Tasks;
 
 const LINKS_MAX: usize = 256;
@@ -85,14 +86,22 @@ impl Client {
                 }
                 () = &mut reminder, if !answers.is_empty() => {
                     reminder.set(sleep(QUEUEING_INTERVAL));
-                    // Not while the link is backed up, or reminders would take the answers' room.
-                    let has_room = self.messages.available_permits() > 3 * REQUESTS_MAX;
-                    if has_room && self.fetcher.sources.store.silence() < STORE_SILENCE_MAX {
+                    if self.is_waiting_for_store() {
                         self.send(&Reply::Queueing, &[], Vec::new())?;
                     }
                 }
             }
         }
+    }
+
+    /// Whether it is a store that is answering that holds requests up, and not peers that are slow
+    /// to read. Then reminders could also take the room that answers need.
+    fn is_waiting_for_store(&self) -> bool {
+        let store = &self.fetcher.sources.store;
+        let has_room = self.all_spans.available_permits() >= STRIPE_SPANS as usize;
+        store.silence() < STORE_SILENCE_MAX
+            && (has_room || store.is_strained())
+            && self.messages.available_permits() > 3 * REQUESTS_MAX
     }
 
     async fn answer(&self, request: Request) -> Option<()> {

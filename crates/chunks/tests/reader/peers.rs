@@ -211,3 +211,19 @@ async fn a_peer_that_asks_and_never_reads_is_sent_only_so_much() {
     assert_eq!(mount.reader.counters().bytes_served, 16 << 20);
     assert!(link.outgoing.is_closed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_whose_room_is_taken_by_others_does_not_blame_the_store() {
+    let (volume, switch) = (Volume::new(), Switch::default());
+    volume.pack(repack(1), 0..4, 1 << 20);
+    let (chunks, mount) = (fresh_chunks(&volume), switch.mount(&volume, 1, 2));
+    let _author = switch.mount(&volume, 2, 2);
+    let mut paused = Vec::new();
+    for port in 7..10 {
+        let link = switch.port(port).dial("2", Channel::Bulk).await.unwrap();
+        (0..4).for_each(|number| link.outgoing.send(request(number, 0, 128)).unwrap());
+        paused.push(link);
+    }
+    sleep(Duration::from_millis(200)).await;
+    assert!(mount.read(&chunks[..1]).await < 6.0);
+}
