@@ -11,7 +11,6 @@
 #   --beside 'ARGS'   also run `tarn-bench ARGS` once the storm has begun; repeat it for more
 #   --link MB         the store sends at most this many megabytes a second
 #   --descriptors N   the store has only this many
-#   --threads-max N   stop if the machine has more threads than this (30000)
 # The troubles, which last for --for N seconds (10):
 #   --cut-link MB     the link is cut to this
 #   --set JSON        the store's settings change, as in '{"writes_per_second": 85}'
@@ -28,7 +27,6 @@ fi
 dir=$(realpath -m "${2:?a directory}") && shift 2
 build=$PWD/target/release
 seconds=90 hosts=1 tarn=$build/tarn beside=() link='' descriptors=$(ulimit -Hn) lasts=10 cut='' set=''
-threads_max=30000
 while (($#)) && [[ $1 != -- ]]; do
     case $1 in
     --seconds) seconds=$2 ;;
@@ -37,7 +35,6 @@ while (($#)) && [[ $1 != -- ]]; do
     --beside) beside+=("$2") ;;
     --link) link=$2 ;;
     --descriptors) descriptors=$2 ;;
-    --threads-max) threads_max=$2 ;;
     --for) lasts=$2 ;;
     --cut-link) cut=$2 ;;
     --set) set=$2 ;;
@@ -88,7 +85,6 @@ trouble() {
     [[ -z $set ]] || ask settings --request DELETE >/dev/null
 }
 
-# A backlog of mounts can use up the machine's process ids, so the run is ended short of that.
 watch_store() {
     echo "second descriptors megabytes threads"
     for ((began = SECONDS; ; )); do
@@ -96,10 +92,6 @@ watch_store() {
         sent=$(awk '/wire/ { print int($10 / 1e6) }' "/proc/$store/net/dev")
         threads=$(awk -F'[ /]' '{ print $5 }' /proc/loadavg)
         echo "$((SECONDS - began)) ${#open[@]} $sent $threads"
-        if ((threads > threads_max)); then
-            echo "Stopped after $((SECONDS - began)) s, since the machine has $threads threads." >&2
-            kill $$
-        fi
         sleep 1
     done
 }

@@ -44,6 +44,10 @@ pub(crate) struct Options {
     /// How many cold mounts join a third of the way through, and each read a whole workspace.
     #[arg(long, default_value_t = 0)]
     cold_readers: usize,
+    /// A resume that is due while the machine has more threads than this is not started, and the
+    /// run fails. A backlog of mounts could otherwise take the machine's last process id.
+    #[arg(long, default_value_t = 30_000)]
+    threads_max: usize,
 }
 
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {

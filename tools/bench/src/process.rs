@@ -117,6 +117,12 @@ pub(crate) fn machine_cpu_seconds() -> Result<f64> {
     Ok(busy / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// How many threads the whole machine has.
+pub(crate) fn machine_threads() -> Result<usize> {
+    let load = fs::read_to_string("/proc/loadavg")?;
+    Ok(load.split([' ', '/']).nth(4).context("unreadable load average")?.parse()?)
+}
+
 /// The fields of `/proc/PID/stat` that follow the program's name.
 fn status_fields(pid: Pid) -> Result<Vec<String>> {
     let line = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero()))?;

@@ -55,10 +55,13 @@ pub(super) fn record(column: &Column, options: &Options, accounts: &[Account]) -
     count("live mounts sealed", |account| account.upsets.evictions);
     let lapses = count("mounts lapsed", |account| account.upsets.lapses);
     let failures = count("failed resumes", |account| account.failures.len());
+    let unstarted = count("resumes not started, for want of threads", |it| it.unstarted.len());
+    column.extend("when those were due", "s", accounts.iter().flat_map(|it| it.unstarted.clone()));
     if let Some(first) = accounts.iter().find_map(|account| account.failures.first()) {
         bail!("{failures} resumes failed, the first with: {first}");
     }
     ensure!(lapses == 0, "{lapses} mounts lapsed");
+    ensure!(unstarted == 0, "the machine had no threads for {unstarted} resumes");
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use super::Options;
 use super::log::{Log, Upsets};
 use super::volumes::{Paused, Pool, SMALL_VOLUME_FILES};
 use crate::parallel;
-use crate::process::machine_cpu_seconds;
+use crate::process::{machine_cpu_seconds, machine_threads};
 use crate::seeded::Seeded;
 use crate::testbed::{Mount, Testbed, Traffic};
 use crate::timeline::Timeline;
@@ -27,6 +27,8 @@ pub(super) struct Account {
     /// How many seconds each cold reader took.
     pub(super) cold_reads: Vec<f64>,
     pub(super) failures: Vec<String>,
+    /// When each resume was due that the machine had no threads for.
+    pub(super) unstarted: Vec<f64>,
     pub(super) upsets: Upsets,
     /// All that the machine did meanwhile, this program included.
     pub(super) cpu_seconds: f64,
@@ -78,7 +80,7 @@ impl<'a> Storm<'a> {
     pub(super) fn rage(self) -> Result<Account> {
         let (log, cpu_before) = (Log::from_now(self.testbed), machine_cpu_seconds()?);
         let (resumes, failures) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
-        let cold_reads = Mutex::new(Vec::new());
+        let (cold_reads, mut unstarted) = (Mutex::new(Vec::new()), Vec::new());
         thread::scope(|scope| {
             for _ in self.testbed.crew.local_workers(self.options.cold_readers) {
                 scope.spawn(|| match self.read_everything() {
@@ -88,6 +90,10 @@ impl<'a> Storm<'a> {
             }
             for resume in self.schedule() {
                 self.timeline.sleep_until(resume.due);
+                if machine_threads().is_ok_and(|threads| threads > self.options.threads_max) {
+                    unstarted.push(resume.due);
+                    continue;
+                }
                 let (storm, resumes, failures) = (&self, &resumes, &failures);
                 scope.spawn(move || match storm.resume(&resume) {
                     Ok(resumed) => resumes.lock().push(resumed),
@@ -105,7 +111,7 @@ impl<'a> Storm<'a> {
         }
         let (failures, cpu_share) = (failures.into_inner(), cpu_seconds / capacity);
         let cold_reads = cold_reads.into_inner();
-        Ok(Account { resumes, cold_reads, failures, upsets, cpu_seconds, cpu_share })
+        Ok(Account { resumes, cold_reads, failures, unstarted, upsets, cpu_seconds, cpu_share })
     }
 
     fn schedule(&self) -> impl Iterator<Item = Resume> {
