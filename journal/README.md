@@ -55,6 +55,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
+| [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
 | [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |

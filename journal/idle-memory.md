@@ -26,9 +26,19 @@ gets nearly as much.
 
 A minute is longer than any worker of the main job waits for another. The caches refill from disk.
 
-We did not find out what the worker's last 14 MB is; the kernel still knows its 10,000 inodes, and so
-must the daemon. Fewer threads and lazy TLS roots were not tried: seven threads' stacks are small, and
-roots are loaded only for an `https` store, which we did not measure.
+Fewer threads and lazy TLS roots were not tried: seven threads' stacks are small, and roots are loaded
+only for an `https` store, which we did not measure.
+
+## The worker's last 14 MB
+
+A heap profile showed that only half of it was in use: 2.2 MB for the inodes that the kernel knows, 2.4 MB
+to follow the last hint and make the next, and 2 MB of buffers. The rest was pages that were kept by one
+small thing each: 5,900 keys that the mount had "just" used, since that set was aged only by the next
+use, and 1,200 nodes of the set of chunks that it had reported. Letting go of those with the caches took the
+worker from 29.8 MB resident to 26.7. (An earlier commit, on another machine, had 36.3.)
+
+That still misses 25, and 16.4 MB of it is the binary and its libraries. Unmapping those when idle would
+meet the target and free nothing, since every mount shares them, so we did not.
 
 ## Starting one
 
@@ -36,3 +46,8 @@ A mount's whole life in the storm cost about 90 ms of processor, the store's and
 shares included, and three fifths of that was in the kernel. With 500 mounts on a machine a tenth went
 on reading `/proc/self/mountinfo`, which grows with every mount. Two of the four readings only
 confirmed that nothing was mounted, and `statx` now does that (4cebdf9).
+
+In a storm on one machine the limit is threads. A mount kept those that it had started for blocking
+calls for ten seconds, which is all of its life there, and had up to 12; now they go after one, and it
+has 7. A profile of a small storm showed nothing else that was cheap: two thirds is the kernel, and the
+largest single item is page faults, at a fifth.

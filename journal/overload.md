@@ -54,7 +54,7 @@ quarter for 10 s of a minute.
 The second row survived but never recovered, since the link stayed full of copies. The sign that we
 use is the *quickest* of the last three requests: a straggler cannot move it, and a queue must.
 
-**It can still collapse.** With half of that link, so only 1.6 times the demand, and a run of 90 s, the
+**It could still collapse**, until [later](swamped-store.md). With half of that link, so only 1.6 times the demand, and a run of 90 s, the
 same cut failed 193 of 415 resumes and 623 mounts lapsed. The full-size throttled run, before 19b7e74,
 collapsed too, when its limit was lifted and a minute's backlog arrived at once: up to 1,700 mounts on
 four cores. So did the end of the first storm at c24a40a, when ten cold readers joined it. No answer was
@@ -66,7 +66,7 @@ faster than they finish.
 **A waiting mount can give up too soon.** `read_patiently` allows two minutes only if the last 503 is
 under a second old, and otherwise four seconds from its start. So one read that times out fails a mount
 that has been queueing. A last throttled run, at c24a40a, lost 130 of 587 resumes, the first of them in
-that way. The four seconds should count from the last 503.
+that way. That has [since been fixed](swamped-store.md#waiting-to-mount).
 
 **A takeover can seal healthy writers.** In the same test on an overloaded machine, the busy workspace's
 steward was replaced 40 s into the throttling. Closes were taking several seconds by then, a writer must

@@ -22,3 +22,6 @@ the one that lists it. At 20 to 80 ms each, the worst case is 400 ms with no wor
 **Choice.** The first. A mount that finds the volume paused pays one more GET, unless the store is
 throttling. The same log showed every joiner reading the head once more, 300 ms after it had been
 welcomed, because that look had been planned before; it no longer does.
+
+**Later.** A loser whose swap failed while that read was still on its way sent a second one. It now gives
+the first 60 ms more. With the same resumes, a mount's requests, prefetch included, went from 6.46 to 6.21.
