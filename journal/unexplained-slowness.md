@@ -54,8 +54,10 @@ get. They drained at a steady rate, and a profile of the first had no new hot sp
 that outlasts its cause, and none that comes with age. Starving the mounts does give just what was seen,
 renames tens of seconds late, but we have no record of what those two machines were given.
 
-A mount's memory grew from 39 to 133 MB in the long run, and the steward's from 215 to 343. Their caches
-may take 104 MB, and we did not run long enough to see the growth end.
+A mount's memory grew from 39 to 133 MB in the long run, as its caches filled. With six mounts at twice
+the load it reached 150 MB in four minutes, and then gained 5 MB a minute. The steward's went from 216
+to 426 MB in eight. The tree and its logs grow throughout, and a sweep's memory with them, but we did not
+run long enough to tell that from a leak.
 
 ## A worst case of 3.1 s at 7,500 fsyncs a second
 
