@@ -52,3 +52,11 @@ reply is lost skips an epoch, and then every mount is too old. All of that is go
 The extra swap exposed a livelock. Newcomers that a firewall kept apart each took the others' refusals
 for a crash, and could now depose each other faster than any could finish mounting: 3,742 seals in one
 seed, which no judge minded, and which we saw only in the totals. A newcomer now trusts a refusal once.
+
+## It was not the only cause
+
+With all that done, the simulator and the history checker each sealed a healthy mount in a throttled
+takeover again, within minutes of each other. Several mounts try to take over at once. A loser answered the
+winner's summons, but acted on it only when its own swap had ended, which under 503s took seconds. Some of
+the original seven were probably that too. Requests for the head now run beside the supervisor, not inside it
+(`mount/supervisor/errand.rs`).

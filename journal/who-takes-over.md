@@ -82,3 +82,12 @@ exceptions for a throttling store, which [joins no longer need](joining-without-
 We first meant to count only answers to the roll call itself, which proves both directions at once. But
 a steward that is behind with its messages would then renew late, and be deposed for being busy. So any
 message counts, and a heartbeat says whether its sender has heard the steward lately.
+
+**A stuck steward now names its successor.** A mount used to know when its kernel had jammed, and declined
+the office. With nothing left to withdraw from the kernel, the simulator's `Jam` became a wedged task, of
+which a mount knows nothing. Two such mounts passed the office between them, since those who hear a steward
+let the others go first, and the first response was to excuse that in the judge. Instead the steward asks for
+a successor as if it were leaving, which only a sound mount answers, and the excuse is gone.
+
+**A summons is repeated** until its mount joins. In 30,000 seeds, one overtook the news that the old link
+had broken, and another the welcome that was on it, and each time a healthy mount was sealed.

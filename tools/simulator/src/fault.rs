@@ -171,9 +171,6 @@ impl World {
                 node.process.resume();
             }
             Fault::Jam => {
-                // A mount cannot tell that it is jammed, so several would pass the office round.
-                let has_company = self.living().iter().any(|it| it.process.is_jammed());
-                let _excuse = has_company.then(|| Disaster::new(self));
                 node.process.jam(true);
                 sleep(duration).await;
                 node.process.jam(false);

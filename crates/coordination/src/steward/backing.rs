@@ -103,7 +103,7 @@ impl Steward {
     }
 
     /// A steward cannot seal its own mount, so it must let a successor do that.
-    fn holds_others_up(&self) -> bool {
+    pub(super) fn holds_others_up(&self) -> bool {
         let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
             return false;
         };

@@ -37,8 +37,7 @@ pub(super) enum Candidacy {
 
 impl Steward {
     pub(super) fn hand_over(&mut self) -> Result<(), End> {
-        let willing = self.candidates().find(|peer| peer.candidacy == Candidacy::Willing);
-        match willing.map(|peer| peer.record.writer) {
+        match self.willing() {
             Some(_) if self.renewal.is_in_flight() || self.must_fold_before_handover() => Ok(()),
             Some(_) if self.renewal.head_has_changed => {
                 self.record_promptly();
@@ -52,6 +51,24 @@ impl Steward {
         }
     }
 
+    /// For a steward whose own mount is stuck. Left to a takeover, the office might go to another
+    /// mount that is stuck too.
+    pub(super) fn give_way(&mut self) {
+        match self.willing() {
+            Some(_) if self.renewal.is_in_flight() => {}
+            Some(successor) => {
+                tracing::warn!("the steward stands aside, since its own mount is stuck");
+                self.name_heir(successor);
+            }
+            None => _ = self.nominate(),
+        }
+    }
+
+    fn willing(&self) -> Option<WriterId> {
+        let willing = self.candidates().find(|peer| peer.candidacy == Candidacy::Willing);
+        willing.map(|peer| peer.record.writer)
+    }
+
     /// Newest first, since that one is the least likely to be next to leave.
     fn candidates(&self) -> impl Iterator<Item = &Peer> {
         self.peers.values().rev().filter(|peer| {
@@ -62,21 +79,30 @@ impl Steward {
         })
     }
 
-    fn canvass(&mut self) -> Result<(), End> {
-        let now = self.now;
+    fn last_nomination(&self) -> Option<Moment> {
         let nominations = self.candidates().filter_map(|peer| match peer.candidacy {
             Candidacy::Nominated(at) => Some(at),
             _ => None,
         });
-        let last_nomination = nominations.max();
-        if last_nomination.is_some_and(|at| now - at < NOMINATION) {
+        nominations.max()
+    }
+
+    /// Asks one mount after another. False once all have had their time.
+    fn nominate(&mut self) -> bool {
+        if self.last_nomination().is_some_and(|at| self.now - at < NOMINATION) {
+            return true;
+        }
+        let Some(nominee) = self.next_nominee() else { return false };
+        self.peer(nominee).candidacy = Candidacy::Nominated(self.now);
+        self.peer(nominee).send(&ToMount::Nominate);
+        true
+    }
+
+    fn canvass(&mut self) -> Result<(), End> {
+        if self.nominate() {
             return Ok(());
         }
-        if let Some(nominee) = self.next_nominee() {
-            self.peer(nominee).candidacy = Candidacy::Nominated(now);
-            self.peer(nominee).send(&ToMount::Nominate);
-            return Ok(());
-        }
+        let (now, last_nomination) = (self.now, self.last_nomination());
         // The silent will be sealed, which may leave this mount alone to close the volume.
         let silent = self.peers.values_mut().filter(|peer| peer.is_silent(now));
         silent.for_each(|peer| peer.demand(Demand::SignOfLife, now));

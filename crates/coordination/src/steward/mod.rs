@@ -308,6 +308,9 @@ impl Steward {
         self.advance_garbage();
         self.advance_retirement()?;
         self.advance_renewal();
+        if self.holds_others_up() && self.heir.is_none() {
+            self.give_way();
+        }
         Ok(())
     }
 

@@ -110,10 +110,6 @@ impl Process {
         self.tasks.lock().pauses > 0
     }
 
-    pub(crate) fn is_jammed(&self) -> bool {
-        self.tasks.lock().is_jammed
-    }
-
     fn is_wedged(&self, task: u64) -> bool {
         let tasks = self.tasks.lock();
         tasks.is_jammed && tasks.follower == Some(task)

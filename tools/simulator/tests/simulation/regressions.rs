@@ -242,3 +242,12 @@ fn newcomers_that_refuse_each_other_take_over_only_once_each() {
         .never(&["this mount is now the steward epoch=20"])
         .reaches(&["sealing a mount's lane: it is gone"]);
 }
+
+#[test]
+fn mounts_that_are_stuck_leave_the_office_to_one_that_is_not() {
+    Scenario::new()
+        .with(|plan| plan.mounts = 5)
+        .strike(500, Member, Leave, 5000)
+        .strike(1000, All, Jam, 45_000)
+        .reaches(&["its own mount is stuck", "naming a successor"]);
+}
