@@ -50,7 +50,7 @@ These were read, not tried with their rules removed, except by `sabotage.sh`.
 | `mounts_that_went_to_the_wrong_successor_…` strikes at two moments (4ce10eb) | **Stricter.** The old moment has new words and keeps its assertion. |
 | The test of a mount that queued for the store marks it as harmed (d252559) | **As strict.** That excuses its 21 s wait, which the test causes. It must still mount. |
 | `a_jammed_mount_declines_the_office` allowed one jammed steward (228caaf) | **Looser**, and deleted within the half hour along with its rule. |
-| Two mounts that are jammed at once excuse everybody's progress (ef624af) | **Looser.** The fault that it stood for, a kernel that will not forget, is gone, and a wedged task is only a supposition. Their answers and data are still judged. Nothing shows any more that a volume outlasts two wedged mounts. |
+| Two mounts that are jammed at once excuse everybody's progress (ef624af) | **Looser.** The fault that it stood for, a kernel that will not forget, is gone, and a wedged task is only a supposition. Their answers and data are still judged. Nothing shows any more that a volume outlasts two wedged mounts. **Since undone:** the steward was fixed instead, and the excuse removed (e8e150b). |
 | Four scripts for joins were reshaped to depend less on luck (4a84916) | **As strict.** The last now also requires the right answer, where it had ignored it. |
 | The simulator copies each message on delivery (a4b9fa7) | **As strict.** Sharing the buffer had made a stall that no real wire can. |
 | Seals give their reasons in words (dc4ab4d); a failed import leaves a claim, not nothing (194cd8c) | **As strict**, and the test of `status` stricter. Every line that a test requires to be absent can still be logged. |
@@ -59,4 +59,4 @@ These were read, not tried with their rules removed, except by `sabotage.sh`.
 | The starved caller makes two calls, not a loop of them (06905d8) | **It reaches its moment more often, and does not say when it has not.** A caller that was not starved asserts nothing. |
 | The test of cut calls on a detached mount uses a contained daemon (35e7c33) | **Stricter.** A plain one no longer cuts calls, and `a_call_that_stalls_half_way` requires that. |
 | `busy` spreads fsyncs over its logs when all are in use (ddb7a5f) | **Kinder after a stall**, and no check changed. It had measured the kernel's lock on one file. Tails after a long stall are not comparable with earlier ones. |
-| The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. This one was judged by its own author. |
+| The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. A second reader agreed that it is looser, and that the README must say so. |

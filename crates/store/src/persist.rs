@@ -66,6 +66,8 @@ impl Store {
         let mut backoff = BACKOFF_FIRST;
         let mut reason = "no reply".to_owned();
         let mut copies = Copies::default();
+        // Whether the next copy replaces one that failed, rather than joining one that is slow.
+        let mut is_retry = false;
 
         while !patience.is_zero() {
             if urgency == Urgency::Guess && copies.is_empty() && !self.has_room_for_guesses() {
@@ -75,7 +77,7 @@ impl Store {
             if is_stalled && urgency == Urgency::Foreground && self.meter.allow_complaint() {
                 tracing::warn!(key, reason, "a request is still waiting for the store");
             }
-            if !copies.is_empty() {
+            if !std::mem::take(&mut is_retry) && !copies.is_empty() {
                 // A large one may only be short of bandwidth, and now has less.
                 deadline = (deadline * 2 - DEADLINE).min(self.patience + transfer);
             }
@@ -101,7 +103,7 @@ impl Store {
                     Ok(Err(error)) => {
                         tracing::debug!(key, %error, "a store request will be sent again");
                         reason = error.to_string();
-                        hedge = None;
+                        (hedge, is_retry) = (None, true);
                         let has_starved = self.patience + transfer - patience > STARVATION;
                         if has_starved && matches!(error, RequestError::Throttled) {
                             backoff = BACKOFF_STARVED;

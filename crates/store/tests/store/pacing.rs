@@ -209,3 +209,11 @@ async fn guesses_are_given_up_once_the_store_turns_them_away() {
     assert!(outcomes.iter().all(Result::is_err));
     assert_eq!(store.usage().gets, 64);
 }
+
+#[tokio::test(start_paused = true)]
+async fn failures_beside_a_silent_copy_do_not_stretch_the_deadline() {
+    let failures = (0..25).map(|_| Failed(1, Throttled));
+    let silence = || [Answered(FOR_EVER_MS)].into_iter();
+    let (store, _) = scripted(silence().chain(failures).chain(silence()));
+    read(&store, Foreground).await.unwrap();
+}
