@@ -139,24 +139,26 @@ fn mounts_that_went_to_the_wrong_successor_are_not_sealed() {
 /// It has taken their calls, and is then paused, so nothing ends their links to it.
 #[test]
 fn mounts_that_wait_at_a_paused_successor_answer_the_winners_summons() {
-    let outcome = simulate(&Plan::calm(), 0, async |world| {
-        let mut clients = Vec::new();
-        for _ in 0..5 {
-            clients.push(mount(world).await);
-        }
-        let mishap = async {
-            chronicle::next_mention("naming a successor").await;
-            chronicle::record(5, Fact::Harmed);
-            world.bucket.outages.lock().push((Some(5), Outage::Silent));
-            chronicle::next_mention("no longer the steward").await;
-            sleep(Duration::from_millis(100)).await;
-            clients[4].process.pause();
-            sleep(Duration::from_secs(12)).await;
-        };
-        join(world.leave(&world.node(1).unwrap()), mishap).await;
-    });
-    assert_sound(&outcome);
-    assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "{}", outcome.transcript());
+    for seed in 0..8 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let mut clients = Vec::new();
+            for _ in 0..5 {
+                clients.push(mount(world).await);
+            }
+            let mishap = async {
+                chronicle::next_mention("naming a successor").await;
+                chronicle::record(5, Fact::Harmed);
+                world.bucket.outages.lock().push((Some(5), Outage::Silent));
+                chronicle::next_mention("no longer the steward").await;
+                sleep(Duration::from_millis(100)).await;
+                clients[4].process.pause();
+                sleep(Duration::from_secs(12)).await;
+            };
+            join(world.leave(&world.node(1).unwrap()), mishap).await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "{}", outcome.transcript());
+    }
 }
 
 /// The successor's swap is slow. Meanwhile one mount needs a lease, and another asks to leave.

@@ -119,7 +119,11 @@ impl Cast {
             before_welcome.await;
         };
         let recovery = self.without(&self.carrier, CutKind::Both, recovery);
-        join(recovery, self.expect(&self.writer, 1)).await;
+        let call = async {
+            sleep(Duration::from_millis(1500)).await;
+            self.expect(&self.writer, 1).await;
+        };
+        join(recovery, call).await;
     }
 }
 

@@ -170,12 +170,13 @@ fn idle_mounts_replace_a_steward_that_is_cut_off_before_it_can_seal_them() {
 #[test]
 fn a_steward_that_is_cut_off_as_it_leaves_seals_nobody() {
     let cues = ["naming a successor", "its mount is leaving"];
-    for (seed, cue) in (0..24).flat_map(|seed| cues.map(|cue| (seed, cue))) {
+    let cuts = cues.into_iter().flat_map(|cue| [3500, 4500, 5500, 6500].map(|ms| (cue, ms)));
+    for (seed, (cue, cut_ms)) in (0..24).flat_map(|seed| cuts.clone().map(move |cut| (seed, cut))) {
         let Scenario(plan) = Scenario::new()
             .with(|plan| {
                 (plan.mounts, plan.workload.rest, plan.workload.rest_max_ms) = (4, 0.1, 100)
             })
-            .strike(900, Logging(cue), Cut(CutKind::Both), 5500)
+            .strike(900, Logging(cue), Cut(CutKind::Both), cut_ms)
             .strike(1000, Steward, Leave, 30_000);
         let outcome = run(&plan, seed);
         // It may be sealed itself.
