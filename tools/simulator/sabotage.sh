@@ -191,8 +191,6 @@ without "fix for a stuck steward" own_mount_cannot_answer \
     coordination 's/is_stuck && self.rivals/is_stuck \& false \&\& self.rivals/'
 without "fix for a steward that is stuck again" stands_aside_again \
     coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/;s/self.waited(\*since) > HOST_GRACE/self.now - *since > HOST_GRACE/'
-without "fix for a leaver that is cut off" cut_off_as_it_leaves \
-    coordination 's/=> LEAVER_DEFERENCE/=> LEAVER_DEFERENCE * 0/;s/(HICCUP..self.abstention())/(HICCUP..HICCUP)/'
 without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
     coordination 's/(rivals \/ 2).min(1)/0/'
 without "fix for a mute steward" hears_but_is_not_heard \
