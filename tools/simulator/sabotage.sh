@@ -196,7 +196,7 @@ without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
 without "fix for a mute steward" hears_but_is_not_heard \
     coordination 's/(None, _) => rivals \/ 2/(None, _) => 0/'
 without "fix for slow joins" slow_to_store \
-    coordination 's/bytes <= UNDURABLE_BYTES_MAX &&/bytes == 0 \&\&/'
+    coordination 's/usize = Link::MESSAGE_BYTES_MAX \/ 2/usize = 0/'
 without "fix for feuding newcomers" newcomers_that_refuse \
     coordination 's/&& !self.has_held_office//'
 without "fix for a deadline that overflows" a_request_outlasts \
