@@ -25,7 +25,7 @@ happens if it is late. That found more than the search did. The first four were 
    in 8 steps, and nothing in the code enforced it. A mount now leaves only with an empty outbox.
 
 The first, second and fifth are rules that the model can do without, and each then gives its
-counterexample. The third and fourth are outside it. With all rules in place it has found nothing.
+counterexample. The third and fourth are outside it. With all rules in place that model found nothing.
 
 ## Choices
 
@@ -66,7 +66,27 @@ breaks a promise in 6 steps, and leaving out those that came with its grants in 
 conditions that the descriptions lacked came from writing that down, and the search confirmed them: a
 mount that has asked to leave may declare no leases, and nor may a visitor.
 
+## The first bug that the search found
+
+[Joining with undurable batches](joining-without-the-store.md) was modelled from its description too. We
+had read that description for races and found one, in the previews, which the model leaves out. The first
+run of `takeover` found another, which needs a segment that has landed unknown to its writer, a seal that
+is never recorded, and a third lane. Ever since the first model, "a mount joins with an empty outbox" had been
+quietly doing a second job.
+
+We tried both cures in the model before either was written. Each passed the small scenarios and three
+more of 6 to 8 million states. The dearer one made two old rules and two new ones needless, so it was chosen.
+Each of the 14 rules that came with it has a counterexample of 7 to 16 steps, so nothing more could go.
+
+Three things had to become truer to the code first, or the rules about them would have seemed needless.
+A view now forgets the batches of writers that are gone. The steward keeps the last offer to each key, and
+does not work it out. And a slot that settles before the welcome is reported after it.
+
 ## What went wrong
+
+**The model became infinite.** A mount may join a deposed steward any number of times, and each join
+added to what the steward had set aside. No small scenario has that. `long-handover` filled 37 GB in
+under a minute. A join that brings the same again now changes nothing.
 
 **Two new rules seemed needless.** With two mounts, one of them leaving, nobody is left to read
 anything stale. But the steward's table had two holders for one key, which a third mount would suffer
@@ -89,6 +109,8 @@ found nothing when we stopped it after 18 minutes on two threads. `carried-recov
 ## Two guards that safety does not seem to need
 
 The model lets garbage be deleted as soon as a committed head lists it, where the code also waits
-for recovery and for strays. It lets a new steward grant exclusive leases before the head records
-the seals of its recovery, where the code waits for that. No promise breaks within these bounds.
-That is too little to remove a guard on, so both stay.
+for recovery and for strays. No promise breaks within these bounds. That is too little to remove a
+guard on, so it stays.
+
+The other was that a new steward granted no exclusive lease until the head recorded the seals of its
+recovery. It now grants nothing until then, and the model does need that.
