@@ -122,8 +122,41 @@ kernel to forget no longer takes over. Three seeds in 100,000 then showed stalls
 successors that had yet to find out that they were stuck. So a mount that is sitting on a recall does
 not take over either, and a steward gives its own mount three seconds to join, not five. That
 broke a seed which had passed (103942): a stuck steward stood aside only once, so if nobody could take
-over just then, later newcomers failed to mount. It now stands aside again and again. These last
-three changes are shown only by those seeds, and have no scripts of their own.
+over just then, later newcomers failed to mount. It now stands aside again and again. That has a script now. So
+had the rule that a jammed mount declines, until it went with the kernel's cache.
+
+## A store that struggles, and a stricter judge
+
+A takeover in a throttled storm sealed healthy writers, and 100,000 seeds had not shown it. Two things
+had hidden it. The outages were all or nothing, or too mild, so batches seldom stayed undurable while the
+head could be swapped. And a seal counted only if some program then got an error. We added four outages
+that only slow the store, and made any seal of an unharmed mount a failure. Then we ran 176,000 new
+seeds over six builds as [the new join](joining-without-the-store.md) landed. None gave a wrong answer.
+
+**The same bug, by another road** (seed 1019741). Several mounts try to take over at once. A loser sat in
+its own swap for up to five seconds of 503s. It had answered the winner's summons, but would act on it only
+afterwards, and was sealed after three. `a_struggling_store_gets_nobody_sealed_…` failed at its third seed.
+A newcomer failed for the same reason (1020789), 47 ms after its join had arrived. The supervisor now
+hears signals while it waits for the head.
+
+**The daemon aborted** (3 in 40,000; seed 1063902). A request's deadline doubled at each retry while an
+earlier copy was still out. One silent copy and half a minute of quick failures overflowed it.
+
+**A summons raced the link that it replaced** (1084525, 1133549, 1134768). It overtook the news that the
+link had broken, or the welcome that was on it, and a healthy mount was sealed. It is now repeated.
+
+**A visitor never finished a look** (1012266), because a steward with no store kept summoning it back.
+
+**Not fixed.**
+
+- A mount behind a firewall that refuses, and already sealed, saw an idle steward's head stand for eight
+  seconds because one reply was lost. It took over, took the refusal for death, and sealed that steward (1132287).
+- A visitor waits up to 30 s for a steward that still renews but is of no use to it: one whose lane alone is
+  held up (1112509), or the only writer when that is wedged (1150040).
+- A mount that is starting backs off for up to 12 s, and so can finish 18 s after the store has recovered (1126947).
+- A collection fails when nine writes in ten are turned away for over half a minute (1145468).
+
+We did not excuse these in the judge, so a long run reports a few.
 
 ## Visitors
 
@@ -175,5 +208,13 @@ in the meantime. The close waited for the announcement of the file's last batch 
 - Tokio's `watch` wakes its waiters in a random order. The test that a seed replays caught it.
 - Taking out "a sealed mount is waited out" went unnoticed until a connection could be half open,
   with one side told of its end and the other not.
+- It handed a message's own buffer to the receiver. A peer that cached part of one held the sender's room
+  for ever, and a visitor among 25 mounts stalled for 25 s. We blamed the newest change to peers. That was
+  not it, but did have such a weakness: a peer with no room said that the store was slow.
+- The first `sabotage.sh` ran every test for every rule, at some four core-minutes each, so nobody had run
+  it through. Each rule now names its test. The first full pass missed eight. Two of our new scripts had
+  not reached their moment, though they passed, and three older rules got scripts. Two had gained a second
+  guard, so the sabotage now takes out more. No test could tell whether a leaving steward still needs to let
+  the others take over first, nor whether a heartbeat need say that it hears the steward. Both stay.
 - It never closed a file that it had only read, though a kernel does, and any cut between peers
   excused every mount from making progress.

@@ -34,6 +34,14 @@ Where it could be done, the rule was taken out of the code to see the test fail.
 | It allows zeros in the rest of a page that is cut (48b1fc1) | **Looser than its first version, which had never fired.** A read that overlaps no change must still match exactly. |
 | The first sabotage is now run against `blackouts`, after `kills` missed it once on a starved machine (8939943) | **Stricter.** `kills` is unchanged and still runs. The new scenario kills mounts while the store is silent, so a PUT that close did not wait for can never land. |
 
+## When joins stopped waiting for the store
+
+| Change | Verdict |
+| --- | --- |
+| The excuse for a steward that is not heard is gone (562f3ce) | **Stricter.** |
+| `a_carried_batch_is_stored_…`, `a_visitor_shows_nothing_…` and `mounts_follow_whoever_…` each gained a harsher plan | **Stricter.** The old plans are still judged, and the new ones must reach all of the old evidence. The first two fail with their rules removed. The third's rule is now shown by `mounts_that_wait_at_a_paused_successor_…`. |
+| `a_mount_that_missed_an_epoch_…` became `nothing_comes_of_a_seal_…` (35b6b81) | **As strict.** The old state cannot arise. The same faults now require that the second steward serve nobody, and the test fails if it does. |
+
 ## When joining, visitors and the kernel's caching were redone
 
 These were read, not tried with their rules removed, except by `sabotage.sh`.
