@@ -6,6 +6,7 @@
 //! where the kernel has each directory, and have it drop the old name before it learns the new.
 
 use std::collections::HashMap;
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,6 +78,21 @@ impl Moves {
         if let (Some(target), RenameMode::Exchange) = (target, mode) {
             known.put(target, from);
         }
+    }
+
+    /// The directory that the kernel has at `place`, whatever is there now.
+    pub(crate) fn directory_at(&self, place: &Place) -> Option<Ino> {
+        self.known.lock().directories.get(place).copied()
+    }
+
+    /// The names by which the kernel would reach `directory` from the root.
+    pub(crate) fn path_to(&self, directory: Ino) -> Option<Vec<Vec<u8>>> {
+        let known = self.known.lock();
+        let places = successors(known.places.get(&directory), |it| known.places.get(&it.directory));
+        // Places that are out of date can make a loop.
+        let places: Vec<_> = places.take(known.places.len()).collect();
+        let names = places.iter().rev().map(|place| place.name.clone());
+        (places.last()?.directory == Ino::ROOT).then(|| names.collect())
     }
 
     pub(crate) fn forget(&self, ino: Ino) {

@@ -2,8 +2,8 @@
 //! kernel's lock on a file, and make it take new attributes and see that it has.
 //!
 //! They reach a file through a name in the root that is too long for any real file. A directory can
-//! have only one name, so it is opened by its number. Their requests come back to us like anybody's,
-//! and are known by the thread that made them.
+//! have only one name, so it is opened by its number, or without that privilege by its path. Their
+//! requests come back to us like anybody's, and are known by the thread that made them.
 
 use std::collections::HashMap;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -11,16 +11,19 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, open, openat, openat2, statx,
+};
 use tarn_format::Ino;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 use crate::threads::Thread;
 use crate::{MountEntry, device};
 
-const NAME_BYTES: usize = 256;
+pub(crate) const NAME_BYTES: usize = 256;
 /// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
 const FILEID_INO64_GEN: u32 = 0x81;
+const PLACE_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 pub(crate) struct OwnCalls {
@@ -39,10 +42,11 @@ struct Call {
 }
 
 /// What a call is made on.
-#[derive(Clone, Copy)]
-pub(crate) struct Target {
-    pub(crate) ino: Ino,
-    pub(crate) is_directory: bool,
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Target {
+    File(Ino),
+    /// With the names that lead to it from the root, if they are known.
+    Directory(Ino, Option<Vec<Vec<u8>>>),
 }
 
 /// Dropping it lets the request that holds the lock be answered.
@@ -67,7 +71,7 @@ impl OwnCalls {
     /// If the mount is out of the tree, it reaches the file through a descriptor of its `writer`.
     pub(crate) async fn lock(&'static self, ino: Ino, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target { ino, is_directory: false }, Some((locked, writer)), touch);
+        let call = self.start(Target::File(ino), Some((locked, writer)), touch);
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
@@ -112,14 +116,15 @@ impl OwnCalls {
     ) -> Receiver<T> {
         device::without(self.devices, "own-call", move || {
             let (locked, writer) = locking.unzip();
-            let call = Call { ino: target.ino, locked };
+            let call = Call { ino: target.ino(), locked };
             self.running.lock().insert(Thread::current(), call);
             let inode = match self.held_root.get() {
                 Some(root) => target.open(root.as_fd()),
                 None => self.open_root().and_then(|root| target.open(root.as_fd())),
             };
-            let inode = inode
-                .or_else(|| writer?.descriptors().find_map(|path| self.open_as(&path, target.ino)));
+            let inode = inode.or_else(|| {
+                writer?.descriptors().find_map(|path| self.open_as(&path, target.ino()))
+            });
             let outcome = inode.and_then(|inode| make(inode.as_fd()));
             self.running.lock().remove(&Thread::current());
             outcome
@@ -141,28 +146,42 @@ impl OwnCalls {
 }
 
 impl Target {
-    fn open(self, root: BorrowedFd<'_>) -> Option<OwnedFd> {
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let Ino(number) = self.ino;
-        if !self.is_directory {
-            return openat(root, format!("{number:0NAME_BYTES$}"), flags, Mode::empty()).ok();
+    fn ino(&self) -> Ino {
+        let (Self::File(ino) | Self::Directory(ino, _)) = self;
+        *ino
+    }
+
+    fn open(&self, root: BorrowedFd<'_>) -> Option<OwnedFd> {
+        match self {
+            Self::File(Ino(number)) => {
+                openat(root, format!("{number:0NAME_BYTES$}"), PLACE_ONLY, Mode::empty()).ok()
+            }
+            Self::Directory(Ino::ROOT, _) => root.try_clone_to_owned().ok(),
+            Self::Directory(ino, path) => open_by_number(root, *ino).or_else(|| {
+                let start = root.try_clone_to_owned().ok()?;
+                let end =
+                    path.as_ref()?.iter().try_fold(start, |at, name| step(at.as_fd(), name))?;
+                let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
+                (statx(&end, "", flags, StatxFlags::empty()).ok()?.stx_ino == ino.0).then_some(end)
+            }),
         }
-        if self.ino == Ino::ROOT {
-            return root.try_clone_to_owned().ok();
-        }
-        let root = openat(root, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
-        let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
-        let flags = (flags | OFlags::DIRECTORY).bits();
-        // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
-        unsafe {
-            let opened = libc::syscall(
-                libc::SYS_open_by_handle_at,
-                root.as_raw_fd(),
-                &raw const handle,
-                flags,
-            );
-            (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
-        }
+    }
+}
+
+fn step(directory: BorrowedFd<'_>, name: &[u8]) -> Option<OwnedFd> {
+    openat2(directory, name, PLACE_ONLY, Mode::empty(), ResolveFlags::NO_XDEV).ok()
+}
+
+/// It needs `CAP_DAC_READ_SEARCH`.
+fn open_by_number(root: BorrowedFd<'_>, Ino(number): Ino) -> Option<OwnedFd> {
+    let root = openat(root, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
+    let flags = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC).bits();
+    // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
+    unsafe {
+        let opened =
+            libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), &raw const handle, flags);
+        (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
     }
 }
 

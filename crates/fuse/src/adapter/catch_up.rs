@@ -60,8 +60,8 @@ impl Adapter {
     async fn bring(&'static self, ino: Ino, change: u64) -> Result<()> {
         let turn = self.nodes.copy(ino, |copy| copy.turn());
         let _turn = turn.lock().await;
-        let target = Target { ino, is_directory: self.nodes.is_directory(ino) };
-        let mut imposing = pin!(self.own_calls.impose_attributes(target).fuse());
+        let mut imposing =
+            pin!(async { self.own_calls.impose_attributes(self.target(ino)).await }.fuse());
         loop {
             for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
                 if decree.is_sent() && Vigil::over(decree.thread).has_run() {
@@ -73,17 +73,19 @@ impl Adapter {
             }
             let latest = self.nodes.copy(ino, |copy| copy.changes());
             if let Some(decree) = self.nodes.copy(ino, |copy| copy.decree_before(latest)) {
-                self.outlast(&decree, target).await;
+                self.outlast(&decree, ino).await;
                 self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
                 continue;
             }
-            match self.own_calls.refresh_attributes(target).await {
+            let target = self.target(ino);
+            match self.own_calls.refresh_attributes(target.clone()).await {
                 Some(true) => {}
                 // While the file is being written, the kernel discards everything but a decree.
                 Some(false) => {
                     let _ = timeout(LOOK_INTERVAL, &mut imposing).await;
                     continue;
                 }
+                None if target != self.target(ino) => continue,
                 None => {
                     self.filesystem.stat(ino).await?;
                     tracing::debug!("cannot check that the kernel has inode {ino} as it is now");
@@ -93,8 +95,15 @@ impl Adapter {
         }
     }
 
+    fn target(&self, ino: Ino) -> Target {
+        match self.nodes.is_directory(ino) {
+            true => Target::Directory(ino, self.moves.path_to(ino)),
+            false => Target::File(ino),
+        }
+    }
+
     /// Returns once `decree`'s caller has been seen to run, or its lock has changed hands.
-    async fn outlast(&'static self, decree: &Decree, target: Target) {
+    async fn outlast(&'static self, decree: &Decree, ino: Ino) {
         let has_run = async {
             let mut vigil = Vigil::over(decree.thread);
             while !(decree.is_sent() && vigil.has_run()) {
@@ -102,8 +111,8 @@ impl Adapter {
             }
         };
         let has_let_go = async {
-            match decree.lock == target.ino {
-                true => self.own_calls.impose_attributes(target).await,
+            match decree.lock == ino {
+                true => self.own_calls.impose_attributes(self.target(ino)).await,
                 false => self.notifier.outlast_holders(decree.lock).await,
             }
         };

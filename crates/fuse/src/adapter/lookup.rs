@@ -6,14 +6,20 @@ use tarn_fs::{Errno, Result, Stat};
 use super::Adapter;
 use crate::double_vision::Verdict;
 use crate::nodes::Mark;
+use crate::own_calls::NAME_BYTES;
 use crate::place::Place;
 use crate::threads::Thread;
 
 impl Adapter {
     pub(crate) async fn lookup(&'static self, thread: Thread, place: Place) -> Result<Stat> {
         let _holding = self.notifier.holding(place.directory);
-        match self.own_calls.inode_of(thread) {
-            Some(ino) => self.look_up_own_file(ino).await,
+        // A call of our own must find what the kernel has, and not change that.
+        let sought = self.own_calls.inode_of(thread).and_then(|ino| match place.name.len() {
+            NAME_BYTES => Some(ino),
+            _ => self.moves.directory_at(&place),
+        });
+        match sought {
+            Some(ino) => self.look_up_inode(ino).await,
             None => self.look_up_name(thread, &place).await,
         }
     }
@@ -46,7 +52,7 @@ impl Adapter {
         }
     }
 
-    async fn look_up_own_file(&self, ino: Ino) -> Result<Stat> {
+    async fn look_up_inode(&self, ino: Ino) -> Result<Stat> {
         let mark = self.nodes.mark();
         let stat = self.filesystem.stat(ino).await?;
         self.introduce(&stat, mark);

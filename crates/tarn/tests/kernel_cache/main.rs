@@ -5,7 +5,6 @@ mod pages;
 mod pauses;
 mod starvation;
 
-use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
@@ -69,12 +68,12 @@ fn the_kernel_asks_every_time() {
 fn mount_with_shim<'a>(
     testbed: &'a Testbed,
     name: &str,
-    variables: &[(&str, &OsStr)],
+    configure: impl Fn(&mut Command) -> &mut Command,
 ) -> Mount<'a> {
     let source = format!("{}/tests/kernel_cache/{name}", env!("CARGO_MANIFEST_DIR"));
     let shim = testbed.scratch().join("shim.so");
     succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&shim));
-    testbed.mount_with(|mount| mount.env("LD_PRELOAD", &shim).envs(variables.iter().copied()))
+    testbed.mount_with(|mount| configure(mount.env("LD_PRELOAD", &shim)))
 }
 
 fn set_mode(mount: &Mount, name: &str, mode: u32) {

@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{Mode, OFlags, open};
 use tarn_testbed::{Mount, Signal, Testbed};
 
 use crate::{TARN, amid, mount_with_shim, set_mode};
@@ -28,20 +29,22 @@ fn is_stale_after_pause_before(answer: Answer) -> bool {
     let (trigger, bytes) = (testbed.scratch().join("trigger"), (answer as u8).to_string());
     let elsewhere = testbed.mount();
     let variables = [("PAUSE_TRIGGER", trigger.as_os_str()), ("PAUSE_BYTES", bytes.as_ref())];
-    let here = mount_with_shim(&testbed, "pause_before_reply.c", &variables);
+    let here = mount_with_shim(&testbed, "pause_before_reply.c", |mount| mount.envs(variables));
     fs::create_dir_all(elsewhere.join("old")).unwrap();
     let opened = File::open(here.join("old")).unwrap();
     let original = opened.metadata().unwrap();
     let sees_original = || match answer {
         Answer::Attributes => opened.metadata().unwrap().mode() == original.mode(),
-        Answer::Name => here.join("old").exists(),
+        Answer::Name => open(here.join("old"), OFlags::PATH, Mode::empty()).is_ok(),
     };
     fs::write(&trigger, "").unwrap();
     thread::scope(|scope| {
         let caller = scope.spawn(|| {
+            let mut overlapping = false;
             while trigger.exists() {
-                sees_original();
+                overlapping = sees_original();
             }
+            assert!(overlapping, "the reply from before the change was not the one that was taken");
             // The call that overlapped the change may see either side of it. This one may not.
             sees_original()
         });

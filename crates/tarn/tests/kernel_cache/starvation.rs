@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, hint, thread};
 
@@ -67,12 +67,13 @@ fn nor_while_its_daemon_is_paused() {
     let pin = || sched_setaffinity(None, &processor).unwrap();
     // The first `statx` of a mount takes two requests.
     assert!(here.path().is_dir());
-    let is_changed = AtomicBool::new(false);
+    let (is_changed, late_answers) = (AtomicBool::new(false), AtomicUsize::new(0));
     let call_twice = |directory: File| {
         pin();
         run_into_debt();
-        directory.metadata().unwrap();
+        let is_old = directory.metadata().unwrap().mode() & 0o777 != 0o700;
         if is_changed.load(SeqCst) {
+            late_answers.fetch_add(is_old.into(), SeqCst);
             assert_eq!(directory.metadata().unwrap().mode() & 0o777, 0o700);
         }
     };
@@ -90,6 +91,7 @@ fn nor_while_its_daemon_is_paused() {
         thread::sleep(Duration::from_secs(1));
         here.signal(Signal::CONT);
     });
+    assert!(late_answers.into_inner() > 0, "no caller was starved until after the change");
 }
 
 fn crowded(bustle: &(dyn Fn() + Sync), pairs: usize, check: &dyn Fn()) {
