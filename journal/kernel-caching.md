@@ -1,4 +1,73 @@
-# Letting the kernel cache, without a stale answer
+# What the kernel may cache
+
+No name and no attribute, and `read` goes around its pages. We first let it cache what could be
+withdrawn, and spent a long time on that: [the second half](#the-first-design) is that story, and
+002d254 the last commit with its code.
+
+## Why we gave it up
+
+**The problem.** The kernel counts an answer's life from when its caller next runs, and repeats it with
+no regard to leases. Timers, signal handlers and looks at `/proc` had narrowed that to four assumptions:
+a caller is not starved while its daemon is paused; the machine is not suspended; a reader does not stall
+while its file grows; nobody looks in one instant after a local change. We had never seen the first
+fail. A test written for it, with idle-priority callers beside eight busy threads, got a stale mode in
+three runs of three. Its first three versions passed, each for a reason of its own, so it now checks
+that a caller did take an old answer after the change.
+
+| Option | `git status`, 10,000 files | Verdict |
+| --- | --- | --- |
+| the first design | 15k requests, 0.22 and 0.31 s | Rests on timing. |
+| **nothing cached** | 123k, 1.1 and 1.4 s | Right by construction. |
+| the same, with 4 or 8 threads to answer | 1.1 to 1.4 s | No gain. Half of the daemon's time is the kernel waking callers. |
+| names of directories cached, checked when the kernel asks for the parent's mode | 80k, 1.0 and 1.0 s | Could be made right, we think. It needs receipts again, and a second kind of double vision, for a fifth of the loss. |
+| permissions checked by the daemon | 68k, 0.9 and 0.9 s | The kernel then checks nobody who opens a FIFO or connects to a socket, and does not tell us. Nor can we see the groups of a caller in another namespace. |
+| both of those, checking only at the end of a call | not built | `O_PATH` opens through cached names with no request at all, and `fstat` cannot be told to start again. |
+
+The times are medians of five in two rounds, on a busy machine. The middle rows were throwaway patches,
+the last two of them without their checks, so they are the most that those designs could win.
+
+We kept no flag for the old mode. It needed a registry, timers, receipts, and a wait for the kernel in
+every release of a lease and every join. All that is gone, and with it the stalls behind a stuck kernel.
+
+**The price** is in [benchmarks.md](../docs/benchmarks.md#the-price-of-asking-every-time). It falls on
+programs that give long paths for many files, which in the main job is git.
+
+## `--no-kernel-cache` was not right either
+
+We had called it the reference, and said that it needed no assumption. Reading the kernel's source gave
+five ways to a wrong answer under it. Each has a test that fails on it.
+
+- **A late reply keeps a new one out.** The kernel discards a reply if another was taken since it asked,
+  and then checks permissions, or seeks to the end, by the *older* one. No cache is involved. Holding one
+  reply back with a preloaded `writev` did it every time. Now a GETATTR that shows a new mode, owner or
+  size waits until a call of our own has seen the kernel's copy agree (`adapter/catch_up.rs`). Replies to
+  SETATTR, LINK and CREATE are taken however late, so it first waits until their callers have run or
+  their locks have changed hands. For a caller that never sleeps, 10 ms of processor time counts as having run.
+- **A mapping undid a direct write** to the same page, within a dozen writes. Our first cure, to drop the
+  page and write again, failed the same test: a fault between the two fetched the old bytes. Now the
+  write is laid over whatever the mapping sends back meanwhile (`bypass.rs`).
+- **A large `O_DSYNC` write was committed in pieces**, since no FSYNC follows a direct write and nothing
+  marks its last piece. It now ends with a short count at the first.
+- **A direct write left `security.capability` in place.**
+- **`copy_file_range` read old pages.** The daemon now does the copy.
+
+Descriptors that only write still go through the pages, which is safe, and so do programs being run,
+which would otherwise lose their pages at every `exec`.
+
+## What we could not close
+
+We took it that direct I/O covers `sendfile`. It does not on Linux 6.18: that reads the pages, and stops
+at the kernel's size, with no request. It has a mapping's rules, and
+[semantics.md](../docs/semantics.md#what-the-kernel-does-without-asking) says so. The history checker then
+showed that we had made it worse: with the old machinery gone, a `sendfile` that raced a truncation sent
+128 KiB of zeros, four times in 20,000. A READ for a whole page past the end now fails.
+
+At first only root could reach a directory for a call of its own, by a file handle. Other daemons now walk
+the path that the kernel has for it, and are answered as if nothing had moved.
+
+## The first design
+
+This is as we wrote it at the time. Its flag, its timers and most of its files no longer exist.
 
 **The problem.** With every cache time at 0, a `stat` six levels down is 13 round trips, and
 `git status` on 10,000 files is 179,000. But whatever the kernel repeats by itself, it repeats without
@@ -29,7 +98,7 @@ Those rows used four dispatch threads. With 1, 2, 4 and 8 the walk took 4.3, 5.8
 eight callers together made 60k, 73k, 82k and 69k stats a second. We kept two, so that one slow request
 does not stop the mount.
 
-## A paused daemon
+### A paused daemon
 
 A cache time runs from when the kernel takes the reply. A daemon that checks its validity, is stopped
 for a minute and then writes, plants a stale answer. So each replying thread has a `CLOCK_BOOTTIME`
@@ -42,7 +111,7 @@ let a reply outlive its registration, and escape the next withdrawal.
 same test gets the stale name. In a separate run of 138 random pauses of 0.2 to 6 s, half of them
 stopping the callers too, 1.58 million checks found nothing stale.
 
-## Two races inside the kernel, both found after we thought it was done
+### Two races inside the kernel, both found after we thought it was done
 
 **Attributes are marked valid just before they are stored.** The first version (`df70a63`) kept them
 for 300 ms, and a test of them failed once on an overloaded machine. We lost the failing assertion
@@ -65,7 +134,7 @@ read. Without that, `so_is_one_that_grows_under_an_open_descriptor` fails.
 Direct I/O also doubled large writes to a store with no latency (1.4-1.9 GB/s against 0.75-0.95). We
 left it off except for appends: it can leave a mapping of the same file stale.
 
-## A change on the same mount
+### A change on the same mount
 
 We trusted the kernel to look after its own changes, and every test made the change elsewhere. It does
 drop a directory's attributes after a `mkdir`, but it then accepts a reply that was already on its way.
@@ -75,9 +144,9 @@ instant described above. Waiting it out would add 12 ms to every change, so it i
 
 That fix (c7d20f6) broke something else: a voided reply can be the one that brings another mount's `chmod`.
 We saw that it might, and wrongly judged it too narrow to matter. An attack got 44 wrong
-verdicts in 1.3 million. The cure is at the end of this page.
+verdicts in 1.3 million. The cure is under "An old mode".
 
-## A starved caller
+### A starved caller
 
 We had assumed that an answered caller runs within 700 ms, and let registrations expire by the clock.
 Which pauses break that? We looked at the kernel stack of a caller that had been answered:
@@ -92,7 +161,7 @@ Never letting a registration expire would keep a lease on every directory's name
 Instead each thread's last answer stays registered until it is known to be taken: the thread asks again,
 or `/proc` shows it asleep, gone, or 10 ms of processor time further on (`cache/receipts.rs`). If the
 mount's validity runs out first, we withdraw the answer unasked. A caller that cannot be seen gets
-nothing cacheable. What is still assumed is in [reliability.md](../docs/reliability.md#what-the-kernels-cache-assumes).
+nothing cacheable. That left the assumptions listed at the top.
 
 The first version (62fcab9) took only a light sleep as proof. But a thread that goes on to wait for a
 directory's lock sleeps deeply, so its answer never expired, the lock's holder waited for another mount,
@@ -102,7 +171,7 @@ Its crowded directories also showed how often a withdrawal has to wait a name's 
 removal in ten. With receipts that wait could go from 1 s to under half of that, and for 10 s after one
 withdrawal we cache no name in that directory.
 
-## Zeros
+### Zeros
 
 We had reasoned that a shortened file might read as zeros through an open descriptor, and had never
 seen it. Five readers against a file that another mount cut and refilled saw it within seconds, whole
@@ -130,7 +199,7 @@ argument. The test now excuses that one page, for a read that overlaps a change,
 It still fails at once on the old code. A second test, of a file that only grows, passed 40 runs of 40
 on the old code too: that race has never been seen.
 
-## An old mode
+### An old mode
 
 A discarded reply also leaves the old mode, and that is what the kernel checks `open` against. Every
 write makes it discard the replies on their way. With a program writing to the file on one mount and
