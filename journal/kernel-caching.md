@@ -19,7 +19,7 @@ that a caller did take an old answer after the change.
 | the first design | 15k requests, 0.22 and 0.31 s | Rests on timing. |
 | **nothing cached** | 123k, 1.1 and 1.4 s | Right by construction. |
 | the same, with 4 or 8 threads to answer | 1.1 to 1.4 s | No gain. Half of the daemon's time is the kernel waking callers. |
-| names of directories cached, checked when the kernel asks for the parent's mode | 80k, 1.0 and 1.0 s | Could be made right, we think. It needs receipts again, and a second kind of double vision, for a fifth of the loss. |
+| names of directories cached, checked when the kernel asks for the parent's mode | 80k, 1.0 and 1.0 s | Could be made right, we think. It needs receipts again, and a second kind of double vision, to win back a quarter of the loss. |
 | permissions checked by the daemon | 68k, 0.9 and 0.9 s | The kernel then checks nobody who opens a FIFO or connects to a socket, and does not tell us. Nor can we see the groups of a caller in another namespace. |
 | both of those, checking only at the end of a call | not built | `O_PATH` opens through cached names with no request at all, and `fstat` cannot be told to start again. |
 
