@@ -20,7 +20,7 @@ rows=("$@")
 # shellcheck disable=SC2016 # These are jq's variables.
 summary='
     def figure($name; $statistic; $scale):
-        first(.figures[] | select(.row == $name)) | .[$statistic] * $scale | round / $scale;
+        first(.figures[] | select(.row == $name)) | (.[$statistic] // empty) * $scale | round / $scale;
     def p99($name): figure($name; "p99"; 1);
     def show($words; values): [values] | select(length > 0) | "\($words) \(join("/"))";
     [
