@@ -16,7 +16,7 @@ a mount and its first read in the last ten seconds, which is about 0.3 s if noth
 
 | | Bytes: failed of 368 | at the end | GB asked for | Descriptors: failed | at the end | busy fsync p99 |
 | --- | --- | --- | --- | --- | --- | --- |
-| as it was (676166e) | 138 | 6.0 s | 31 | 51 | 2.8 s | 4.4 s |
+| as it was (676166e) | 138 | 6.0 s | 31 | 50 | 2.8 s | 4.4 s |
 | patience: one rule, no copy of an arriving reply (0202e78) | 0 | 0.45 s | 1.3 | **56** | **31 s** | **33 s** |
 | that, hanging up after a 500, and a sliding bound on reads (1ea8776) | 0 | 0.46 s | 1.3 | 0 | 0.31 s | 1.5 s |
 | the same without the bound | | | | 0 | 0.25 s | 0.85 s |
@@ -68,9 +68,14 @@ A mount gave up on its first read after 4 s unless the last 503 was under a seco
 failed a mount that had been queueing. Now any reply at all, even a 500, shows that the store is there,
 and earns it two minutes. One that refuses connections still gets 4 s, and one that says nothing 20.
 
+Two of our own changes were wrong at first. A mount whose first read had been lost did not pause
+between the 503s that followed, and made 1,058 requests in 20 s. And a peer whose room was taken up by
+paused mounts said that it was waiting for the store, and was believed for 20 s.
+
 ## What is left
 
 - Nothing here gives a renewal the right of way on a full link. It only keeps the queue short.
 - An upload's progress cannot be seen, so a large one is still copied, at intervals that double.
 - A reply that trickles on a bad connection of a healthy store is waited for, where it was once hedged.
 - Demand that stays above what the store can serve still builds a backlog, of waiting mounts.
+- At full size we could only starve the store of processors, and once in three runs [a mount lapsed](../docs/benchmarks.md#figures-1).
