@@ -40,6 +40,10 @@ after a stall: 2,358 a second over a 14-minute soak, faults included.
 would kill the client's other threads inside their writes and so tear them. `process_vm_readv` on
 ourselves makes it an `EFAULT`.
 
+**Programs that print their own pages.** To see what `exec` maps, a file is a 160-byte executable
+followed by the usual self-describing bytes, which it writes out. The thread that runs them has a table
+of descriptors to itself, since a child's closes would commit other threads' half-rewritten files.
+
 ## Checking the checker
 
 Each rule has a hand-made history that passes, and a twin with one wrong answer that must not. Then
@@ -89,7 +93,17 @@ every call blocks before it gets as far as a close.
    of four found a second way: a successor, cut off after some joins had arrived, sealed the mount
    whose join had not. Fixed by c24a40a.
 
-One more came from a small program beside the checker, which runs as root and so sees no permissions.
+9. **`sendfile` sent old bytes, and stopped at an old size**, through a descriptor that had stayed
+   open: 181 stale answers in 19,660 calls, in the first run that made any, with no fault needed. The
+   kernel serves it from its pages and asks nothing, even where `read` is direct. It was not fixed but
+   made a documented limit, and the checker now calls `fstat` first.
+10. **It then sent 128 KiB of zeros that the file never held**, 4 times in 70 s of `races`, when
+    another mount shortened the file meanwhile. Fixed by 6a18e29.
+11. **A takeover on a throttling store sealed a healthy mount**, in two of the seven changes of steward
+    in the first run of `throttled`. The simulator found it in the same minute: the mount was busy with
+    its own claim, and did not act on the winner's summons. Fixed by 8ac9806.
+
+One more came from a small program beside the checker, which then saw no permissions.
 After c7d20f6, a lookup could be checked against a directory's mode from before another mount's
 `chmod`: 44 times in 1.29 million, against none on the build before. None in 1.15 million at a6c1cb0.
 
@@ -101,6 +115,8 @@ After c7d20f6, a lookup could be checked against a directory's mode from before 
 - Once in 3.3 million operations a rename's `ENOENT` was called stale. The mount had lapsed and lost
   its own `mkdir` of the target's directory, so the answer was right, and was not about the source.
 - The last kills could leave a visitor with no writer, and its documented `EIO` was counted.
+- It ran a program that it still had open for writing, and blamed Tarn for `ETXTBSY`. And it took
+  `ENOEXEC` for an empty file, when the daemon had been killed while the kernel read the header.
 
 ## What it missed at first
 
@@ -115,3 +131,6 @@ After c7d20f6, a lookup could be checked against a directory's mode from before 
 - A directory's mtime was owed only after a close or fsync, even on the mount that changed it. A
   stale `stat` among one mount's threads was so found by other means. With a rule and a load for it,
   `crowds` shows it on that build 3 times in 90 s.
+- The store was only ever flaky by itself, or by chance beside another fault, and any cut excused its
+  victim's errors. So nothing aimed at a change of steward on a store that is struggling. Three
+  scenarios now do, and 10 s without the store excuse nothing.
