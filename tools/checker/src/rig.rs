@@ -80,6 +80,11 @@ pub(crate) fn play(
         if container.is_some() {
             launcher.extend(container::LAUNCHER.map(String::from));
         }
+        if scenario.powerless {
+            launcher.extend(
+                ["setpriv", "--bounding-set=-dac_override,-dac_read_search"].map(String::from),
+            );
+        }
         if scenario.skewed_clocks {
             launcher.extend(skewed_clock(random.i32(-6..=6))?);
         }

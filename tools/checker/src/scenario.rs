@@ -39,6 +39,8 @@ pub(crate) struct Scenario {
     pub visitors: u32,
     /// The programs are outside the daemons' process-id namespace.
     pub contained: bool,
+    /// The daemons lack root's power to pass over permissions.
+    pub powerless: bool,
     pub finale: Option<Finale>,
     /// The run fails if it never puts one of these to the test.
     pub must_test: &'static [Promise],
@@ -74,6 +76,7 @@ const USUAL: Scenario = Scenario {
     reader_flags: &[""],
     visitors: 0,
     contained: false,
+    powerless: false,
     finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
 };
@@ -88,6 +91,16 @@ const VARIED: Scenario = Scenario {
         Promise::Links,
         Promise::Permissions,
     ],
+    ..USUAL
+};
+const RACES: Scenario = Scenario {
+    name: "races",
+    mounts: 3,
+    readers: 2,
+    load: Load { racing: true, ..USUAL.load },
+    tracks: &[&[Cleanup, Restart(Steward), Pause(Any, Daemon, 1), Kill(Steward, Kept)]],
+    calm_seconds: 15,
+    must_test: &[Promise::Permissions, Promise::Appends, Promise::Intact],
     ..USUAL
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
@@ -287,16 +300,8 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..VARIED
     },
     Scenario { name: "majorities", mounts: 7, tracks: &[MAJORITIES], calm_seconds: 22, ..VARIED },
-    Scenario {
-        name: "races",
-        mounts: 3,
-        readers: 2,
-        load: Load { racing: true, ..USUAL.load },
-        tracks: &[&[Cleanup, Restart(Steward), Pause(Any, Daemon, 1), Kill(Steward, Kept)]],
-        calm_seconds: 15,
-        must_test: &[Promise::Permissions, Promise::Appends, Promise::Intact],
-        ..USUAL
-    },
+    RACES,
+    Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {
         name: "full-load",
         mounts: 25,
