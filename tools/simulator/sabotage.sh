@@ -158,7 +158,7 @@ without "a seal is recorded before recovery ends" nothing_comes_of_a_seal \
 
 # The fixes for what the simulator and the history checker found.
 without "fix for equal directory times" two_mounts_changes \
-    format 's/STEP_BITS: u32 = 15/STEP_BITS: u32 = 1/'
+    format 's/STEP_BITS: u32 = 15/STEP_BITS: u32 = 1/;s/ + shortfall.rem_euclid(Seat::COUNT.into())//'
 without "fix for the orphan poll" an_orphan_poll \
     coordination 's/&& self.peers\[&writer\].standing != Standing::Joined//'
 without "fix for the last swap" a_dead_stewards_last_swap \
@@ -190,7 +190,7 @@ without "fix for a steward that stopped again" has_stopped_renewing \
 without "fix for a stuck steward" own_mount_cannot_answer \
     coordination 's/is_stuck && self.rivals/is_stuck \& false \&\& self.rivals/'
 without "fix for a steward that is stuck again" stands_aside_again \
-    coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/;s/self.waited(\*since) > HOST_GRACE/self.now - *since > HOST_GRACE/'
+    coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/;s/self.waited(\*since) > HOST_GRACE/self.now - *since > HOST_GRACE/;s/self.give_way();//'
 without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
     coordination 's/(rivals \/ 2).min(1)/0/'
 without "fix for a mute steward" hears_but_is_not_heard \
@@ -200,5 +200,5 @@ without "fix for slow joins" slow_to_store \
 without "fix for feuding newcomers" newcomers_that_refuse \
     coordination 's/&& !self.has_held_office//'
 without "fix for a deadline that overflows" a_request_outlasts \
-    store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/'
+    store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/;s/is_retry) = (None, true)/is_retry) = (None, false)/'
 exit $missed
