@@ -156,7 +156,8 @@ link had broken, or the welcome that was on it, and a healthy mount was sealed. 
 - A mount that is starting backs off for up to 12 s, and so can finish 18 s after the store has recovered (1126947).
 - A collection fails when nine writes in ten are turned away for over half a minute (1145468).
 
-We did not excuse these in the judge, so a long run reports a few.
+We did not excuse these in the judge, so a long run reports a few. The last, of 100,000 new seeds,
+reported three, all of them a visitor and a wedged writer.
 
 ## Visitors
 
@@ -212,9 +213,11 @@ in the meantime. The close waited for the announcement of the file's last batch 
   for ever, and a visitor among 25 mounts stalled for 25 s. We blamed the newest change to peers. That was
   not it, but did have such a weakness: a peer with no room said that the store was slow.
 - The first `sabotage.sh` ran every test for every rule, at some four core-minutes each, so nobody had run
-  it through. Each rule now names its test. The first full pass missed eight. Two of our new scripts had
-  not reached their moment, though they passed, and three older rules got scripts. Two had gained a second
-  guard, so the sabotage now takes out more. No test could tell whether a leaving steward still needs to let
-  the others take over first, nor whether a heartbeat need say that it hears the steward. Both stay.
+  it through. Each rule now names its test, and a pass takes 20 minutes. The first missed eight. Two of our
+  new scripts had not reached their moment, though they passed. Two older rules got scripts, and a third
+  when the model kernel went. One rule has since been deleted. The rest had gained a second guard, as had
+  three more by the last pass, so the sabotage takes out more. No test could tell whether a leaving steward
+  still needs to let the others take over first, nor whether a heartbeat need say that it hears the
+  steward. Both stay.
 - It never closed a file that it had only read, though a kernel does, and any cut between peers
   excused every mount from making progress.

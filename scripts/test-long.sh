@@ -21,7 +21,7 @@ for part in "${parts[@]}"; do
         ;;
     simulation)
         cargo run --locked --profile simulation -p tarn-simulator -- \
-            run 100000 --from 100000 --threads "$(nproc)"
+            run 100000 --from 5000000 --threads "$(nproc)"
         ;;
     random)
         seq 0 39 | isolate 60m xargs --max-procs $(($(nproc) / 4 + 1)) -I SEED \
