@@ -79,3 +79,10 @@ paused mounts said that it was waiting for the store, and was believed for 20 s.
 - A reply that trickles on a bad connection of a healthy store is waited for, where it was once hedged.
 - Demand that stays above what the store can serve still builds a backlog, of waiting mounts.
 - At full size we could only starve the store of processors, and once in three runs [a mount lapsed](../docs/benchmarks.md#figures-1).
+
+## A deadline that ran away
+
+A request's deadline doubles when a slow copy is joined by another. It also doubled at every retry while
+one silent copy was out, so a few seconds of 503s stretched it past all patience. In one seed of 12,000 a
+commit then waited on a second lost copy for 24 s, eight of them after the store had recovered, and its
+mount lapsed. A retry now leaves the deadline alone (014b69c).
