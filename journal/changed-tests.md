@@ -67,6 +67,6 @@ These were read, not tried with their rules removed, except by `sabotage.sh`.
 | The starved caller makes two calls, not a loop of them (06905d8) | **It reaches its moment more often, and does not say when it has not.** A caller that was not starved asserts nothing. **Since mended:** it fails unless one was (f054de4). |
 | The test of cut calls on a detached mount uses a contained daemon (35e7c33) | **Stricter.** A plain one no longer cuts calls, and `a_call_that_stalls_half_way` requires that. |
 | `busy` spreads fsyncs over its logs when all are in use (ddb7a5f) | **Kinder after a stall**, and no check changed. It had measured the kernel's lock on one file. Tails after a long stall are not comparable with earlier ones. |
-| The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. A second reader agreed that it is looser, and that the README must say so. |
+| The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. A second reader agreed that it is looser. **Since undone** in `races`, where it first failed, and fails still. The other scenarios keep the call that follows an `fstat`. |
 | Three simulator tests try more timings, and the removal of a leaver's deference is no longer tried (97eb80b, 10823b2) | **The tests are stricter, and one rule is unguarded.** The roll call now covers the same case, so no test fails without it. |
 | The race for a directory's old mode shares one testbed, and also runs without privilege (f054de4) | **Stricter.** Every earlier case is still run. |

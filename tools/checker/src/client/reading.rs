@@ -39,6 +39,7 @@ impl Reader {
             Manner::Label => return read_label(path),
             Manner::Held => return self.through_held(path, read_blindly),
             Manner::Spliced => return self.through_held(path, splice),
+            Manner::SplicedBlindly => return self.through_held(path, splice_blindly),
             Manner::Executed => return program::run(path),
             Manner::Alias(alias) => match File::open(mount.join(alias)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => File::open(path),
@@ -118,6 +119,12 @@ fn read_blindly(mut file: &File) -> io::Result<Outcome> {
     file.rewind().during("lseek")?;
     file.take(u64::MAX).read_to_end(&mut bytes).during("read")?;
     Ok(Outcome::Contents(describe(&bytes)))
+}
+
+fn splice_blindly(file: &File) -> io::Result<Outcome> {
+    let (copy, mut offset) = (File::from(memfd_create("copy", MemfdFlags::CLOEXEC)?), 0);
+    while sendfile(&copy, file, Some(&mut offset), 1 << 20).during("sendfile")? > 0 {}
+    read_blindly(&copy)
 }
 
 /// As a web server does, it sends as much as `fstat` says that there is.

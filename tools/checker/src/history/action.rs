@@ -47,6 +47,8 @@ pub(crate) enum Manner {
     Held,
     /// The same, by `fstat` and `sendfile`, which uses the page cache even where `read` does not.
     Spliced,
+    /// By `sendfile` alone. Tarn is known to fail this: see docs/reliability.md.
+    SplicedBlindly,
     Mapped,
     /// By running it. It is a program that prints its own pages.
     Executed,

@@ -40,7 +40,9 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
 fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writes: &[&Operation]) {
     let owed = writes.iter().rfind(|write| write.saved && write.end < reader.start);
     let since = owed.map_or(Time::MIN, |write| write.start);
-    let unit = if reader.action == Action::Read(Manner::Spliced) { PAGE } else { 1 };
+    let is_spliced =
+        matches!(reader.action, Action::Read(Manner::Spliced | Manner::SplicedBlindly));
+    let unit = if is_spliced { PAGE } else { 1 };
     let is_in_hole = |position| {
         writes.iter().any(|write| {
             let Action::Rewrite { size, hole, .. } = write.action else { return false };

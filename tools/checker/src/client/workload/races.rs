@@ -56,7 +56,8 @@ impl Workload {
     }
 
     pub(in crate::client) fn chasing(&mut self, caller: &mut Caller) {
-        let manner = self.pick(&[Manner::Held, Manner::Spliced, Manner::Shrinking]);
+        let manner =
+            self.pick(&[Manner::Held, Manner::Spliced, Manner::SplicedBlindly, Manner::Shrinking]);
         caller.call(RESIZED, Action::Read(manner));
         self.rest(1);
     }
@@ -65,7 +66,12 @@ impl Workload {
         let action = if self.node < self.nodes && self.random.u32(..10) == 0 {
             Action::Append { size: 16 * self.random.u64(1..400), commit: self.file_commit() }
         } else {
-            Action::Read(self.pick(&[Manner::Held, Manner::Spliced, Manner::Mapped]))
+            Action::Read(self.pick(&[
+                Manner::Held,
+                Manner::Spliced,
+                Manner::SplicedBlindly,
+                Manner::Mapped,
+            ]))
         };
         caller.call(&format!("races/generation{}/log", now() / SECOND / 2), action);
         self.rest(2);
