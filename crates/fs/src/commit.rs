@@ -40,6 +40,14 @@ impl Filesystem {
         if is_crowded { Box::pin(self.commit_file(&file)).await } else { Ok(()) }
     }
 
+    /// Commits the file's staged writes if that gives appends their place. The caller sees to it that
+    /// no `write()` call is half-way through.
+    pub async fn anchor_appends(&self, handle: Handle) -> Result<()> {
+        let file = self.open.handle(handle)?.file.clone();
+        let has_any = file.staged.lock().has_floating_appends();
+        if has_any { self.commit_file(&file).await } else { Ok(()) }
+    }
+
     /// The second half of close: waits until the file's committed changes are durable.
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.open.handle(handle)?;

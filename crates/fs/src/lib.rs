@@ -41,6 +41,7 @@ pub use errno::{Errno, Result};
 pub use locks::LockRequest;
 pub use names::{Listed, NewNode};
 pub use open::{Handle, OpenMode};
+pub use read::Excerpt;
 pub use rename::RenameMode;
 pub use watch::{PathChange, PathEvent, Watcher};
 pub use write::Position;

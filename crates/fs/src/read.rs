@@ -21,12 +21,22 @@ use crate::{Errno, Filesystem, Handle, Result, inode};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 
+/// What a read found.
+pub struct Excerpt {
+    /// Fewer than were asked for only at the end of the file.
+    pub bytes: Bytes,
+    /// Some are staged appends, which another mount's commit would move. Whoever had seen them
+    /// would then meet them again further on, so [anchor](Filesystem::anchor_appends) them first.
+    pub is_floating: bool,
+}
+
 /// Where the bytes of one read come from. Later fills overwrite earlier ones.
 struct Plan {
     range: Range<u64>,
     fills: Vec<(u64, Fill)>,
     /// Whether the read meets an extent that is not the whole file.
     is_fragmented: bool,
+    is_floating: bool,
 }
 
 enum Fill {
@@ -36,8 +46,8 @@ enum Fill {
 }
 
 impl Filesystem {
-    /// Up to `length` bytes from `offset`; fewer only at the end of the file.
-    pub async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Bytes> {
+    /// Up to `length` bytes from `offset`.
+    pub async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Excerpt> {
         let open = self.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
         let mut ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
@@ -56,8 +66,9 @@ impl Filesystem {
                 .flatten()
                 .for_each(|(chunk, place)| self.mount.reader().prefetch(chunk, place));
             ahead = None;
+            let is_floating = plan.is_floating;
             match self.assemble(plan).await {
-                Ok(bytes) => return Ok(bytes),
+                Ok(bytes) => return Ok(Excerpt { bytes, is_floating }),
                 Err(Failure::Read(error)) => self.mount.recover_from(&error, generation).await?,
                 Err(Failure::Chunk(chunk, damage)) => {
                     tracing::error!("{chunk:?} of inode {} is damaged: {damage}", open.file.ino);
@@ -131,11 +142,13 @@ impl Filesystem {
             let (from, to) = (start.max(range.start), (start + piece.length()).min(range.end));
             fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
         }
-        Ok(Plan { range, fills, is_fragmented })
+        let is_floating = staged.has_floating_appends()
+            && range.end > range.start.max(staged.appends_start(committed_size));
+        Ok(Plan { range, fills, is_fragmented, is_floating })
     }
 
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
-        let Plan { range, fills, is_fragmented } = plan;
+        let Plan { range, fills, is_fragmented, .. } = plan;
         let fetch = async |(start, fill)| {
             Ok::<_, Failure>((
                 (start - range.start) as usize,

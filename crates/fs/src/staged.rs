@@ -62,6 +62,11 @@ impl Staged {
         self.appended_length > 0
     }
 
+    /// Whether another mount's commit could move the appends. A truncation fixes where they start.
+    pub(crate) fn has_floating_appends(&self) -> bool {
+        self.has_appends() && self.cut.is_none()
+    }
+
     /// Makes ready for an `edit` that depends on where the file ends, and returns what it comes to.
     ///
     /// The appends get their offsets now only if it touches them, since they would then overwrite

@@ -180,11 +180,11 @@ impl Filesystem for Requests {
     }
 
     fn read(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
         // Only a read that goes straight to its caller says who that is.
-        let read = Read { offset, length, is_direct: owner.is_some() };
+        let read = Read { offset, length, caller: owner.map(|_| thread(request)) };
         let work = self.adapter().read(Handle(handle.0), read);
         self.dispatcher().answer(Operation::Read, reply, work);
     }

@@ -87,12 +87,14 @@ impl Thread {
         timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()?
     }
 
-    /// How many buffers it has passed, if it is in `writev` or its like.
+    /// How many buffers it has passed, if it is in `write`, `writev` or their like.
     pub(crate) async fn buffers_being_written(self) -> Option<usize> {
         let SystemCall { number, third_argument } = self.system_call().await?;
-        let is_vectored =
-            [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2].contains(&number);
-        is_vectored.then_some(third_argument)
+        match number {
+            libc::SYS_write | libc::SYS_pwrite64 => Some(1),
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => Some(third_argument),
+            _ => None,
+        }
     }
 
     /// A link to each file that it has open.

@@ -12,6 +12,11 @@ use tokio::sync::{Mutex, MutexGuard};
 use crate::own_calls::FileLock;
 use crate::threads::Thread;
 
+/// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB.
+pub(crate) const PIECE_PAGES_MAX: usize = 256;
+/// The least that a page can be.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
 /// The calls that write to one file. Writes and commits take turns.
 #[derive(Default)]
 pub(crate) struct WriteCalls(Mutex<Progress>);
@@ -37,6 +42,8 @@ pub(crate) struct Piece {
     pub(crate) handle: Handle,
     pub(crate) start: u64,
     pub(crate) end: u64,
+    /// It went around the kernel's pages.
+    pub(crate) is_direct: bool,
 }
 
 /// What the request that wants to commit proves by arriving.
@@ -62,7 +69,9 @@ impl WriteCalls {
         match *turn {
             Progress::Stopped => return Err(Errno(libc::ENOTCONN)),
             // The same call returns the count that was committed. A new one has written nothing.
-            Progress::CutAfter(last) if piece.may_continue(&last) => {
+            Progress::CutAfter(last)
+                if piece.may_continue(&last) && !last.ended_its_call().await =>
+            {
                 *turn = Progress::BetweenCalls;
                 return Err(Errno(libc::EINTR));
             }
@@ -121,6 +130,12 @@ impl WriteCalls {
     }
 }
 
+/// Of a call with this many `buffers`, a direct piece up to this long is the last.
+pub(crate) fn surely_one_piece(buffers: usize) -> usize {
+    // Each buffer may begin and end in the middle of a page.
+    PIECE_PAGES_MAX.saturating_sub(buffers.saturating_mul(2)) * PAGE_BYTES
+}
+
 impl Progress {
     fn conclude(&mut self, proof: Proof) {
         if matches!(self, Self::After(piece) | Self::CutAfter(piece) if piece.is_last_given(proof))
@@ -133,6 +148,12 @@ impl Progress {
 impl Piece {
     fn may_continue(&self, earlier: &Self) -> bool {
         (self.thread, self.handle, self.start) == (earlier.thread, earlier.handle, earlier.end)
+    }
+
+    /// Whether it is too short to be part of the call that its thread is in now.
+    async fn ended_its_call(&self) -> bool {
+        let buffers = self.thread.buffers_being_written().await.filter(|_| self.is_direct);
+        buffers.is_some_and(|buffers| self.end - self.start <= surely_one_piece(buffers) as u64)
     }
 
     fn is_last_given(&self, proof: Proof) -> bool {

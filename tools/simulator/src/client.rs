@@ -116,7 +116,7 @@ impl Client {
 
     async fn read_staged(&self, file: File, edits: Vec<Edit>) -> Result<()> {
         let read = async move |client: Self| {
-            Ok(Answer::Content(Data(client.filesystem.read(file.handle, 0, u32::MAX).await?)))
+            Ok(Answer::Content(Data(client.filesystem.read(file.handle, 0, u32::MAX).await?.bytes)))
         };
         self.submit(Call::Read(file.ino, edits), read).await.map(drop)
     }

@@ -3,7 +3,7 @@
 use fuser::WriteFlags;
 use tarn_fs::{Errno, Handle, Result};
 
-use super::{Adapter, Write};
+use super::{Adapter, Read, Write};
 use crate::threads::Thread;
 
 const PIECE_BYTES: u32 = 1 << 20;
@@ -11,7 +11,7 @@ const PIECE_BYTES: u32 = 1 << 20;
 impl Adapter {
     /// Returns how much was copied. Each end is a handle and an offset.
     pub(crate) async fn copy(
-        &self,
+        &'static self,
         thread: Thread,
         (source, from): (Handle, u64),
         (target, to): (Handle, u64),
@@ -26,7 +26,8 @@ impl Adapter {
         while copied < length {
             let piece = async {
                 let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
-                let data = self.filesystem.read(source, from + done, wanted).await?;
+                let read = Read { offset: from + done, length: wanted, caller: None };
+                let data = self.read_bytes(source, read).await?;
                 if data.is_empty() {
                     return Ok(0);
                 }

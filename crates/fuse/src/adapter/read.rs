@@ -5,36 +5,42 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Handle, Result};
+use tarn_fs::{Errno, Excerpt, Handle, Result};
 use tokio::time::timeout;
 
 use super::Adapter;
 use crate::own_calls::Target;
+use crate::threads::Thread;
+use crate::write_calls::Proof;
 
 const REFRESH_PATIENCE: Duration = Duration::from_millis(2);
+/// How long a reader that holds locks waits for the file's, whose holder may be waiting for those.
+const LOCK_PATIENCE: Duration = Duration::from_millis(5);
 
 /// A READ request.
+#[derive(Clone, Copy)]
 pub(crate) struct Read {
     pub(crate) offset: u64,
     pub(crate) length: u32,
-    /// It goes straight to its caller. The others fill pages, for a mapping or a `splice`.
-    pub(crate) is_direct: bool,
+    /// The caller, if the bytes go straight to it. The others fill pages, for a mapping or a
+    /// `splice`, and hold locks meanwhile.
+    pub(crate) caller: Option<Thread>,
 }
 
 impl Adapter {
     pub(crate) async fn read(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
-        let Read { offset, length, is_direct } = read;
+        let Read { offset, length, caller } = read;
         let ino = self.file(handle)?.ino;
-        if is_direct {
+        if caller.is_some() {
             // A mapping must not go on showing less than a `read` has.
             if self.nodes.may_be_mapped(ino) {
                 self.drop_old_pages(&self.filesystem.stat(ino).await?).await;
             }
-            return self.filesystem.read(handle, offset, length).await;
+            return self.read_bytes(handle, read).await;
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
-        let bytes = self.filesystem.read(handle, offset, length).await?;
+        let bytes = self.read_bytes(handle, read).await?;
         if bytes.len() < length as usize {
             self.nodes.copy(ino, |copy| copy.note_short_page(offset + bytes.len() as u64));
         }
@@ -42,6 +48,34 @@ impl Adapter {
             return Err(self.refuse_pages_past_the_end(ino).await);
         }
         Ok(bytes)
+    }
+
+    /// Reads only bytes that will stay where they are.
+    pub(super) async fn read_bytes(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+        match self.filesystem.read(handle, read.offset, read.length).await? {
+            // Boxed, or every read's future would be as large as a commit's.
+            Excerpt { is_floating: true, .. } => Box::pin(self.read_anchored(handle, read)).await,
+            Excerpt { bytes, .. } => Ok(bytes),
+        }
+    }
+
+    async fn read_anchored(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+        let file = self.file(handle)?;
+        let lock = async |writer| {
+            let lock = self.own_calls.lock(file.ino, writer);
+            match read.caller {
+                Some(_) => lock.await,
+                None => timeout(LOCK_PATIENCE, lock).await.ok()?,
+            }
+        };
+        let proof = read.caller.map_or(Proof::Nothing, Proof::Thread);
+        let _turn = file.write_calls.between_calls(proof, lock).await;
+        let anchored = self.filesystem.anchor_appends(handle).await;
+        match self.filesystem.read(handle, read.offset, read.length).await? {
+            Excerpt { is_floating: true, .. } => Err(anchored.err().unwrap_or(Errno(libc::EIO))),
+            // If they were lost to a lapse, that is for their writer to hear of.
+            Excerpt { bytes, .. } => Ok(bytes),
+        }
     }
 
     /// The file has shrunk. The kernel would fill such pages with zeros, and might keep its old size.

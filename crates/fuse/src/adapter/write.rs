@@ -9,12 +9,7 @@ use tarn_fs::{Errno, Handle, Position, Result};
 
 use super::{Adapter, OpenFile};
 use crate::threads::Thread;
-use crate::write_calls::Piece;
-
-/// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB.
-const PIECE_PAGES_MAX: usize = 256;
-/// The least that a page can be.
-const PAGE_BYTES: usize = 4096;
+use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, surely_one_piece};
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -51,8 +46,8 @@ impl Adapter {
             data.truncate(ending_the_call(thread, data.len()).await);
         }
         let (length, end) = (data.len() as u32, offset + data.len() as u64);
-        let turn =
-            file.write_calls.admit(Piece { thread, handle, start: offset, end }, make_room).await?;
+        let piece = Piece { thread, handle, start: offset, end, is_direct: file.access.is_direct };
+        let turn = file.write_calls.admit(piece, make_room).await?;
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.drop_privileges(ino).await?;
         }
@@ -134,12 +129,10 @@ async fn ending_the_call(thread: Thread, length: usize) -> usize {
     if length < PIECE_PAGES_MAX {
         return length;
     }
-    // Each of the call's buffers may begin and end in the middle of a page.
-    let buffers = thread.buffers_being_written().await.unwrap_or(1);
-    let whole_pages = PIECE_PAGES_MAX.saturating_sub(buffers.saturating_mul(2));
+    let whole = surely_one_piece(thread.buffers_being_written().await.unwrap_or(1));
     match length {
-        _ if length <= whole_pages * PAGE_BYTES => length,
+        _ if length <= whole => length,
         ..=PAGE_BYTES => length - 1,
-        _ => (length - 1).min(whole_pages.max(1) * PAGE_BYTES) / PAGE_BYTES * PAGE_BYTES,
+        _ => (length - 1).min(whole.max(PAGE_BYTES)) / PAGE_BYTES * PAGE_BYTES,
     }
 }

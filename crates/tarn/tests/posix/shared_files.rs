@@ -3,11 +3,19 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
 
-use rustix::fs::{FallocateFlags, fallocate};
-use tarn_testbed::side_by_side;
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create, sendfile};
+use tarn_testbed::{Mount, side_by_side};
 
 use crate::{content, names, open, testbed};
+
+/// What `sendfile` gives, with no other call on `file` that could tell the kernel of a change.
+fn spliced(file: &File) -> Vec<u8> {
+    let (copy, mut offset) = (File::from(memfd_create("copy", MemfdFlags::CLOEXEC).unwrap()), 0);
+    while sendfile(&copy, file, Some(&mut offset), 1 << 20).unwrap() > 0 {}
+    content(&copy)
+}
 
 #[test]
 fn an_open_file_outlives_its_unlinking_or_replacement_elsewhere() {
@@ -56,6 +64,50 @@ fn appends_from_many_mounts_lose_and_overlap_nothing() {
         assert!(own.eq((0..200).map(|serial| line(index, serial))), "mount {index}'s lines");
     }
     assert!(fs::read_to_string(testbed.start_cold(mounts).join("log")).unwrap() == log);
+}
+
+/// As `tail -f` does, beside a program that keeps its log open.
+#[test]
+fn an_append_that_has_been_read_stays_where_it_was() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let by_read = |log: &File, from: usize| content(log).split_off(from);
+    let by_sendfile = |log: &File, from: usize| spliced(log).split_off(from);
+    for (name, follow) in [("read", by_read as fn(&File, usize) -> Vec<u8>), ("sent", by_sendfile)]
+    {
+        let append = |mount: &Mount| {
+            File::options().create(true).append(true).open(mount.join(name)).unwrap()
+        };
+        let (mut writer, follower) = (append(&here), File::open(here.join(name)).unwrap());
+        let mut seen = Vec::new();
+        for round in 0..20 {
+            writer.write_all(format!("a longer line from here, {round}\n").as_bytes()).unwrap();
+            seen.extend(follow(&follower, seen.len()));
+            append(&there).write_all(format!("there {round}\n").as_bytes()).unwrap();
+            follower.metadata().unwrap();
+            seen.extend(follow(&follower, seen.len()));
+        }
+        drop(writer);
+        assert_eq!(String::from_utf8(seen).unwrap(), fs::read_to_string(there.join(name)).unwrap());
+    }
+}
+
+#[test]
+fn following_a_log_does_not_interrupt_its_writer() {
+    const LINE: [u8; 1000] = [b'x'; 1000];
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let mut writer = File::options().create(true).append(true).open(mount.join("log")).unwrap();
+    let follower = File::open(mount.join("log")).unwrap();
+    thread::scope(|scope| {
+        let writing = scope.spawn(move || {
+            (0..2000).for_each(|_| assert_eq!(writer.write(&LINE).unwrap(), LINE.len()))
+        });
+        while !writing.is_finished() {
+            spliced(&follower);
+            assert!(content(&follower).iter().all(|byte| *byte == b'x'));
+        }
+    });
 }
 
 /// As when a log is trimmed from its start.
