@@ -18,7 +18,20 @@ segment that nobody can read. This was found by reading. We did not catch a real
 
 We took the last, and leave it only if some mount did not leave in good order, so that the usual
 `destroy` leaves nothing. A write of a mount that did leave, held up in the store for as long as it
-takes to destroy, create and mount, could still block the new volume. Nothing guards against that.
+takes to destroy, create and mount, could still block the new volume.
+
+That left `destroy` itself. One that was paused while a second finished the job could wake and delete the next
+volume. It could swap its marker in again, list the new volume, or delete names that had been used again, the
+head among them. A test now stalls it at each request in turn, and lost the whole new volume at the first.
+
+- *A conditional delete of the head* leaves nothing behind, but a store that ignores the condition does so
+  silently, and the names of segments would still recur.
+- *A deadline* cannot cover a pause between the look at the clock and the request.
+- *Never deleting the head* costs a dozen bytes for each name that was ever used.
+
+We took the last. The head now carries the count of writers, always, so the empty object and its special
+cases are gone, and so is the late write above. `destroy` tries its swap once, and looks at the head again
+between listing and deleting.
 
 ## A large, busy volume could not be exported
 

@@ -5,13 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Damaged, Epoch, Identity, Key, ObjectId, Place, Seat, VolumeId, WriterId, frame};
+use crate::{
+    Damaged, Epoch, Identity, Key, ObjectId, Place, Seat, StandIn, VolumeId, WriterId, frame,
+};
 
 /// The only format that this build reads or writes.
 pub const FORMAT_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 4] = b"TARN";
-const CLAIM: &str = "creating ";
 
 /// A volume's root. Only its steward replaces it, by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,9 +132,9 @@ pub enum HeadError {
     /// A later version of Tarn wrote it.
     #[error("it has format {0}, and this build knows only format {FORMAT_VERSION}")]
     NewerFormat(u32),
-    /// It is only a [claim](Head::claim).
-    #[error("there is no volume there, though `tarn create` has begun one")]
-    Unfinished,
+    /// It only stands in for one.
+    #[error(transparent)]
+    StandIn(StandIn),
     /// It is not a head.
     #[error("its head is damaged: {0}")]
     Damaged(#[from] Damaged),
@@ -142,14 +143,6 @@ pub enum HeadError {
 impl Head {
     /// Its key under the volume's prefix.
     pub const KEY: &str = "head";
-
-    /// What stands in for the head while the volume is being destroyed, so that nobody mounts it.
-    pub const DESTROYED: &[u8] = b"destroyed";
-
-    /// What stands in for the head while a volume is being created. No two are alike.
-    pub fn claim(volume: VolumeId) -> Bytes {
-        format!("{CLAIM}{:032x}", volume.0).into()
-    }
 
     /// The head of a volume that has never been mounted.
     pub fn new(volume: VolumeId, secret: [u8; 32], manifest: Manifest) -> Self {
@@ -187,10 +180,8 @@ impl Head {
 
     /// The head with this stored form.
     pub fn decode(bytes: &Bytes) -> Result<Self, HeadError> {
-        if bytes == Self::DESTROYED {
-            return Err(Damaged("`tarn destroy` has begun on it").into());
-        } else if bytes.starts_with(CLAIM.as_bytes()) {
-            return Err(HeadError::Unfinished);
+        if let Some(stand_in) = StandIn::decode(bytes) {
+            return Err(HeadError::StandIn(stand_in));
         }
         let parts = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, body) = parts.ok_or(Damaged("it does not start as a head does"))?;

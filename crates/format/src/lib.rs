@@ -10,6 +10,7 @@ mod key;
 mod object;
 mod pack;
 pub mod segment;
+mod stand_in;
 mod value;
 
 pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch};
@@ -21,4 +22,5 @@ pub use ids::{BatchId, ChunkId, Epoch, Ino, Seat, VolumeId, WriterId};
 pub use key::{Key, KeyRange, Part};
 pub use object::{ObjectId, Place};
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};
+pub use stand_in::{Stage, StandIn};
 pub use value::{Attributes, Entry, Extent, FileLock, Kind, LockFamily, Tally, Time, Value};

@@ -95,10 +95,6 @@ fn describe(result: &GetResult) -> Result<(Version, Option<Duration>), RequestEr
 
 #[async_trait]
 impl Backend for S3Backend {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        self.get_watched(key, range, &|| {}).await
-    }
-
     async fn get_watched(
         &self,
         key: &str,

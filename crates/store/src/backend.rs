@@ -66,17 +66,17 @@ pub type Progress<'a> = &'a (dyn Fn() + Sync);
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// Reads an object or part of it. A range that starts past the end gives no bytes.
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError>;
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.get_watched(key, range, &|| {}).await
+    }
 
     /// The same, for a caller that must tell a slow reply from a lost one.
     async fn get_watched(
         &self,
         key: &str,
         range: Option<Range<u64>>,
-        _progress: Progress<'_>,
-    ) -> Result<Object, RequestError> {
-        self.get(key, range).await
-    }
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError>;
 
     /// Writes an object if `condition` holds.
     async fn put(

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Backend, Condition, Listed, Object, RequestError, Version};
+use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
 /// A store in memory that answers at once and never fails, for tests and the simulator.
 ///
@@ -41,7 +41,12 @@ fn version_of(body: &[u8]) -> Version {
 
 #[async_trait]
 impl Backend for MemoryBackend {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         let (whole, version) =
             self.objects.lock().get(key).cloned().ok_or(RequestError::NotFound)?;
         let range = range.unwrap_or(0..u64::MAX);

@@ -179,10 +179,6 @@ fn weight(size: u64) -> u32 {
 
 #[async_trait]
 impl Backend for Meter {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        self.get_watched(key, range, &|| {}).await
-    }
-
     async fn get_watched(
         &self,
         key: &str,

@@ -3,12 +3,13 @@
 use std::path::Path;
 use std::{fmt, io};
 
-use tarn_format::HeadError;
+use tarn_format::{HeadError, Stage, StandIn};
 use tarn_fs::MountError;
 use tarn_s3::ConfigError;
 use tarn_store::StoreError;
 use tarn_volume::VolumeError;
 
+const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create`.";
 const CHECK_KEYS: &str =
     "Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.";
 const CHECK_ENDPOINT: &str = "Check AWS_ENDPOINT_URL, and that this machine can reach it.";
@@ -77,7 +78,8 @@ impl From<HeadError> for Failure {
     fn from(error: HeadError) -> Self {
         Self::new(&error).hint(match error {
             HeadError::NewerFormat(_) => "Upgrade Tarn on this machine.",
-            HeadError::Unfinished => "Wait for that to finish, or run it again if it failed.",
+            HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }) => CHECK_URL,
+            HeadError::StandIn(_) => "Wait for that to finish, or run it again if it failed.",
             HeadError::Damaged(_) => "Check that the URL names a Tarn volume.",
         })
     }
@@ -87,7 +89,7 @@ impl From<MountError> for Failure {
     fn from(error: MountError) -> Self {
         Self::new(&error).hint(match error {
             MountError::Head(error) => return error.into(),
-            MountError::NoVolume => "Check the URL, or make a volume there with `tarn create`.",
+            MountError::NoVolume => CHECK_URL,
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
             MountError::OtherProtocol { .. } => {
@@ -115,6 +117,7 @@ impl From<VolumeError> for Failure {
             VolumeError::Mounted(_) => {
                 "Unmount it everywhere. If its mounts have died, wait a minute or run `tarn gc`."
             }
+            VolumeError::Overtaken => "See what is there now, with `tarn status`.",
             VolumeError::Busy => "Try again when its mounts are quieter.",
             VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",
             VolumeError::NotEmpty(_) => "Choose an empty directory, or one that does not exist.",

@@ -7,15 +7,15 @@
 use std::path::Path;
 
 use futures::future::try_join3;
-use tarn_format::{Epoch, Head, HeadError, ObjectId, VolumeId, WriterId};
+use tarn_format::{Epoch, Head, HeadError, Stage, StandIn, VolumeId, WriterId};
 use tarn_host::HostRef;
-use tarn_store::{Store, Urgency, Version};
+use tarn_store::{Store, Version};
 use tarn_upkeep::Destination;
 
+use crate::head::{read_head, swap_head, writer_of};
 use crate::import::import;
-use crate::snapshot::read_head;
 use crate::source::Source;
-use crate::{OnProgress, VolumeError, last_seal};
+use crate::{OnProgress, VolumeError};
 
 /// Who owns the root directory of an empty volume.
 #[derive(Clone, Copy, Debug)]
@@ -42,15 +42,13 @@ pub async fn create(
             None => Ok(Source::empty(owner, host.wall_clock_ns())),
         }
     };
-    let (source, _) = futures::try_join!(read_source, check_vacant(&store))?;
+    let (source, (found, next_writer)) = futures::try_join!(read_source, check_vacant(&store))?;
     store.check_conditional_writes().await?;
 
     let volume = VolumeId(u128::from(host.random()) << 64 | u128::from(host.random()));
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
-    let _ = store.create(Head::KEY, Head::claim(volume), Urgency::Foreground).await?;
-    let (claim, next_writer) = check_vacant(&store).await?;
-    let claim = claim.ok_or(VolumeError::Destroyed)?;
+    let claim = claim(&store, found, next_writer).await?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(&source, volume, &destination, progress).await?;
     let head = Head { next_writer, ..Head::new(volume, secret, manifest) };
@@ -62,23 +60,37 @@ pub async fn create(
     }
 }
 
-/// Checks that no name which the new volume needs is taken. Gives the claim, if there is one, and
-/// the first writer's id.
+/// Replaces what was `found` with a claim, or shares a rival's.
+async fn claim(
+    store: &Store,
+    found: Option<Version>,
+    next_writer: WriterId,
+) -> Result<Version, VolumeError> {
+    let claim = StandIn { stage: Stage::Creating, next_writer }.encode();
+    swap_head(store, found, claim.clone()).await?;
+    match read_head(store).await? {
+        Some(stored) if stored.bytes == claim => Ok(stored.version),
+        Some(stored) if Head::decode(&stored.bytes).is_ok() => Err(VolumeError::Exists),
+        _ => Err(VolumeError::Destroyed),
+    }
+}
+
+/// Checks that no name which the new volume needs is taken. Gives the version of what stands in
+/// for the head, and the first writer's id.
 async fn check_vacant(store: &Store) -> Result<(Option<Version>, WriterId), VolumeError> {
     let no_head = async {
-        let Some(stored) = read_head(store).await? else { return Ok(None) };
+        let Some(stored) = read_head(store).await? else { return Ok((None, WriterId(1))) };
         match Head::decode(&stored.bytes) {
-            Err(HeadError::Unfinished) => Ok(Some(stored.version)),
+            Err(error @ HeadError::StandIn(StandIn { stage, next_writer })) => match stage {
+                Stage::Destroying => Err(error.into()),
+                Stage::Creating | Stage::Destroyed => Ok((Some(stored.version), next_writer)),
+            },
             _ => Err(VolumeError::Exists),
         }
     };
     let list = async |prefix| Ok(store.list(prefix, None).await?);
-    let (claim, segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
-    let first = WriterId(last_seal::find(&segments).map_or(1, |last| last.0.saturating_add(1)));
-    let is_in_the_way = |key: &String| match ObjectId::parse(key) {
-        Some(ObjectId::Segment { writer, .. } | ObjectId::Pack { writer, .. }) => writer >= first,
-        _ => false,
-    };
+    let ((found, first), segments, packs) = try_join3(no_head, list("log"), list("pack")).await?;
     let mut keys = segments.into_iter().chain(packs).map(|listed| listed.key);
-    keys.find(is_in_the_way).map_or(Ok((claim, first)), |key| Err(VolumeError::Remains(key)))
+    let in_the_way = keys.find(|key| writer_of(key) >= Some(first));
+    in_the_way.map_or(Ok((found, first)), |key| Err(VolumeError::Remains(key)))
 }

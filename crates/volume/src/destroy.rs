@@ -2,65 +2,69 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use tarn_format::{Head, HeadError, ObjectId, WriterId};
-use tarn_store::{Condition, Listed, RequestError, Store, StoreError, Urgency};
+use tarn_format::{Head, HeadError, ObjectId, Stage, StandIn, WriterId};
+use tarn_store::{Listed, Store, StoreError};
 
-use crate::snapshot::read_head;
-use crate::{VolumeError, last_seal};
+use crate::VolumeError;
+use crate::head::{read_head, swap_head, writer_of};
 
 /// A head that has stood still for two leases has no writer left that could succeed at anything.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-const SWAPS_MAX: usize = 5;
 
-/// What was deleted, besides the head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What was deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Destroyed {
     /// How many objects.
     pub objects: u64,
     /// Their size.
     pub bytes: u64,
-    /// The empty object that was left, if a mount of the volume ever crashed or may yet wake.
-    pub last_seal: Option<ObjectId>,
 }
 
 /// Deletes a volume that is not mounted, or what an interrupted `create` or `destroy` left.
 ///
-/// The head is first swapped for a marker and deleted last, so nobody mounts half a volume, or
-/// creates a new one among the remains.
+/// The head is first swapped for a marker, so nobody mounts half a volume, or creates a new one among
+/// the remains. However long this is paused, it cannot harm a later volume: see [`StandIn`].
 pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
-    mark(&store).await?;
-    let (doomed, last_seal) = list_doomed(&store).await?;
+    let marker = mark(&store).await?;
+    let doomed = list_doomed(&store).await?;
+    // If a rival has finished the job, the listing may be of the next volume.
+    let Some(head) = read_head(&store).await?.filter(|head| head.bytes == marker.encode()) else {
+        return Ok(Destroyed::default());
+    };
     let keys: Vec<_> = doomed.iter().map(|listed| listed.key.clone()).collect();
     store.delete(&keys).await?;
-    store.delete(&[Head::KEY.to_owned()]).await?;
+    let finished = StandIn { stage: Stage::Destroyed, ..marker };
+    swap_head(&store, Some(head.version), finished.encode()).await?;
     let bytes = doomed.iter().map(|listed| listed.size).sum();
-    Ok(Destroyed { objects: keys.len() as u64, bytes, last_seal })
+    Ok(Destroyed { objects: keys.len() as u64, bytes })
 }
 
-async fn mark(store: &Store) -> Result<(), VolumeError> {
-    let mut failure = VolumeError::Busy;
-    for _ in 0..SWAPS_MAX {
-        let condition = match read_head(store).await? {
-            Some(stored) if stored.bytes == Head::DESTROYED => return Ok(()),
-            Some(stored) => {
-                match Head::decode(&stored.bytes) {
-                    Err(HeadError::Unfinished) => {}
-                    head => shut_out_sleepers(store, &unmounted(head?, stored.age)?).await?,
-                }
-                Condition::Unchanged(stored.version)
-            }
-            None if list_doomed(store).await?.0.is_empty() => return Err(VolumeError::Missing),
-            None => Condition::Absent,
-        };
-        match store.direct().put(Head::KEY, Bytes::from_static(Head::DESTROYED), condition).await {
-            Ok(_) => return Ok(()),
-            Err(RequestError::Refused(why)) => return Err(StoreError::Refused(why).into()),
-            Err(RequestError::ConditionFailed) => {}
-            Err(error) => failure = StoreError::Unavailable(error.to_string()).into(),
-        }
-    }
-    Err(failure)
+async fn mark(store: &Store) -> Result<StandIn, VolumeError> {
+    let stored = read_head(store).await?;
+    let next_writer = match stored.as_ref().map(|it| (Head::decode(&it.bytes), it.age)) {
+        Some((Err(HeadError::StandIn(found)), _)) => match found.stage {
+            Stage::Creating => found.next_writer,
+            Stage::Destroying => return Ok(found),
+            Stage::Destroyed => found.next_writer.max(writer_after_remains(store).await?),
+        },
+        Some((head, age)) => unmounted(head?, age)?.next_writer,
+        None => writer_after_remains(store).await?,
+    };
+    // Even a volume that was never mounted uses an id up, so that no marker is like another.
+    let marker = StandIn { stage: Stage::Destroying, next_writer: after(next_writer) };
+    let found = swap_head(store, stored.map(|it| it.version), marker.encode()).await?;
+    if found == Some(marker.encode()) { Ok(marker) } else { Err(VolumeError::Overtaken) }
+}
+
+/// Where there is no volume, an id that none of the objects there has. It fails if there are none.
+async fn writer_after_remains(store: &Store) -> Result<WriterId, VolumeError> {
+    let remains = list_doomed(store).await?;
+    let last = remains.iter().map(|listed| writer_of(&listed.key)).max();
+    Ok(last.ok_or(VolumeError::Missing)?.map_or(WriterId(1), after))
+}
+
+fn after(writer: WriterId) -> WriterId {
+    WriterId(writer.0.saturating_add(1))
 }
 
 fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
@@ -72,24 +76,10 @@ fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
     }
 }
 
-/// Leaves the [`last_seal`], unless every mount that the volume ever had left in good order.
-async fn shut_out_sleepers(store: &Store, head: &Head) -> Result<(), StoreError> {
-    let is_seal = |listed: &Listed| listed.size == 0 && ObjectId::parse(&listed.key).is_some();
-    if head.live_members().next().is_some() || store.list("log", None).await?.iter().any(is_seal) {
-        let seal = last_seal::of(WriterId(head.next_writer.0 - 1));
-        let _ = store.create(&seal.to_string(), Bytes::new(), Urgency::Foreground).await?;
-    }
-    Ok(())
-}
-
-/// The objects that only this volume can have made, and apart from them the last seal. No key of
-/// a volume nested under this one has the same shape.
-async fn list_doomed(store: &Store) -> Result<(Vec<Listed>, Option<ObjectId>), StoreError> {
+/// The objects that only this volume can have made. No key of a volume nested under this one has
+/// the same shape.
+async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError> {
     let mut listing = store.list("", None).await?;
-    let spared = last_seal::find(&listing).map(last_seal::of);
-    listing.retain(|listed| match ObjectId::parse(&listed.key) {
-        None => Store::is_probe(&listed.key),
-        object => object != spared,
-    });
-    Ok((listing, spared))
+    listing.retain(|listed| ObjectId::parse(&listed.key).is_some() || Store::is_probe(&listed.key));
+    Ok(listing)
 }

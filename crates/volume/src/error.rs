@@ -23,6 +23,9 @@ pub enum VolumeError {
     /// Its mounts kept changing it faster than it could be read.
     #[error("it keeps changing")]
     Busy,
+    /// Somebody mounted, destroyed or replaced it just as it was to be destroyed.
+    #[error("it has changed since this command began")]
+    Overtaken,
     /// The directory to export into holds something.
     #[error("{0} is not empty")]
     NotEmpty(PathBuf),

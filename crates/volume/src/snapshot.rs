@@ -4,21 +4,19 @@
 //! snapshot refers to, and the job that was reading it starts again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_chunks::{CacheConfig, ReadError, Reader};
 use tarn_format::{ChunkId, Damaged, Head, Identity, ObjectId, Place, VolumeId, frame};
 use tarn_host::HostRef;
 use tarn_index::Merge;
-use tarn_store::{Object, Store, StoreError};
+use tarn_store::Store;
 use tarn_upkeep::Tails;
 
+use crate::head::read_head;
 use crate::inode::Inodes;
 use crate::{Problem, VolumeError};
 
-/// A wrong address should be reported while the person who typed it is still looking.
-const HEAD_PATIENCE: Duration = Duration::from_secs(4);
 const CACHE_BYTES: u64 = 256 << 20;
 const ATTEMPTS_MAX: usize = 10;
 
@@ -113,10 +111,6 @@ impl Attempts {
             may_have_moved => Ok(may_have_moved),
         }
     }
-}
-
-pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
-    store.with_patience(HEAD_PATIENCE).read_if_present(Head::KEY).await
 }
 
 async fn current_head(store: &Store) -> Result<Head, VolumeError> {

@@ -11,7 +11,9 @@ use tarn_format::{
     ChunkId, Epoch, Identity, ObjectId, PackBuilder, Place, VolumeId, WriterId, frame,
 };
 use tarn_host::{HostRef, Network, TokioHost};
-use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Store, Version};
+use tarn_store::{
+    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+};
 use tokio::time::{Instant, sleep};
 
 pub(crate) const VOLUME: VolumeId = VolumeId(7);
@@ -100,7 +102,12 @@ struct Slow(Arc<MemoryBackend>);
 
 #[async_trait]
 impl Backend for Slow {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         let found = self.0.get(key, range).await;
         let size = found.as_ref().map_or(0, |object| object.bytes.len() as u64);
         let queue =

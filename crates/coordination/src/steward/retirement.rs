@@ -94,7 +94,9 @@ impl Steward {
     fn close_volume(&mut self) -> Result<(), End> {
         if matches!(self.retirement().hint, Hint::Unsaved) {
             let (reader, previous) = (self.reader.clone(), self.manifest.hint);
-            let object = ObjectId::Hint { epoch: self.committed.head.epoch, number: 0 };
+            // Epochs start again in a new volume of the same name, but writers do not.
+            let head = &self.committed.head;
+            let object = ObjectId::Hint { epoch: head.epoch, number: head.next_writer.0.into() };
             let job =
                 self.job(async move { Event::HintSaved(reader.save_hint(object, previous).await) });
             self.retirement().hint = Hint::Saving(job);

@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tarn_host::TokioHost;
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, ProbeError, RequestError, Store, Version,
+    Backend, Condition, Listed, MemoryBackend, Object, ProbeError, Progress, RequestError, Store,
+    Version,
 };
 
 use crate::script::{Fate, scripted};
@@ -20,7 +21,12 @@ struct Racy {
 
 #[async_trait]
 impl Backend for Racy {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         self.objects.get(key, range).await
     }
 

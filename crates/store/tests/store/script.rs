@@ -76,10 +76,6 @@ impl Scripted {
 
 #[async_trait]
 impl Backend for Scripted {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        self.get_watched(key, range, &|| {}).await
-    }
-
     async fn get_watched(
         &self,
         key: &str,

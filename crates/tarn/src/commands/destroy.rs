@@ -46,11 +46,7 @@ fn confirm(url: &VolumeUrl) -> Result<(), Failure> {
 }
 
 async fn destroy(url: &VolumeUrl) -> Result<(), Failure> {
-    let Destroyed { objects, bytes, last_seal } =
-        tarn_volume::destroy(Volume::at(url)?.store).await?;
+    let Destroyed { objects, bytes } = tarn_volume::destroy(Volume::at(url)?.store).await?;
     eprintln!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes));
-    if let Some(seal) = last_seal {
-        eprintln!("Left {seal}, which is empty: a mount that crashed may only have been paused.");
-    }
     Ok(())
 }

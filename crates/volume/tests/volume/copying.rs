@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{CWD, FileType, Mode, mknodat};
-use tarn_format::{Attributes, Entry, Head, HeadError, Ino, ObjectId, Part};
+use tarn_format::{Attributes, Entry, Head, Ino, ObjectId, Part};
 use tarn_volume::{Depth, Problem, VolumeError, fsck};
 use tempfile::TempDir;
 
@@ -135,5 +135,5 @@ async fn a_file_that_changes_during_an_import_is_not_copied_torn() {
     let (host, store) = (fixture.host.clone(), fixture.store.clone());
     let created = tarn_volume::create(host, store, Some(tree.path()), OWNER, &rewrite).await;
     assert!(matches!(created, Err(VolumeError::SourceChanged(_))));
-    assert!(matches!(Head::decode(&fixture.get(Head::KEY)), Err(HeadError::Unfinished)));
+    assert_eq!(fixture.get(Head::KEY), "creating 1");
 }

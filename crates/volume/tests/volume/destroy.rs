@@ -1,5 +1,6 @@
 //! What destroying deletes, refuses and leaves.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use tarn_format::{Head, ObjectId};
@@ -19,6 +20,7 @@ async fn only_the_volumes_own_keys_are_deleted() {
     fixture.put("probe/00000000000000ab-swap", "ours");
 
     assert_eq!(destroy(fixture.store.clone()).await.unwrap().objects, 3);
+    foreign.insert(0, Head::KEY.into());
     assert_eq!(fixture.keys(), foreign);
     assert!(matches!(destroy(fixture.store.clone()).await, Err(VolumeError::Missing)));
     fixture.create(None).await.unwrap();
@@ -36,7 +38,7 @@ async fn a_mounted_volume_is_refused_until_its_head_is_long_stale() {
     }
     *fixture.backend.age.lock() = Some(Duration::from_secs(61));
     destroy(fixture.store.clone()).await.unwrap();
-    assert_eq!(fixture.keys(), ["log/00000001/0000000000000000"]);
+    assert_eq!(fixture.keys(), [Head::KEY]);
 }
 
 #[tokio::test]
@@ -65,12 +67,39 @@ async fn an_interrupted_destroy_can_be_finished_and_blocks_a_new_volume_until_th
     for head_remains in [true, false] {
         let fixture = Fixture::sample().await;
         fixture.put(ObjectId::Segment { writer: fixture.register(), slot: 1 }, "");
-        fixture.put(Head::KEY, Head::DESTROYED);
+        fixture.put(Head::KEY, "destroying 3");
         if !head_remains {
             fixture.store.delete(&[Head::KEY.into()]).await.unwrap();
         }
         assert!(fixture.create(None).await.is_err());
         destroy(fixture.store.clone()).await.unwrap();
-        assert!(fixture.keys().is_empty());
+        assert_eq!(fixture.keys(), [Head::KEY]);
+        assert_eq!(fixture.get(Head::KEY), "destroyed 3");
+    }
+}
+
+#[tokio::test]
+async fn a_destroy_that_is_paused_at_any_request_spares_the_next_volume() {
+    let write = |fixture: &Fixture| {
+        fixture.put(ObjectId::Segment { writer: fixture.register(), slot: 1 }, "confirmed");
+        fixture.edit_head(|head| head.members.clear());
+    };
+    // Until its first request, it has not begun.
+    for requests in 1.. {
+        let fixture = Fixture::sample().await;
+        write(&fixture);
+        *fixture.backend.stall_after.lock() = Some(requests);
+        let mut paused = pin!(destroy(fixture.store.clone()));
+        tokio::select! {
+            _ = &mut paused => return assert!(requests > 3),
+            () = fixture.backend.stalled.notified() => {}
+        }
+        destroy(fixture.store.clone()).await.unwrap();
+        fixture.create(None).await.unwrap();
+        write(&fixture);
+        let next_volume = fixture.backend.memory.snapshot();
+        fixture.backend.wake.notify_one();
+        let _ = paused.await;
+        assert_eq!(fixture.backend.memory.snapshot(), next_volume, "paused after {requests}");
     }
 }

@@ -14,9 +14,12 @@ use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::*;
 use tarn_host::{HostRef, TokioHost};
 use tarn_index::Merge;
-use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Store, Version};
+use tarn_store::{
+    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+};
 use tarn_volume::{Depth, Exported, Owner, Problem, VolumeError};
 use tempfile::TempDir;
+use tokio::sync::Notify;
 
 pub(crate) const OWNER: Owner = Owner { uid: 1, gid: 2 };
 
@@ -176,6 +179,10 @@ pub(crate) struct Meddler {
     pub(crate) age: Mutex<Option<Duration>>,
     /// Just before a read or listing that starts with this, the store becomes this one.
     pub(crate) trap: Mutex<Option<(String, BTreeMap<String, Bytes>)>>,
+    /// After this many more requests, the next one stalls until it is told to `wake`.
+    pub(crate) stall_after: Mutex<Option<usize>>,
+    pub(crate) stalled: Notify,
+    pub(crate) wake: Notify,
 }
 
 impl Meddler {
@@ -186,7 +193,21 @@ impl Meddler {
         objects.iter().for_each(|(key, body)| self.memory.overwrite(key, body.clone()));
     }
 
+    async fn stall(&self) {
+        let is_due = {
+            let mut left = self.stall_after.lock();
+            let is_due = *left == Some(0);
+            *left = left.and_then(|left| left.checked_sub(1));
+            is_due
+        };
+        if is_due {
+            self.stalled.notify_one();
+            self.wake.notified().await;
+        }
+    }
+
     async fn spring(&self, key: &str) {
+        self.stall().await;
         let sprung = self.trap.lock().take_if(|(prefix, _)| key.starts_with(&**prefix));
         if let Some((_, objects)) = sprung {
             self.reset(&objects).await;
@@ -196,7 +217,12 @@ impl Meddler {
 
 #[async_trait]
 impl Backend for Meddler {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         self.spring(key).await;
         let object = self.memory.get(key, range).await?;
         Ok(Object { age: *self.age.lock(), ..object })
@@ -208,6 +234,7 @@ impl Backend for Meddler {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
+        self.stall().await;
         self.memory.put(key, body, condition).await
     }
 
@@ -217,6 +244,7 @@ impl Backend for Meddler {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.stall().await;
         self.memory.delete(keys).await
     }
 }

@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{Head, ObjectId};
-use tarn_store::{Backend, Condition, Listed, MemoryBackend, Object, RequestError, Version};
+use tarn_store::{
+    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Version,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::chronicle;
@@ -239,7 +241,12 @@ fn reset() -> RequestError {
 
 #[async_trait]
 impl Backend for Wire {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        _: Progress<'_>,
+    ) -> Result<Object, RequestError> {
         let (is_for_head, key, process) = (key == Head::KEY, key.to_owned(), self.process);
         let serve = async move |bucket: Arc<Bucket>| {
             let object = bucket.objects.get(&key, range).await?;
