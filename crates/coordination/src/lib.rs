@@ -30,5 +30,6 @@ pub use census::{Census, Leases, MountState, Mounted, Sealed};
 pub use config::{Setup, Timing};
 pub use error::{MountError, Unavailable};
 pub use mount::{
-    ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake, Transaction, Vitals,
+    Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake,
+    Transaction, Vitals,
 };

@@ -17,10 +17,10 @@ use tarn_host::Link;
 
 use crate::MountError;
 use crate::lease::{Claim, Lease, Surrender};
-use crate::previews::Preview;
+use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 7;
+const PROTOCOL_VERSION: u32 = 8;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,10 +113,10 @@ pub(crate) enum ToSteward {
     Stored(Stored),
     /// A batch for the steward's lane to store, and for whoever takes its keys to carry.
     Offer(LooseBatch),
-    /// The tallies of the sender's batch `sequence`.
+    /// The news of the sender's batch `sequence`.
     Announce {
         sequence: u64,
-        previews: Vec<Preview>,
+        news: News,
     },
     Previewed {
         round: u64,
@@ -160,9 +160,9 @@ pub(crate) enum ToMount {
     Publish(Vec<DurableBatch>),
     Preview {
         round: u64,
-        previews: Vec<Preview>,
+        news: News,
     },
-    /// Every mount shows the tallies of the receiver's batches up to `sequence`.
+    /// Every mount has had the news of the receiver's batches up to `sequence`.
     Announced {
         sequence: u64,
     },

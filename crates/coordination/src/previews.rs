@@ -8,7 +8,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{Batch, BatchId, Key, KeyRange, Part};
+use tarn_format::{Batch, BatchId, Ino, Key, KeyRange, Part};
+
+/// What the other mounts must have been told before a close may return.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub(crate) previews: Vec<Preview>,
+    /// Those whose bytes have changed, and that they may have open (see `mount/alerts.rs`).
+    pub(crate) files: Vec<Ino>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Preview {
@@ -21,6 +29,12 @@ pub(crate) struct Preview {
 /// never come.
 #[derive(Debug, Default)]
 pub(crate) struct Previews(BTreeMap<Key, Preview>);
+
+impl News {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.previews.is_empty() && self.files.is_empty()
+    }
+}
 
 impl Preview {
     pub(crate) fn all_in(batch: &Batch) -> Vec<Self> {

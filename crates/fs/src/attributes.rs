@@ -120,7 +120,7 @@ impl Filesystem {
         if let Some(file) = self.open.file(ino) {
             let staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {
-                staged.show_in(&mut attributes);
+                staged.show_in(&mut attributes, self.host.wall_clock_ns());
             }
         }
         Ok(Stat { ino, attributes })

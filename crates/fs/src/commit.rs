@@ -110,10 +110,10 @@ impl Filesystem {
         };
         self.require_writer(life)?;
         let prepared = self.prepare(file).await?;
-        let committed = self.change(|transaction, _| {
+        let committed = self.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
-            write_record(transaction, file.ino, &staged, &prepared, self.host.random())?;
+            write_record(transaction, file.ino, &staged, &prepared, (self.host.random(), now))?;
             transaction.confirm()?;
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub use tarn_coordination::{
-    Census, Leases, MountError, MountState, Mounted, Sealed, Setup, Timing, Vitals,
+    Alert, Alerts, Census, Leases, MountError, MountState, Mounted, Sealed, Setup, Timing, Vitals,
 };
 use tarn_coordination::{Life, Mount, Transaction};
 use tarn_format::{Time, Totals};
@@ -108,6 +108,11 @@ impl Filesystem {
     /// Folds, sweeps and deletes now.
     pub async fn collect_garbage(&self) -> Result<()> {
         Ok(self.mount.collect_garbage().await?)
+    }
+
+    /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
+    pub fn alerts(&self) -> Alerts {
+        self.mount.alerts()
     }
 
     /// What the volume held at its last fold.

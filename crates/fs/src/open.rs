@@ -87,7 +87,8 @@ impl Filesystem {
         let handle = self.open.insert(&stat, life, stake, in_use)?;
         if mode.truncate {
             self.truncate(handle, 0).await.inspect_err(|_| self.open.remove(handle))?;
-            self.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes);
+            let now = self.host.wall_clock_ns();
+            self.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
         }
         Ok((handle, stat))
     }

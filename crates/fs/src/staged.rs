@@ -24,11 +24,19 @@ pub(crate) struct Staged {
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
-    /// The modification and change times; `None` while nothing is staged.
-    times: Option<(Time, Time)>,
+    /// `None` while nothing is staged.
+    times: Option<Times>,
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) memory_share: Option<MemoryShare>,
+}
+
+#[derive(Clone, Copy)]
+struct Times {
+    /// Of the last write.
+    written: Time,
+    /// A modification time that was set after that.
+    set: Option<Time>,
 }
 
 /// A change that says where it goes.
@@ -55,7 +63,7 @@ impl Staged {
     pub(crate) fn append(&mut self, data: &[u8], now: Time) {
         self.appended.write(self.appended_length, data);
         self.appended_length += data.len() as u64;
-        self.times = Some((now, now));
+        self.times = Some(Times { written: now, set: None });
     }
 
     pub(crate) fn has_appends(&self) -> bool {
@@ -112,13 +120,13 @@ impl Staged {
                 self.positioned.insert(range.start, Piece::Hole(range.end - range.start))
             }
         }
-        self.times = Some((now, now));
+        self.times = Some(Times { written: now, set: None });
     }
 
     /// A time that is set after a write must outlast that write's commit.
     pub(crate) fn set_modified(&mut self, time: Time) {
-        if let Some((modified, _)) = &mut self.times {
-            *modified = time;
+        if let Some(times) = &mut self.times {
+            times.set = Some(time);
         }
     }
 
@@ -150,13 +158,21 @@ impl Staged {
     }
 
     /// Makes committed attributes look as they will after the commit.
-    pub(crate) fn show_in(&self, attributes: &mut Attributes) {
-        if let Some((modified, changed)) = self.times {
+    pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
+        if let Some(Times { written, set }) = self.times {
             attributes.size = self.size(attributes.size);
             // Claiming no holes is safe. Claiming too many makes tar and cp skip real bytes.
             attributes.allocated = attributes.size;
-            attributes.modified = modified;
-            attributes.changed = attributes.changed.max(changed);
+            // Another mount may have committed since.
+            let since = Some(attributes.modified).filter(|time| (written..=now).contains(time));
+            attributes.modified = set.or(since).unwrap_or(written);
+            attributes.changed = attributes.changed.max(written);
         }
+    }
+
+    /// Dates the writes from `now`, unless a time was set for them.
+    pub(crate) fn date_in(&self, attributes: &mut Attributes, now: Time) {
+        attributes.modified = self.times.and_then(|times| times.set).unwrap_or(now);
+        attributes.changed = attributes.changed.max(now);
     }
 }

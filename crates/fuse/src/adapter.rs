@@ -1,5 +1,6 @@
 //! Carries out the kernel's requests on a filesystem.
 
+mod alerts;
 mod attributes;
 mod catch_up;
 mod close;
@@ -77,7 +78,9 @@ impl Adapter {
     }
 
     /// Does what no request asks for. It never returns.
-    pub(crate) async fn keep_watch(&'static self) {
-        self.sightings.sweep().await;
+    pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
+        // Before any file can be opened.
+        let alerts = self.filesystem.alerts();
+        async { _ = tokio::join!(self.sightings.sweep(), self.heed_alerts(alerts)) }
     }
 }

@@ -131,9 +131,8 @@ impl Nodes {
         });
     }
 
-    pub(crate) fn write_calls(&self, ino: Ino) -> Arc<WriteCalls> {
-        let shared = self.with(ino, |node| node.open.as_ref().map(|open| open.write_calls.clone()));
-        shared.unwrap_or_default()
+    pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
     }
 
     /// Notes a request that fills pages, before its bytes are read or written.

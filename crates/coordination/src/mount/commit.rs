@@ -17,7 +17,7 @@ use super::{Mount, Shared};
 use crate::Unavailable;
 use crate::lease::Mode;
 use crate::message::ToSteward;
-use crate::previews::Preview;
+use crate::previews::{News, Preview};
 
 /// More than this would hold up the leases that queue behind it on the link.
 pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
@@ -117,8 +117,10 @@ impl Barrier {
             writer.outbox.closed().next().is_none_or(|oldest| oldest.ticket > self.ticket);
         let mut unannounced = (writer.unannounced.iter())
             .take_while(|(sequence, _)| *sequence <= self.sequence)
-            .flat_map(|(_, previews)| previews);
-        let is_shown = unannounced.all(|preview| state.is_alone_in(preview.key.ino()));
+            .map(|(_, news)| news);
+        let is_shown = unannounced.all(|News { previews, files }| {
+            files.is_empty() && previews.iter().all(|preview| state.is_alone_in(preview.key.ino()))
+        });
         (is_durable && is_shown).then_some(Ok(()))
     }
 }
@@ -139,10 +141,11 @@ impl Shared {
         let Some(writer) = &mut state.writer else { return };
         let Some(batch) = writer.outbox.close(state.now, state.view.stamp + 1) else { return };
         state.view.note_applied(&batch);
-        let (sequence, previews) = (batch.id.sequence, Preview::all_in(&batch));
-        if !previews.is_empty() {
-            writer.unannounced.push_back((sequence, previews.clone()));
-            state.send(&ToSteward::Announce { sequence, previews });
+        let (sequence, files) = (batch.id.sequence, std::mem::take(&mut writer.changed_files));
+        let news = News { previews: Preview::all_in(&batch), files };
+        if !news.is_empty() {
+            writer.unannounced.push_back((sequence, news.clone()));
+            state.send(&ToSteward::Announce { sequence, news });
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use tarn_format::{Ino, Key, KeyRange, Part};
 use tarn_host::Moment;
 
@@ -22,6 +22,9 @@ const REACH_MAX: u64 = 1 << 20;
 #[derive(Default)]
 pub(super) struct Holdings {
     held: RangeMap<Key, Mode>,
+    /// The inodes that no other mount has had a lease on since this one made them, or last announced a
+    /// change of their bytes.
+    private: RangeSet<u64>,
     /// The keys used in this period and the one before.
     recent: [Used; 2],
     period_began: Moment,
@@ -67,6 +70,12 @@ impl Holdings {
     }
 
     pub(super) fn give_up(&mut self, Surrender { range, keep_shared }: &Surrender) {
+        let first_from =
+            |key: &Key| key.ino().0.saturating_add((*key > Key::first_of(key.ino())).into());
+        let inodes = first_from(&range.start)..first_from(&range.end);
+        if !inodes.is_empty() {
+            self.private.remove(inodes);
+        }
         if *keep_shared {
             let held: Vec<_> = self
                 .held
@@ -77,6 +86,15 @@ impl Holdings {
         } else {
             self.held.remove(range.clone());
         }
+    }
+
+    pub(super) fn is_private(&self, ino: Ino) -> bool {
+        self.private.contains(&ino.0)
+    }
+
+    /// Its attributes must be held exclusively.
+    pub(super) fn make_private(&mut self, ino: Ino) {
+        self.private.insert(ino.0..ino.0 + 1);
     }
 
     pub(super) fn note_use(&mut self, now: Moment, key: Key, mode: Mode) {

@@ -14,7 +14,7 @@ use super::state::{State, Writer};
 use super::view::View;
 use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
-use crate::previews::{Preview, Previews};
+use crate::previews::{News, Preview, Previews};
 
 /// The most that is not durable when a mount joins, since it may all have to go in one message.
 const UNDURABLE_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 2;
@@ -92,6 +92,7 @@ impl Shared {
         state.epoch = welcome.epoch;
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
+        state.alert(None);
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.marks),
@@ -109,8 +110,8 @@ impl Shared {
             .lane
             .unfolded_after(joining.settled_slot)
             .for_each(|stored| sender.send(&ToSteward::Stored(stored)));
-        for (sequence, previews) in writer.unannounced.iter().cloned() {
-            sender.send(&ToSteward::Announce { sequence, previews });
+        for (sequence, news) in writer.unannounced.iter().cloned() {
+            sender.send(&ToSteward::Announce { sequence, news });
         }
         if !joining.hosts_steward {
             self.reader.take_noted_reads().for_each(|reads| sender.send(&ToSteward::Reads(reads)));
@@ -183,9 +184,11 @@ impl Writer {
     fn announce_afresh(&mut self) {
         let own = (self.outbox.closed().map(|pending| &pending.loose.batch))
             .filter(|batch| batch.id.writer == self.id)
-            .map(|batch| (batch.id.sequence, Preview::all_in(batch)))
-            .filter(|(_, previews)| !previews.is_empty());
-        let all: BTreeMap<_, _> = self.unannounced.drain(..).chain(own).collect();
+            .map(|batch| {
+                (batch.id.sequence, News { previews: Preview::all_in(batch), files: Vec::new() })
+            })
+            .filter(|(_, news)| !news.is_empty());
+        let all: BTreeMap<_, _> = own.chain(self.unannounced.drain(..)).collect();
         self.unannounced.extend(all);
     }
 

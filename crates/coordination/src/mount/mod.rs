@@ -3,6 +3,7 @@
 //! All its state is behind one lock, which is never held across a wait. An operation that lacks
 //! a lease or an index block gives up, waits for it, and runs again from the start.
 
+mod alerts;
 mod callers;
 mod commit;
 mod feed;
@@ -36,6 +37,7 @@ use tarn_host::Task;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+pub use self::alerts::{Alert, Alerts};
 pub use self::feed::Feed;
 pub use self::in_use::{InUse, Stake};
 pub use self::revival::Life;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::BatchId;
+use tarn_format::{BatchId, Ino};
 use tarn_host::Moment;
 use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
@@ -204,7 +204,11 @@ impl Shared {
                 .for_each(|(chunk, frame)| state.view.add_frame(chunk.id, frame.clone()));
             let BatchId { writer: id, sequence } = writer.outbox.open_id();
             tracing::trace!(writer = id.0, sequence, "made a change");
+            let made =
+                (0..effects.inodes_created).map(|new| Ino::new(id, writer.inodes_created + new));
+            made.chain(effects.changed_file).for_each(|ino| session.holdings.make_private(ino));
             writer.inodes_created += effects.inodes_created;
+            writer.changed_files.extend(effects.changed_file);
             writer.outbox.append(state.now, record);
             if writer.outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
                 self.dispatch(state);

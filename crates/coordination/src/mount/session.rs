@@ -23,7 +23,7 @@ use crate::Timing;
 use crate::head::Versioned;
 use crate::lease::Claim;
 use crate::message::{Heartbeat, Mark, Receiver, Roster, Sender, ToMount, ToSteward};
-use crate::previews::Preview;
+use crate::previews::News;
 
 /// How long a grant is held for its operation, which may have an index block to fetch.
 const PIN: Duration = Duration::from_millis(200);
@@ -143,7 +143,7 @@ impl Shared {
                 }
             }
             ToMount::Publish(batches) => self.handle_publish(state, &batches),
-            ToMount::Preview { round, previews } => self.handle_preview(state, round, previews),
+            ToMount::Preview { round, news } => self.handle_preview(state, round, news),
             ToMount::Announced { sequence } => {
                 writer.unannounced.retain(|(later, _)| *later > sequence);
                 self.progress.notify_waiters();
@@ -211,14 +211,15 @@ impl Shared {
         }
     }
 
-    fn handle_preview(&self, state: &mut State, round: u64, mut previews: Vec<Preview>) {
+    fn handle_preview(self: &Arc<Self>, state: &mut State, round: u64, news: News) {
+        let News { mut previews, files } = news;
         previews.retain(|preview| Some(preview.batch.writer) != state.writer_id());
         // A writer may have ended since it announced, and then its batch may never come.
         let is_member = |writer| state.roster.members.iter().any(|(member, _)| *member == writer);
         state
             .view
             .add_previews(previews.into_iter().filter(|preview| is_member(preview.batch.writer)));
-        state.send_on(state.link_number, &ToSteward::Previewed { round });
+        self.answer_round(state, round, files);
     }
 
     fn handle_folded(self: &Arc<Self>, state: &mut State, manifest: &Manifest, marks: Vec<Mark>) {

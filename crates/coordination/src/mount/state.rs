@@ -9,9 +9,10 @@ use std::time::Duration;
 use tarn_chunks::Reader;
 use tarn_format::{Epoch, Head, Ino, Key, KeyRange, Seat, WriterId};
 use tarn_host::Moment;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Shared;
+use super::alerts::Alert;
 use super::feed::Tap;
 use super::holdings::Holdings;
 use super::outbox::Outbox;
@@ -22,7 +23,7 @@ use super::supervisor::Signal;
 use super::view::View;
 use super::vigil::{Look, Vigil};
 use crate::message::{Roster, ToSteward};
-use crate::previews::Preview;
+use crate::previews::News;
 use crate::{MountError, Timing};
 
 /// A mount in use that has less validity than this has missed a renewal.
@@ -73,6 +74,7 @@ pub(super) struct State {
     /// Dropping a sender wakes whoever watches its key.
     pub(super) watches: BTreeMap<Key, Vec<oneshot::Sender<()>>>,
     pub(super) taps: Vec<Tap>,
+    pub(super) alerts: Option<mpsc::UnboundedSender<Alert>>,
     pub(super) collections: Vec<oneshot::Sender<bool>>,
 }
 
@@ -85,8 +87,10 @@ pub(super) struct Writer {
     pub(super) lane: OwnLane,
     /// Between two links: the leases that it held. They are good for as long as the head lists it.
     pub(super) retained: Holdings,
-    /// The previews of each batch that not every mount has been shown.
-    pub(super) unannounced: VecDeque<(u64, Vec<Preview>)>,
+    /// The files that the open batch changes, and that were not private.
+    pub(super) changed_files: Vec<Ino>,
+    /// The news of each batch that not every mount has had.
+    pub(super) unannounced: VecDeque<(u64, News)>,
 }
 
 impl Writer {
@@ -98,6 +102,7 @@ impl Writer {
             outbox: Outbox::new(id),
             lane: OwnLane::default(),
             retained: Holdings::default(),
+            changed_files: Vec::new(),
             unannounced: VecDeque::new(),
         }
     }
@@ -139,6 +144,7 @@ impl State {
             ticker_wakes_at: now,
             watches: BTreeMap::new(),
             taps: Vec::new(),
+            alerts: None,
             collections: Vec::new(),
         }
     }

@@ -57,6 +57,7 @@ pub(super) struct Effects {
     pub(super) writes: bool,
     pub(super) record: Record,
     pub(super) inodes_created: u32,
+    pub(super) changed_file: Option<Ino>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
 }
 
@@ -152,6 +153,13 @@ impl Transaction<'_> {
     pub fn attach(&mut self, ino: Ino, id: ChunkId, frame: Bytes) {
         let length = frame.len().try_into().expect("chunks are far below 4 GiB");
         self.effects.record.chunks.push((InlineChunk { ino, id, length }, frame));
+    }
+
+    /// Notes that this changes `file`'s bytes, and so its attributes. Returns whether another mount may
+    /// have seen the file since they last changed. If so, settling it alerts the others.
+    pub fn change_bytes(&mut self, file: Ino) -> bool {
+        self.effects.changed_file = Some(file).filter(|_| !self.holdings.is_private(file));
+        self.effects.changed_file.is_some()
     }
 
     /// Tells upkeep that about `bytes` of stored data have become useless.

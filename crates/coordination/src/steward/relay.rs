@@ -46,8 +46,8 @@ impl Steward {
                 self.take_offers(writer, vec![loose]);
                 self.count_commit(writer);
             }
-            ToSteward::Announce { sequence, previews } => {
-                self.handle_announcement(writer, sequence, previews)
+            ToSteward::Announce { sequence, news } => {
+                self.handle_announcement(writer, sequence, news)
             }
             ToSteward::Previewed { round } => self.rounds.answered(now, writer, round),
             ToSteward::Spare(orphans) => self.handle_spared(writer, &orphans),

@@ -1,4 +1,4 @@
-//! Rounds in which every mount is shown the others' previews, and says so.
+//! Rounds in which every mount is told the others' news, and says so.
 //!
 //! They run beside the PUTs that they belong to, and are several times quicker, so gathering
 //! announcements for a few milliseconds costs a close nothing.
@@ -9,21 +9,26 @@ use std::time::Duration;
 use tarn_format::WriterId;
 use tarn_host::Moment;
 
-use super::Steward;
+use super::{Standing, Steward};
 use crate::message::{Message, ToMount};
-use crate::previews::Preview;
+use crate::previews::News;
 
 pub(super) const SPACING: Duration = Duration::from_millis(16);
 /// An answer that takes longer than this has outlasted any usual PUT.
 const TARDY: Duration = Duration::from_millis(250);
+/// An idle mount has no validity to wait out, but its kernel may be serving a file. It gets this long
+/// to answer, and is then passed over until it does.
+const IDLE_PATIENCE: Duration = Duration::from_secs(2);
 const COMPLAINT_SPACING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    gathered: Vec<Preview>,
+    gathered: News,
     /// The last batch that each writer has announced since the last round began.
     announced: BTreeMap<WriterId, u64>,
     open: VecDeque<Round>,
+    /// When each mount was first told of a file since it last answered.
+    alerted_at: BTreeMap<WriterId, Moment>,
     begun: u64,
     begun_at: Moment,
     /// Until when no further slow answer is logged.
@@ -44,6 +49,7 @@ impl Rounds {
     }
 
     pub(super) fn answered(&mut self, now: Moment, writer: WriterId, number: u64) {
+        self.alerted_at.remove(&writer);
         if let Some(round) = self.open.iter_mut().find(|round| round.number == number) {
             round.awaited.remove(&writer);
             let delay = now - round.begun_at;
@@ -56,6 +62,7 @@ impl Rounds {
 
     /// `writer` has dropped everything that it cached.
     pub(super) fn excuse(&mut self, writer: WriterId) {
+        self.alerted_at.remove(&writer);
         for round in &mut self.open {
             round.awaited.remove(&writer);
         }
@@ -67,8 +74,9 @@ impl Steward {
         &mut self,
         writer: WriterId,
         sequence: u64,
-        previews: Vec<Preview>,
+        News { previews, files }: News,
     ) {
+        self.rounds.gathered.files.extend(files);
         self.rounds.announced.insert(writer, sequence);
         let seat = self.peer(writer).record.seat;
         for preview in previews {
@@ -76,7 +84,7 @@ impl Steward {
             if !self.ledger.is_published(preview.batch) {
                 self.previews.insert(preview.clone());
             }
-            self.rounds.gathered.push(preview);
+            self.rounds.gathered.previews.push(preview);
         }
     }
 
@@ -105,18 +113,19 @@ impl Steward {
         rounds.begun += 1;
         rounds.begun_at = self.now;
         let announced = std::mem::take(&mut rounds.announced);
-        let message = ToMount::Preview {
-            round: rounds.begun,
-            previews: std::mem::take(&mut rounds.gathered),
-        }
-        .encode();
+        let news = std::mem::take(&mut rounds.gathered);
+        let has_files = !news.files.is_empty();
+        let message = ToMount::Preview { round: rounds.begun, news }.encode();
         let mut awaited = BTreeMap::new();
         for (writer, peer) in &self.peers {
-            if announced.keys().any(|other| other != writer)
-                && peer.standing != super::Standing::Joined
-            {
+            if announced.keys().any(|other| other != writer) && peer.standing != Standing::Joined {
                 peer.send_encoded(message.clone());
-                awaited.insert(*writer, peer.valid_until);
+                let mut until = peer.valid_until;
+                if has_files && peer.standing == Standing::Present {
+                    until = until
+                        .max(*rounds.alerted_at.entry(*writer).or_insert(self.now) + IDLE_PATIENCE);
+                }
+                awaited.insert(*writer, until);
             }
         }
         rounds.open.push_back(Round {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{ChunkId, Extent, Ino, Key, ObjectId, Part};
+use tarn_format::{ChunkId, Extent, Ino, Key, ObjectId, Part, Time};
 
 use crate::errno::require;
 use crate::extents::{self, Located};
@@ -25,7 +25,7 @@ pub(super) fn write_record(
     ino: Ino,
     staged: &Staged,
     prepared: &Prepared,
-    version: u64,
+    (version, now): (u64, Time),
 ) -> Result<()> {
     let mut attributes = inode::load(transaction, ino)?;
     let pieces = || staged.overlapping(attributes.size, 0..u64::MAX);
@@ -63,7 +63,12 @@ pub(super) fn write_record(
     transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
 
     let allocated = attributes.allocated.saturating_sub(cleared) + added;
-    staged.show_in(&mut attributes);
+    staged.show_in(&mut attributes, now);
+    // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise
+    // the time stays as `fstat` has shown it, which git records.
+    if transaction.change_bytes(ino) {
+        staged.date_in(&mut attributes, now);
+    }
     (attributes.allocated, attributes.version) = (allocated, version);
     inode::store(transaction, ino, &attributes);
     require(!transaction.is_too_large(), libc::EFBIG)

@@ -52,9 +52,16 @@ pub(crate) struct Opened {
 
 impl Adapter {
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
-        let (handle, stat) =
-            self.open_handle(ino, open, |writer| self.own_calls.lock(ino, writer)).await?;
-        self.register(handle, stat, open).await
+        let opened = self.open_file(ino, open, |writer| self.own_calls.lock(ino, writer)).await?;
+        // The file may have changed since the lookup, and no alert was heeded before it was open.
+        if open.reads()
+            && !open.truncates()
+            && let Err(error) = self.catch_up(ino).await
+        {
+            self.release(opened.handle).await;
+            return Err(error);
+        }
+        Ok(opened)
     }
 
     pub(crate) async fn create(
@@ -67,10 +74,10 @@ impl Adapter {
         let (found, open) = self.make_or_find(&place, &node, open).await?;
         let decree = self.begin_naming(open.thread, place.directory, &found);
         // A call of our own could need the directory's lock, which this caller holds.
-        let opened = self.open_handle(found.ino, open, |_| ready(None)).await;
-        let (handle, stat) = opened.inspect_err(|_| self.forget(found.ino, 1))?;
-        self.nodes.tell_by(&decree, &stat);
-        Ok(Decreed(self.register(handle, stat, open).await?, decree))
+        let opened = self.open_file(found.ino, open, |_| ready(None)).await;
+        let opened = opened.inspect_err(|_| self.forget(found.ino, 1))?;
+        self.nodes.tell_by(&decree, &opened.stat);
+        Ok(Decreed(opened, decree))
     }
 
     pub(super) fn file(&self, handle: Handle) -> Result<Arc<OpenFile>> {
@@ -109,6 +116,7 @@ impl Adapter {
         &self,
         ino: Ino,
         open: Open,
+        write_calls: &WriteCalls,
         lock: impl FnOnce(Thread) -> F,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
@@ -118,20 +126,27 @@ impl Adapter {
         if open.drop_privileges {
             self.drop_privileges(ino).await?;
         }
-        let write_calls = self.nodes.write_calls(ino);
         let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
         let opened = self.filesystem.open(ino, mode).await?;
         self.nodes.copy(ino, |copy| copy.resize(|_| 0));
         Ok(opened)
     }
 
-    async fn register(&self, handle: Handle, stat: Stat, open: Open) -> Result<Opened> {
+    async fn open_file<F: Future<Output = Option<FileLock>>>(
+        &self,
+        ino: Ino,
+        open: Open,
+        lock: impl FnOnce(Thread) -> F,
+    ) -> Result<Opened> {
         let is_direct = open.appends() || open.can_call_read() && self.can_map_direct_handles;
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
-        let (write_calls, bypass) = self.nodes.open(stat.ino, access);
+        // First, so that an alert is heeded if its commit is not in `stat`.
+        let (write_calls, bypass) = self.nodes.open(ino, access);
+        let opened = self.open_handle(ino, open, &write_calls, lock).await;
+        let (handle, stat) = opened.inspect_err(|_| self.nodes.release(ino, access))?;
         let (lock_owners, has_written) = Default::default();
         let file = OpenFile {
-            ino: stat.ino,
+            ino,
             lock_owners,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,

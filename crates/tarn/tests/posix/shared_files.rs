@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create, sendfile};
 use tarn_testbed::{Mount, side_by_side};
@@ -161,6 +162,52 @@ fn a_descriptor_that_stays_open_reads_each_new_commit() {
         fs::write(there.join("file"), &bytes).unwrap();
         assert!(content(&reader) == bytes, "round {round}");
     }
+}
+
+/// The kernel answers these calls without asking, so it must have been told.
+#[test]
+fn so_does_sendfile_even_on_a_mount_that_is_idle() {
+    let testbed = testbed();
+    let [steward, here, there] = testbed.mounts();
+    there.run("echo first > file");
+    let readers = [&steward, &here].map(|mount| File::open(mount.join("file")).unwrap());
+    let writer = open(there.join("file"));
+    for (round, length) in [5000, 5000, 9000, 10, 10, 0, 70_000].into_iter().enumerate() {
+        let bytes = vec![round as u8 + 1; length];
+        if round == 3 {
+            thread::sleep(Duration::from_secs(9));
+        }
+        writer.set_len(0).unwrap();
+        writer.write_all_at(&bytes, 0).unwrap();
+        writer.sync_all().unwrap();
+        assert!(readers.iter().all(|reader| spliced(reader) == bytes), "round {round}");
+    }
+}
+
+/// Or `make` would take what was built from the old bytes for up to date.
+#[test]
+fn a_commit_is_newer_than_what_another_mount_did_before_it() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let modified =
+        |mount: &Mount, name| fs::metadata(mount.join(name)).unwrap().modified().unwrap();
+    here.run("echo old > source");
+    let source = File::options().write(true).open(here.join("source")).unwrap();
+    source.write_all_at(b"new", 0).unwrap();
+    File::options().append(true).open(there.join("source")).unwrap().write_all(b"more").unwrap();
+    assert_eq!(modified(&here, "source"), modified(&there, "source"));
+    fs::copy(there.join("source"), there.join("object")).unwrap();
+    drop(source);
+    assert!(modified(&there, "source") > modified(&there, "object"));
+
+    // But git records a new file's time before it closes it, and `cp -p` sets one.
+    let new = open(here.join("new"));
+    new.write_all_at(b"bytes", 0).unwrap();
+    let before = new.metadata().unwrap().modified().unwrap();
+    drop(new);
+    assert_eq!(modified(&there, "new"), before);
+    here.run("cp -p source new");
+    assert_eq!(modified(&there, "new"), modified(&there, "source"));
 }
 
 #[test]
