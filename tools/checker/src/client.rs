@@ -2,7 +2,9 @@
 //!
 //! They run in a process of their own, so that they can be paused and killed like any other.
 
+mod appending;
 mod calls;
+mod following;
 mod locking;
 mod mapping;
 mod nests;
@@ -48,6 +50,9 @@ pub(crate) struct Load {
     /// Adds threads that look without rest at a few files, as others resize them or change their mode.
     #[arg(long)]
     pub racing: bool,
+    /// Adds threads that leave writes uncommitted for a while, and others that follow their logs.
+    #[arg(long)]
+    pub tailing: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -59,6 +64,7 @@ impl Load {
             self.varied.then_some("--varied"),
             self.crowded.then_some("--crowded"),
             self.racing.then_some("--racing"),
+            self.tailing.then_some("--tailing"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
@@ -194,6 +200,12 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     if load.racing {
         let chase = if is_writer { Workload::resizing } else { Workload::chasing };
         steps.extend([chase, Workload::chasing_growth, Workload::knocking, Workload::guarding]);
+    }
+    if load.tailing {
+        steps.extend([Workload::following as fn(&mut Workload, &mut Caller); 2]);
+    }
+    if load.tailing && is_writer {
+        steps.extend([Workload::logging, Workload::logging, Workload::dawdling]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::Piece;
 pub(crate) use action::{
-    Action, CONTESTED, Commit, EntryKind, Gate, Lock, Manner, Mode, NESTED, PROGRAMS, Shrink,
+    Action, Appending, CONTESTED, Commit, EntryKind, Gate, Lock, Manner, Mode, NESTED, PROGRAMS,
+    Shrink,
 };
 pub(crate) use load::{History, parent, split};
 pub(crate) use recorder::Recorder;

@@ -71,7 +71,7 @@ const USUAL: Scenario = Scenario {
     rounds: 1,
     calm_seconds: 6,
     skewed_clocks: false,
-    load: Load { varied: false, crowded: false, racing: false, pace: 0 },
+    load: Load { varied: false, crowded: false, racing: false, tailing: false, pace: 0 },
     writer_flags: &[""],
     reader_flags: &[""],
     visitors: 0,
@@ -101,6 +101,12 @@ const RACES: Scenario = Scenario {
     tracks: &[&[Cleanup, Restart(Steward), Pause(Any, Daemon, 1), Kill(Steward, Kept)]],
     calm_seconds: 15,
     must_test: &[Promise::Permissions, Promise::Appends, Promise::Intact],
+    ..USUAL
+};
+const LOGS: Scenario = Scenario {
+    load: Load { tailing: true, ..USUAL.load },
+    calm_seconds: 8,
+    must_test: &[Promise::Appends, Promise::Intact],
     ..USUAL
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
@@ -300,6 +306,17 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..VARIED
     },
     Scenario { name: "majorities", mounts: 7, tracks: &[MAJORITIES], calm_seconds: 22, ..VARIED },
+    Scenario { name: "logs", readers: 1, tracks: &[SHORT_CUTS, SHORT_PAUSES], ..LOGS },
+    Scenario {
+        name: "lost-logs",
+        readers: 2,
+        writer_flags: MIXED_FLAGS,
+        reader_flags: &["", "--read-only"],
+        tracks: &[ASSORTED, SHORT_CUTS, SHORT_PAUSES],
+        rounds: 2,
+        calm_seconds: 10,
+        ..LOGS
+    },
     RACES,
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {

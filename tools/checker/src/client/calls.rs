@@ -4,22 +4,23 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::Path;
-use std::sync::Barrier;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{AtFlags, CWD, FallocateFlags, Timespec, Timestamps, XattrFlags};
 
+use super::appending::append;
 use super::locking::{Locker, Update};
-use super::reading::{LABEL, Reader};
+use super::reading::{LABEL, Reader, read_again};
 use super::steps::{
-    During, close, finish_names, make_parent, open, unless_absent, unless_exists, with_parent,
+    During, close, finish_names, make_parent, open, unless_absent, unless_exists,
+    while_closing_dups, with_parent,
 };
 use super::{nests, permissions, program};
 use crate::content::generate;
 use crate::history::{
-    Action, CONTESTED, Commit, EntryKind, OperationId, Outcome, PROGRAMS, Recorder, Shrink,
+    Action, Appending, CONTESTED, Commit, EntryKind, OperationId, Outcome, PROGRAMS, Recorder,
+    Shrink,
 };
 
 /// Keeps a thread from spinning on a dead mount.
@@ -34,11 +35,18 @@ pub(super) struct Caller<'a> {
     synced: Option<File>,
     reader: Reader,
     locker: Locker,
+    commit_delay: Duration,
 }
 
 impl<'a> Caller<'a> {
     pub(super) fn new(mount: &'a Path, recorder: &'a Recorder) -> Self {
-        Self { mount, recorder, synced: None, reader: Reader::default(), locker: Locker::default() }
+        let (synced, reader, locker, commit_delay) = Default::default();
+        Self { mount, recorder, synced, reader, locker, commit_delay }
+    }
+
+    /// From now on, leaves what it writes to a file uncommitted for this long.
+    pub(super) fn delay_commits(&mut self, delay: Duration) {
+        self.commit_delay = delay;
     }
 
     pub(super) fn call(&mut self, path: &str, action: Action) -> Outcome {
@@ -83,10 +91,10 @@ impl<'a> Caller<'a> {
                 fs::rename(&staged, path).during("rename")?;
                 finish_names(&[&staged, path], commit)
             }
-            Action::Append { commit, .. } => {
-                let mut file = open(path, options_for(id).append(true).create(true))?;
-                file.write_all(&bytes).during("write")?;
-                self.finish(file, commit)
+            Action::Append { commit, style, .. } => {
+                let file = append(path, options_for(id), &bytes, style, commit)?;
+                let seen = (style == Appending::ReadingBack).then(|| read_again(&file));
+                self.finish(file, commit).and_then(|done| seen.unwrap_or(Ok(done)))
             }
             Action::Claim { .. } => self.create_file(path, &bytes, Commit::Close),
             Action::Update { slot, size, lock, mapped, commit } => {
@@ -195,6 +203,7 @@ impl<'a> Caller<'a> {
     }
 
     fn finish(&mut self, file: File, commit: Commit) -> io::Result<Outcome> {
+        thread::sleep(self.commit_delay);
         match commit {
             Commit::Fsync => {
                 self.synced = None;
@@ -242,21 +251,4 @@ fn rewrite(id: OperationId, path: &Path, size: u64, hole: u64, shrink: Shrink) -
         file.set_len(size + hole).during("ftruncate")?;
     }
     Ok(file)
-}
-
-/// Each close of a dup asks for a commit, which must not catch half of the write.
-fn while_closing_dups(file: &File, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let (started, writing) = (Barrier::new(2), AtomicBool::new(true));
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            started.wait();
-            while writing.load(Ordering::Relaxed) {
-                drop(file.try_clone());
-            }
-        });
-        started.wait();
-        let written = write();
-        writing.store(false, Ordering::Relaxed);
-        written
-    })
 }

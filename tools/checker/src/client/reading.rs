@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::{Errno, retry_on_intr};
 
+use super::following::Follower;
 use super::mapping::Mapping;
 use super::program;
 use super::steps::{During, close, unless_absent};
@@ -26,6 +28,7 @@ const HELD_MAX: usize = 32;
 pub(super) struct Reader {
     /// Each with its inode number.
     held: HashMap<PathBuf, (File, u64)>,
+    follower: Follower,
 }
 
 impl Reader {
@@ -40,6 +43,7 @@ impl Reader {
             Manner::Held => return self.through_held(path, read_blindly),
             Manner::Spliced => return self.through_held(path, splice),
             Manner::SplicedBlindly => return self.through_held(path, splice_blindly),
+            Manner::Followed | Manner::FollowedBySize => return self.follower.follow(path, manner),
             Manner::Executed => return program::run(path),
             Manner::Alias(alias) => match File::open(mount.join(alias)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => File::open(path),
@@ -102,6 +106,11 @@ impl Reader {
 /// Reads a file that never shrinks.
 pub(super) fn read(file: &File) -> io::Result<Outcome> {
     read_at_least(file, file.metadata().during("fstat")?.len())
+}
+
+/// Reads the same file through a new descriptor, whatever has become of its name.
+pub(super) fn read_again(file: &File) -> io::Result<Outcome> {
+    read(&File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).during("open")?)
 }
 
 fn read_at_least(mut file: &File, size: u64) -> io::Result<Outcome> {

@@ -4,6 +4,9 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::fd::IntoRawFd;
 use std::path::Path;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use crate::history::{Commit, Outcome};
 
@@ -39,6 +42,26 @@ pub(super) fn make_parent(path: &Path) -> io::Result<()> {
 pub(super) fn close(file: File) -> io::Result<()> {
     // SAFETY: `into_raw_fd` hands over the descriptor, so it is closed only here.
     checked(unsafe { libc::close(file.into_raw_fd()) }).during("close")
+}
+
+/// Each close of a dup asks for a commit, which must not catch half of the write.
+pub(super) fn while_closing_dups(
+    file: &File,
+    write: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
+    let (started, writing) = (Barrier::new(2), AtomicBool::new(true));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            started.wait();
+            while writing.load(Ordering::Relaxed) {
+                drop(file.try_clone());
+            }
+        });
+        started.wait();
+        let written = write();
+        writing.store(false, Ordering::Relaxed);
+        written
+    })
 }
 
 pub(super) fn checked(status: libc::c_int) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! The tree has one area for each node. Half of a node's changes go to its own area, so that
 //! leases settle; the rest, and most reads, go to areas drawn with a heavy skew, so that they move.
 
+mod logs;
 mod pace;
 mod races;
 mod variety;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::calls::Caller;
-use crate::history::{Action, Commit, EntryKind, Lock, Outcome, SECOND, now};
+use crate::history::{Action, Appending, Commit, EntryKind, Lock, Outcome, SECOND, now};
 pub(super) use pace::Pace;
 
 /// Logs and pools of names start afresh this often. That keeps logs short, and keeps one change
@@ -131,9 +132,11 @@ impl Workload {
 
     fn append(&mut self, caller: &mut Caller, recent: &str, writing: bool) {
         let action = match writing {
-            true => {
-                Action::Append { size: 16 * self.random.u64(1..400), commit: self.file_commit() }
-            }
+            true => Action::Append {
+                size: 16 * self.random.u64(1..400),
+                commit: self.file_commit(),
+                style: Appending::Plain,
+            },
             false if self.random.bool() => Action::READ,
             false => Action::STAT,
         };

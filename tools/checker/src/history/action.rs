@@ -37,6 +37,20 @@ pub(crate) enum Shrink {
     Punch,
 }
 
+/// What goes with the one `write` of an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Appending {
+    Plain,
+    /// `O_APPEND` is set after the open.
+    Switched,
+    /// The log is read through another descriptor before the commit.
+    ReadingBack,
+    /// Another thread keeps closing dups.
+    ClosingDups,
+    /// Calls of `fallocate` that change nothing come before the commit.
+    Tidying,
+}
+
 /// How a file is looked at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Manner {
@@ -49,6 +63,10 @@ pub(crate) enum Manner {
     Spliced,
     /// By `sendfile` alone. Tarn is known to fail this: see docs/reliability.md.
     SplicedBlindly,
+    /// From where the last such read ended, and on to the end. The answer includes the earlier bytes.
+    Followed,
+    /// The same, by `fstat` and `pread`.
+    FollowedBySize,
     Mapped,
     /// By running it. It is a program that prints its own pages.
     Executed,
@@ -103,6 +121,7 @@ pub(crate) enum Action {
     Append {
         size: u64,
         commit: Commit,
+        style: Appending,
     },
     /// Creates the file with `O_EXCL`, writes it and closes it.
     Claim {

@@ -1,8 +1,8 @@
 //! Rules for logs that many mounts append to.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use super::contents::{pieces_read, writer};
+use super::contents::{excerpt, pieces_read, writer};
 use super::{Case, Promise, Verdict};
 use crate::content::{Origin, Piece};
 use crate::history::{Action, Operation, Outcome, Time};
@@ -15,7 +15,10 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             continue;
         }
         for observer in operations {
-            let owed = appends.iter().filter(|it| case.timeline.is_owed(it, observer));
+            // A program that reads back what it has written must find it, committed or not.
+            let is_owed =
+                |it: &&&Operation| it.id == observer.id || case.timeline.is_owed(it, observer);
+            let owed = appends.iter().filter(is_owed);
             let owed: Vec<_> = owed.copied().collect();
             if let Some(pieces) = pieces_read(observer) {
                 check_records(case, verdict, observer, pieces);
@@ -24,6 +27,48 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
                 check_size(case, verdict, observer, &owed);
             }
         }
+        check_growth(case, verdict, operations, appends[0].start);
+    }
+}
+
+/// On one mount a log only grows, and bytes stay where they were once read, committed or not.
+fn check_growth(case: &Case, verdict: &mut Verdict, operations: &[&Operation], begun: Time) {
+    let mut sessions = HashMap::<_, Vec<&Operation>>::new();
+    for observer in operations.iter().filter(|it| size_seen(it).is_some()) {
+        let before = sessions.entry(observer.id.session()).or_default();
+        let over = || before.iter().rev().filter(|it| it.end < observer.start);
+        let (last, last_read) = (over().next(), over().find(|it| pieces_read(it).is_some()));
+        let mut check = |kept, flaw, earlier| {
+            verdict.check(&[Promise::Appends, Promise::Intact], kept, || {
+                format!("{flaw}\nbefore: {earlier}\nafter:  {observer}")
+            });
+        };
+        if let Some(last) = last.filter(|_| !case.timeline.is_disturbed(begun, observer.end)) {
+            check(size_seen(last) <= size_seen(observer), "a log that shrank", last);
+        }
+        if let Some((earlier, pieces)) = last_read.zip(pieces_read(observer)) {
+            let may_be_lost = |append: &Operation| {
+                !append.saved && case.timeline.is_disturbed(append.start, observer.end)
+            };
+            let moved = first_difference(pieces_read(earlier).unwrap_or_default(), pieces);
+            let kept = moved.is_none_or(|piece| writer(case, piece).is_some_and(may_be_lost));
+            check(kept, "bytes that changed once they had been read", earlier);
+        }
+        before.push(observer);
+    }
+}
+
+/// The first of the `earlier` pieces that is not in the same place `later`.
+fn first_difference<'a>(earlier: &'a [Piece], later: &[Piece]) -> Option<&'a Piece> {
+    let later = excerpt(later, 0, earlier.iter().map(|piece| piece.length).sum());
+    earlier.iter().zip(later).find(|(earlier, later)| *earlier != later).map(|(earlier, _)| earlier)
+}
+
+fn size_seen(observer: &Operation) -> Option<u64> {
+    match (&observer.action, &observer.outcome) {
+        (_, Outcome::Attributes { size, .. }) => Some(*size),
+        (Action::Stat(_), Outcome::Absent) => Some(0),
+        _ => pieces_read(observer).map(|pieces| pieces.iter().map(|piece| piece.length).sum()),
     }
 }
 
@@ -74,11 +119,7 @@ fn check_complete(
 }
 
 fn check_size(case: &Case, verdict: &mut Verdict, observer: &Operation, owed: &[&Operation]) {
-    let size = match observer.outcome {
-        Outcome::Attributes { size, .. } => size,
-        Outcome::Absent => 0,
-        _ => return,
-    };
+    let Some(size) = size_seen(observer) else { return };
     let Some(last) = owed.last() else { return };
     let least: u64 = owed.iter().filter_map(|append| append.action.size()).sum();
     verdict.check(&case.timeline.at_stake(last, observer), size >= least, || {

@@ -1,19 +1,21 @@
 //! Hand-made histories. Most tests tell one story twice: with a right answer and with a wrong one.
 
 mod flags;
+mod logs;
 mod variety;
 
 use super::Promise::{self, *};
 use crate::content::{Origin, Piece};
 use crate::history::{
-    Action, Commit, EntryKind, Event, Fault, FaultKind, History, Inspection, Lock, Mode,
+    Action, Appending, Commit, EntryKind, Event, Fault, FaultKind, History, Inspection, Lock, Mode,
     OperationId, Outcome, SECOND, SURVEYOR, SessionId, Subject,
 };
 
 const SIZE: u64 = 64;
 const OVERWRITE: Action =
     Action::Overwrite { slot: 0, size: SIZE, commit: Commit::Close, closing_dups: false };
-const APPEND: Action = Action::Append { size: SIZE, commit: Commit::Fsync };
+const APPEND: Action =
+    Action::Append { size: SIZE, commit: Commit::Fsync, style: Appending::Plain };
 const REPLACE: Action = Action::Replace { size: SIZE, commit: Commit::Bare };
 const CREATE: Action = Action::Create { kind: EntryKind::File, commit: Commit::Close };
 

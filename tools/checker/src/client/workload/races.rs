@@ -3,7 +3,7 @@
 
 use super::{Caller, GENERATION, Workload};
 use crate::client::program;
-use crate::history::{Action, Commit, EntryKind, Gate, Manner, PROGRAMS, SECOND, now};
+use crate::history::{Action, Appending, Commit, EntryKind, Gate, Manner, PROGRAMS, SECOND, now};
 
 const RESIZED: &str = "races/rewritten";
 /// A dozen pages and a little.
@@ -64,7 +64,11 @@ impl Workload {
 
     pub(in crate::client) fn chasing_growth(&mut self, caller: &mut Caller) {
         let action = if self.node < self.nodes && self.random.u32(..10) == 0 {
-            Action::Append { size: 16 * self.random.u64(1..400), commit: self.file_commit() }
+            Action::Append {
+                size: 16 * self.random.u64(1..400),
+                commit: self.file_commit(),
+                style: Appending::Plain,
+            }
         } else {
             Action::Read(self.pick(&[
                 Manner::Held,
