@@ -38,7 +38,9 @@ impl Steward {
     pub(super) fn is_backed(&mut self) -> bool {
         let now = self.now;
         if let Some(called_at) = self.backing.called_at {
-            return now - called_at > self.abstention();
+            // Visitors cannot take over, but they read the lanes for as long as the head stands.
+            let is_in_the_way = self.holds_others_up() && self.rivals().next().is_none();
+            return now - called_at > self.abstention() && !is_in_the_way;
         }
         let is_backed = self.backing.confirmed_at.is_some_and(|at| now - at < JUST_NOW)
             || self.has_support_since(now);
@@ -112,6 +114,7 @@ impl Steward {
             Standing::Absent => self.waited(host.heard_at) > Timing::VALIDITY,
             _ => host.demands.values().any(|since| self.waited(*since) > HOST_GRACE),
         };
-        is_stuck && self.rivals().next().is_some()
+        let is_visited = self.others().any(|peer| peer.is_live() && !peer.may_store);
+        is_stuck && (is_visited || self.rivals().next().is_some())
     }
 }

@@ -252,3 +252,11 @@ fn mounts_that_are_stuck_leave_the_office_to_one_that_is_not() {
         .strike(1000, All, Jam, 45_000)
         .reaches(&["its own mount is stuck", "naming a successor"]);
 }
+
+#[test]
+fn a_lone_writer_that_is_stuck_lets_its_visitors_read_the_lanes() {
+    Scenario::new()
+        .with(|plan| (plan.mounts, plan.visitors) = (1, 2))
+        .strike(1000, Steward, Jam, 45_000)
+        .reaches(&["its own mount is stuck", "every operation will read the lanes"]);
+}
