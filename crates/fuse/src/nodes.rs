@@ -1,6 +1,7 @@
 //! The inodes that the kernel holds: what it has copied from our replies, and its pages.
 
 mod copy;
+mod padding;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::Stat;
 
 pub(crate) use self::copy::{Decree, KernelCopy, Unsent};
+use self::padding::Padding;
 use crate::bypass::Bypass;
 use crate::write_calls::WriteCalls;
 
@@ -43,6 +45,7 @@ struct Open {
     handles: Vec<Access>,
     /// Pages were made while one of them could be mapped. Mapping a direct one drops older pages.
     is_mapped: bool,
+    padding: Padding,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
 }
@@ -133,6 +136,12 @@ impl Nodes {
 
     pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
         self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
+    }
+
+    pub(crate) fn padding<T>(&self, ino: Ino, action: impl FnOnce(&mut Padding) -> T) -> T {
+        let mut table = self.table.lock();
+        let open = table.get_mut(&ino).and_then(|node| node.open.as_mut());
+        action(open.map_or(&mut Padding::default(), |open| &mut open.padding))
     }
 
     /// Notes a request that fills pages, before its bytes are read or written.

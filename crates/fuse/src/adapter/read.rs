@@ -41,8 +41,10 @@ impl Adapter {
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
         let bytes = self.read_bytes(handle, read).await?;
+        let end = offset + bytes.len() as u64;
+        self.nodes.padding(ino, |padding| padding.note_read(offset..end));
         if bytes.len() < length as usize {
-            self.nodes.copy(ino, |copy| copy.note_short_page(offset + bytes.len() as u64));
+            self.nodes.copy(ino, |copy| copy.note_short_page(end));
         }
         if bytes.len().next_multiple_of(page_size()) < length as usize {
             return Err(self.refuse_pages_past_the_end(ino).await);

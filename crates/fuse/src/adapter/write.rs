@@ -34,11 +34,16 @@ impl Adapter {
             file.write_calls.if_idle(make_room).await?;
             let length = data.len() as u32;
             let (data, _turn) = file.bypass.correct(offset, data).await;
-            self.filesystem.write(handle, Position::At(offset), data).await?;
+            for part in self.nodes.padding(ino, |padding| padding.strip(offset, &data)) {
+                let position = Position::At(offset + part.start as u64);
+                self.filesystem.write(handle, position, data.slice(part)).await?;
+            }
             return Ok(length);
         }
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
+            self.nodes
+                .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
         // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
         let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;

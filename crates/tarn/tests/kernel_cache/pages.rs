@@ -70,6 +70,44 @@ fn append(path: &Path) {
     File::options().append(true).create(true).open(path).unwrap().write_all(&[7; 100]).unwrap();
 }
 
+/// The kernel writes a page back as far as the size that it has by then.
+#[test]
+fn the_zeros_that_fill_a_mapped_last_page_do_not_replace_another_mounts_append() {
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    append(&elsewhere.join("file"));
+    let file = File::options().read(true).write(true).open(here.join("file")).unwrap();
+    let mut expected = vec![7; 100];
+    let both = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: only bytes of the file are stored to, while it is mapped.
+    unsafe {
+        let page = mmap(ptr::null_mut(), 4096, both, MapFlags::SHARED, &file, 0).unwrap();
+        let store = |at: usize, byte| page.cast::<u8>().add(at).write_volatile(byte);
+        amid(
+            || drop(fs::metadata(here.join("file"))),
+            || {
+                for round in 0..30 {
+                    store(round, 1);
+                    expected[round] = 1;
+                    append(&elsewhere.join("file"));
+                    expected.extend([7; 100]);
+                    file.sync_all().unwrap();
+                }
+            },
+        );
+        // Zeros that a program stores there do count.
+        file.set_len(4000).unwrap();
+        expected.resize(4000, 0);
+        for (at, byte) in [(3999, 9), (3999, 0), (3099, 0)] {
+            store(at, byte);
+            expected[at] = byte;
+            file.sync_all().unwrap();
+            assert_eq!(fs::read(elsewhere.join("file")).unwrap(), expected);
+        }
+        munmap(page, 4096).unwrap();
+    }
+}
+
 fn assert_reads_all_that_stat_shows(file: &File) {
     let size = file.metadata().unwrap().len();
     let mut tail = [0; 100];
