@@ -45,6 +45,8 @@ pub(crate) struct OpenHandle {
     pub(crate) is_directory: bool,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
+    /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
+    pub(crate) read_unsaved: Mutex<Option<u64>>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
     pub(crate) whole_in: Mutex<Option<Generation>>,
@@ -147,6 +149,7 @@ impl OpenFiles {
             is_directory: stat.attributes.kind == Kind::Directory,
             life,
             wrote_in: AtomicU64::new(0),
+            read_unsaved: Mutex::default(),
             stream: Mutex::default(),
             whole_in: Mutex::default(),
             stake,

@@ -121,6 +121,12 @@ impl Filesystem {
             let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
             require(!has_written && !self.locks.any_lost(transaction, ino), libc::EIO)?;
         }
+        // Nor would whoever carried on from bytes that may have been taken back.
+        let (mut read_unsaved, lapses) = (open.read_unsaved.lock(), transaction.lapses());
+        require(read_unsaved.is_none_or(|then| then == lapses), libc::EIO)?;
+        if transaction.confirm().is_ok() {
+            *read_unsaved = (!staged.is_empty() || !transaction.is_saved(ino)).then_some(lapses);
+        }
         let range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
         let committed = range.start..range.end.min(staged.kept(committed_size));
         let (mut fills, mut found, mut is_fragmented) = (Vec::new(), 0, false);

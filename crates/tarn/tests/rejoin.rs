@@ -57,6 +57,25 @@ fn seal(
     });
 }
 
+/// It would carry on from an offset at which there are now other bytes.
+#[test]
+fn a_descriptor_that_has_read_what_a_lapse_takes_back_reads_no_more() {
+    let _alone = alone();
+    let testbed = Testbed::with_volume(TARN);
+    let (steward, zombie) = (testbed.mount(), testbed.mount());
+    fs::write(zombie.join("file"), "saved").unwrap();
+    let writer = open_to_write(&zombie, "file").unwrap();
+    let [early, late] = [(); 2].map(|()| File::open(zombie.join("file")).unwrap());
+    let read = |file: &File| file.read_at(&mut [0; 100], 0);
+    assert_eq!(read(&early).unwrap(), 5);
+    seal(&testbed, &steward, &zombie, || {
+        writer.write_all_at(b"lost", 5)?;
+        read(&late).map(|length| assert_eq!(length, 9))
+    });
+    assert_eio(read(&late));
+    assert_eq!(read(&early).unwrap(), 5);
+}
+
 #[test]
 fn without_the_flag_a_lapse_is_for_good() {
     let _alone = alone();

@@ -174,6 +174,10 @@ impl Outbox {
         ids.find(|id| id.writer == self.open_id.writer).unwrap_or(self.open_id).sequence - 1
     }
 
+    pub(super) fn holds(&self, batch: BatchId) -> bool {
+        batch == self.open_id || self.closed().any(|pending| pending.loose.batch.id == batch)
+    }
+
     /// Whether any of this writer's own changes is not yet durable.
     pub(super) fn has_own(&self) -> bool {
         self.close_at.is_some() || self.sequence_through(0) + 1 < self.open_id.sequence

@@ -239,6 +239,12 @@ impl Transaction<'_> {
         self.has_lapsed || life != self.life
     }
 
+    /// Whether the last change to `ino` is durable, so that no lapse can take it back.
+    pub fn is_saved(&self, ino: Ino) -> bool {
+        let last = self.view.last_write(&Key::first_of(ino));
+        !last.is_some_and(|last| self.writer.outbox.holds(last))
+    }
+
     /// The index that this attempt reads.
     pub fn generation(&self) -> Generation {
         self.view.generation
