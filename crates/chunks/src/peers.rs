@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tarn_format::{Epoch, ObjectId, WriterId};
 use tarn_host::{HostRef, Network};
 
-pub(crate) use connection::Connection;
+pub(crate) use connection::{Connection, NoAnswer};
 pub(crate) use server::serve;
 
 use crate::Peer;

@@ -10,7 +10,7 @@ use tarn_format::{ObjectId, Place};
 use tarn_store::{Store, StoreError, Urgency};
 use tokio::time::sleep;
 
-use crate::peers::{Connection, Peers};
+use crate::peers::{Connection, NoAnswer, Peers};
 use crate::span::Stretch;
 use crate::{Counters, ReadError};
 
@@ -36,7 +36,7 @@ impl Sources {
         let mut answer = pin!(async {
             let body = peer.ask(stretch, None, urgency).await?;
             self.counters.lock().bytes_from_peers += body.len() as u64;
-            Some(body)
+            Ok(body)
         });
         let overdue = async {
             peer.overdue(stretch, urgency).await;
@@ -50,15 +50,19 @@ impl Sources {
         let may_yet_answer = tokio::select! {
             biased;
             body = &mut answer => match body {
-                Some(body) => return Ok(body),
-                None => false,
+                Ok(body) => return Ok(body),
+                Err(NoAnswer::Declined) if urgency == Urgency::Guess => {
+                    let why = "a peer has found that it has no room for a guess".to_owned();
+                    return Err(ReadError::Store(StoreError::Unavailable(why)));
+                }
+                Err(_) => false,
             },
             () = overdue => true,
         };
         self.counters.lock().peer_fallbacks += 1;
         tokio::select! {
             biased;
-            Some(body) = answer, if may_yet_answer => Ok(body),
+            Ok(body) = answer, if may_yet_answer => Ok(body),
             outcome = self.read_store(stretch, urgency) => outcome,
         }
     }
@@ -68,7 +72,7 @@ impl Sources {
         let (stretch, urgency) = (Stretch::covering(place), Urgency::Foreground);
         let frame = tokio::select! {
             biased;
-            frame = peer.ask(stretch, Some(place.range()), urgency) => frame,
+            frame = peer.ask(stretch, Some(place.range()), urgency) => frame.ok(),
             () = peer.overdue(stretch, urgency) => None,
         };
         match &frame {

@@ -17,6 +17,13 @@ pub(crate) const OVERDUE: Duration = Duration::from_millis(800);
 /// If the quickest of the last few requests was this slow, there is a queue and not just distance.
 const QUEUE: Duration = Duration::from_millis(300);
 
+/// After a 503, this many answers must come in time before the next guess. So guesses stop
+/// altogether once one request in nine is turned away, but a stray 503 only interrupts them.
+const ANSWERS_PER_REFUSAL: u32 = 8;
+const ANSWERS_OWED_MAX: u32 = 4 * ANSWERS_PER_REFUSAL;
+/// How long a 503 is remembered, if too few requests follow it to tell whether it still holds.
+const THROTTLING_MEMORY: Duration = PUSHBACK_MAX.saturating_add(MEMORY);
+
 /// What a process's own requests say of the store, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -46,6 +53,7 @@ pub(crate) struct Congestion {
     /// This outlasts the pushback, since whoever has waited that out has had no news meanwhile.
     wary_until: Moment,
     throttled_at: Option<Moment>,
+    answers_owed: u32,
 }
 
 impl Congestion {
@@ -60,31 +68,41 @@ impl Congestion {
     pub(crate) fn note_throttled(&mut self, now: Moment, limit: Limit) {
         self.note_setback(now, limit);
         self.throttled_at = Some(now);
+        self.answers_owed = ANSWERS_OWED_MAX.min(self.answers_owed + ANSWERS_PER_REFUSAL);
     }
 
     pub(crate) fn note_timely(&mut self, limit: Limit) {
         self.pushback[limit as usize] /= 3;
+        self.answers_owed = self.answers_owed.saturating_sub(1);
     }
 
     /// How the store is faring, given how slow its quickest answers have lately been.
     pub(crate) fn health(&self, now: Moment, slowness: Duration) -> Health {
-        let was_throttled_within = |time| self.throttled_at.is_some_and(|at| now - at < time);
         let is_set_back = now < self.wary_until && self.greatest() > PUSHBACK_FIRST;
         if slowness > QUEUE {
             Health::Swamped
-        } else if is_set_back && was_throttled_within(PUSHBACK_MAX + MEMORY) {
+        } else if is_set_back && self.was_throttled_within(THROTTLING_MEMORY, now) {
             Health::Throttling
         } else if is_set_back {
             Health::Swamped
-        } else if was_throttled_within(MEMORY) {
+        } else if self.was_throttled_within(MEMORY, now) {
             Health::AtLimit
         } else {
             Health::Well
         }
     }
 
+    pub(crate) fn has_room_for_guesses(&self, now: Moment, slowness: Duration) -> bool {
+        let is_owing = self.answers_owed > 0 && self.was_throttled_within(THROTTLING_MEMORY, now);
+        !is_owing && self.health(now, slowness) < Health::Throttling
+    }
+
     pub(crate) fn pushback(&self, now: Moment) -> Duration {
         if now < self.set_back_until { self.greatest() } else { Duration::ZERO }
+    }
+
+    fn was_throttled_within(&self, time: Duration, now: Moment) -> bool {
+        self.throttled_at.is_some_and(|at| now - at < time)
     }
 
     fn greatest(&self) -> Duration {

@@ -92,7 +92,8 @@ impl Store {
 
     /// Whether it can spare a request that may turn out not to be needed.
     pub fn has_room_for_guesses(&self) -> bool {
-        self.health() < Health::Throttling
+        let readings = self.meter.readings.lock();
+        readings.congestion.has_room_for_guesses(self.host.now(), readings.all.slowness())
     }
 
     /// How long a request that can wait should, to leave the store to those that cannot. It stays

@@ -33,10 +33,17 @@ pub(crate) struct Connection {
     _task: Task,
 }
 
+/// Why a peer gave no bytes.
+pub(crate) enum NoAnswer {
+    Failed,
+    /// It has found that the store has no room for a guess.
+    Declined,
+}
+
 #[derive(Default)]
 struct State {
     requests_sent: u64,
-    unanswered: BTreeMap<u64, oneshot::Sender<Bytes>>,
+    unanswered: BTreeMap<u64, oneshot::Sender<Result<Bytes, NoAnswer>>>,
     messages_heard: u64,
     /// Until when the peer is taken to be queueing at the store.
     queueing_until: Moment,
@@ -77,19 +84,20 @@ impl Connection {
         stretch: Stretch,
         excerpt: Option<Range<u64>>,
         urgency: Urgency,
-    ) -> Option<Bytes> {
+    ) -> Result<Bytes, NoAnswer> {
         let (sender, answer) = oneshot::channel();
         {
             let mut state = self.state.lock();
             if state.silent_since.is_some() || state.unanswered.len() == REQUESTS_MAX {
-                return None;
+                return Err(NoAnswer::Failed);
             }
             state.requests_sent += 1;
             let (number, is_urgent) = (state.requests_sent, urgency == Urgency::Foreground);
-            self.requests.send(Request { number, stretch, is_urgent, excerpt }.encode()).ok()?;
+            let request = Request { number, stretch, is_urgent, excerpt }.encode();
+            self.requests.send(request).map_err(|_| NoAnswer::Failed)?;
             state.unanswered.insert(number, sender);
         }
-        answer.await.ok()
+        answer.await.unwrap_or(Err(NoAnswer::Failed))
     }
 
     /// Returns when a request that is sent now has been waited for long enough.
@@ -132,8 +140,11 @@ async fn relay(
                 match reply {
                     Reply::Fetching => {}
                     Reply::Queueing => state.queueing_until = host.now() + 3 * QUEUEING_INTERVAL,
-                    Reply::Found(number) => drop(state.unanswered.remove(&number)?.send(body)),
+                    Reply::Found(number) => drop(state.unanswered.remove(&number)?.send(Ok(body))),
                     Reply::Failed(number) => drop(state.unanswered.remove(&number)?),
+                    Reply::Declined(number) => {
+                        drop(state.unanswered.remove(&number)?.send(Err(NoAnswer::Declined)));
+                    }
                 }
             }
         }

@@ -117,13 +117,18 @@ impl Client {
             self.own_spans.clone().acquire_many_owned(spans).await.ok()?,
             self.all_spans.clone().acquire_many_owned(spans).await.ok()?,
         ];
-        let urgency = if is_urgent { Urgency::Foreground } else { Urgency::Background };
+        // Upkeep that is declined goes to the store for itself.
+        let urgency = if is_urgent { Urgency::Foreground } else { Urgency::Guess };
         let claim = self.fetcher.claim(stretch, &Advice::only(stretch), urgency, Route::Direct);
         if !must_queue && !claim.is_ready() {
             self.send(&Reply::Fetching, &[], Vec::new())?;
         }
-        let Ok(mut spans) = self.fetcher.wait(claim).await else {
-            return self.send(&Reply::Failed(number), &[], Vec::new());
+        let mut spans = match self.fetcher.wait(claim).await {
+            Ok(spans) => spans,
+            Err(_) if !is_urgent && !self.fetcher.may_guess() => {
+                return self.send(&Reply::Declined(number), &[], Vec::new());
+            }
+            Err(_) => return self.send(&Reply::Failed(number), &[], Vec::new()),
         };
         if let Some(wanted) = excerpt {
             spans = stretch.excerpt(&spans, wanted).collect();

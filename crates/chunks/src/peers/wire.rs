@@ -33,6 +33,8 @@ pub(super) enum Reply {
     Failed(u64),
     /// The store is slow but is answering, so the asker would only be joining the same queue.
     Queueing,
+    /// No program is waiting for this request, and the store has no room for such.
+    Declined(u64),
 }
 
 impl Request {

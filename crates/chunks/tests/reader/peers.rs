@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use tarn_chunks::Peer;
 use tarn_format::{ObjectId, WriterId};
 use tarn_host::{Channel, DialError, Link, Network, Secret};
+use tarn_store::{Condition, Urgency};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::fixture::{Chunk, MEMORY, Mount, QUEUED_PACK, Volume, repack, scatter};
+use crate::fixture::{Chunk, MEMORY, Mount, QUEUED_PACK, THROTTLED_KEY, Volume, repack, scatter};
 
 /// A network with no delay, on which a writer's address is its id.
 #[derive(Clone, Default)]
@@ -112,6 +113,19 @@ async fn a_peer_that_is_queueing_at_the_store_is_not_joined_there_unless_it_may_
         let fallbacks = mounts.iter().map(|mount| mount.reader.counters().peer_fallbacks);
         assert_eq!(fallbacks.sum::<u64>(), if is_in_touch { 0 } else { 4 });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttled_peer_puts_an_end_to_a_guess_but_not_to_upkeep() {
+    let (volume, switch) = (Volume::new(), Switch::default());
+    let chunks = fresh_chunks(&volume);
+    let (asker, author) = (switch.mount(&volume, 1, 2), switch.mount(&volume, 2, 2));
+    let _ = author.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
+    asker.reader.prefetch(chunks[0].0, chunks[0].1);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!((asker.gets(), author.gets()), (0, 0));
+    asker.reader.frames(&chunks[..1], Urgency::Background).await.unwrap();
+    assert_eq!((asker.gets(), author.gets()), (1, 0));
 }
 
 #[tokio::test(start_paused = true)]

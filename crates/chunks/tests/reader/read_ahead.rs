@@ -92,13 +92,16 @@ async fn a_stream_does_not_evict_its_own_read_ahead() {
 async fn a_throttling_store_is_asked_for_no_guesses() {
     let volume = Volume::new();
     let (id, place) = volume.pack(repack(1), 0..1, 600_000)[0];
-    for (throttled, gets) in [(1, 1), (2, 0)] {
+    for (throttled, answered, gets) in [(0, 0, 1), (1, 7, 0), (1, 8, 1), (2, 8, 0)] {
         let mount = volume.mount(MEMORY);
         for _ in 0..throttled {
             let _ = mount.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
         }
+        for _ in 0..answered {
+            mount.store.read_if_present("absent").await.unwrap();
+        }
         mount.reader.prefetch(id, place);
         tokio::time::sleep(LATENCY * 2).await;
-        assert_eq!(mount.gets(), gets);
+        assert_eq!(mount.gets() - answered, gets);
     }
 }
