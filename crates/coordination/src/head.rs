@@ -12,7 +12,9 @@ use crate::{MountError, Setup, Timing};
 /// A request for the head that takes this long is sent again, since validity is running out.
 const RESEND_AFTER: Duration = Duration::from_millis(350);
 /// Less often as it ages, but a mount must hear from its steward within a second of an outage's end.
-const RESEND_AFTER_MAX: Duration = Duration::from_millis(700);
+const RESEND_AFTER_MAX: Duration = Duration::from_millis(600);
+/// A write is taken for lost once it has been out this many times as long as a later read took.
+const OVERTAKEN_FACTOR: u32 = 3;
 /// How long a command's first request may go unanswered. A swamped store can be that slow.
 const FIRST_SILENCE_MAX: Duration = Duration::from_secs(20);
 /// Some stores keep the losers of a race waiting for seconds. A read tells them sooner.
@@ -140,6 +142,9 @@ pub(crate) fn decode(
 }
 
 /// Replaces the head at `version` with `next`, resending the same bytes until the outcome is known.
+///
+/// A copy that is given up may be the one that lands, and on a slow store the reads that must then
+/// show it would cost the lease. So once all copies are out, reads find out whether they are lost.
 pub(crate) async fn swap(
     setup: &Setup,
     version: Version,
@@ -162,11 +167,18 @@ pub(crate) async fn swap(
     let (mut writes, mut looks) = (Copies::default(), Copies::default());
     // Newcomers often start together, and then all but one lose, and must read who has won.
     let mut look_after = if precedence == Precedence::Last { Duration::ZERO } else { LOOK_AFTER };
+    let look = async |asked: Moment| (asked, store.direct().get(Head::KEY, None).await);
     let (mut write_at, mut look_at) = (sent, None);
+    let (mut written_at, mut is_overtaken) = (sent, false);
     loop {
         let now = host.now();
         if now >= write_at {
-            writes.send(now, write(Duration::ZERO));
+            if std::mem::take(&mut is_overtaken) || !writes.is_full() {
+                writes.send(now, write(Duration::ZERO));
+                written_at = now;
+            } else {
+                look_at = Some(now);
+            }
             let jitter = Duration::from_millis(host.random() % 100);
             write_at = now + ((now - sent) / 4).clamp(RESEND_AFTER, RESEND_AFTER_MAX) + jitter;
             // The write will show a rival, and a strained store has no reads to spare.
@@ -174,7 +186,7 @@ pub(crate) async fn swap(
             look_after = LOOK_AFTER;
         }
         if look_at.take_if(|at| now >= *at).is_some() {
-            looks.send(now, store.direct().get(Head::KEY, None));
+            looks.send(now, look(now));
         }
         let landed = tokio::select! {
             biased;
@@ -199,11 +211,15 @@ pub(crate) async fn swap(
                     continue;
                 }
             },
-            found = looks.first_finished() => match found {
+            (asked, found) = looks.first_finished() => match found {
                 Ok(found) if found.bytes == body => found.version,
                 Ok(found) if found.version != version => return Swap::Lost(Some(found)),
                 Err(RequestError::NotFound) => return Swap::Lost(None),
                 _ => {
+                    let head_start = RESEND_AFTER.max((host.now() - asked) * OVERTAKEN_FACTOR);
+                    if writes.is_full() && asked >= written_at + head_start {
+                        (write_at, is_overtaken) = (now, true);
+                    }
                     look_at = look_at.map(|_| now);
                     continue;
                 }

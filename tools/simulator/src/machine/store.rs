@@ -57,6 +57,8 @@ pub enum Outage {
     Sluggish,
     /// They take up to five.
     Crawling,
+    /// They take from two to twelve, so that two in a row still fit in a lease.
+    Swamped,
     /// They are held up, and all arrive when it ends, even those that their sender has given up.
     Stalled,
     /// Those for the head vanish, and the others work.
@@ -128,9 +130,10 @@ impl Bucket {
 
     /// What an outage adds to the delay, each way.
     fn queueing(&self, process: ProcessId) -> Duration {
-        let longest = [(Outage::Crawling, 2500), (Outage::Sluggish, 500)];
-        let longest = longest.into_iter().find(|(outage, _)| self.has_outage(process, *outage));
-        longest.map_or(Duration::ZERO, |(_, longest)| self.dice.millis(0, longest))
+        use Outage::{Crawling, Sluggish, Swamped};
+        let delays = [(Swamped, 1000, 6000), (Crawling, 0, 2500), (Sluggish, 0, 500)];
+        let delay = delays.into_iter().find(|(outage, ..)| self.has_outage(process, *outage));
+        delay.map_or(Duration::ZERO, |(_, shortest, longest)| self.dice.millis(shortest, longest))
     }
 
     fn has_outage(&self, process: ProcessId, outage: Outage) -> bool {

@@ -205,6 +205,18 @@ fn a_successor_that_is_cut_off_while_mounts_are_joining_seals_nobody() {
 }
 
 #[test]
+fn no_mount_lapses_on_a_store_that_takes_seconds_over_every_request() {
+    for mounts in [1, 3] {
+        Scenario::new()
+            .doing(&[Stat])
+            .with(|plan| plan.mounts = mounts)
+            .strike(2000, All, StoreDown(Outage::Swamped), 120_000)
+            .never(&["has lapsed"])
+            .reaches(&["still waiting for the steward"]);
+    }
+}
+
+#[test]
 fn a_takeover_seals_no_writer_for_being_slow_to_store() {
     let working = || {
         Scenario::new().with(|plan| {
