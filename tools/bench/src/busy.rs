@@ -146,6 +146,9 @@ fn run_once(
     let (timeline, round_trip) = (Timeline::start(), round_trip.now());
     let (traffic, cpu_before) = (testbed.traffic(&volume)?, own_and_store_cpu(testbed)?);
     let meter = Meter::start()?;
+    if leads {
+        eprintln!("the load begins");
+    }
     let histories = std::thread::scope(|scope| {
         if let Some(mut raw_put) = raw_put {
             let running = move || timeline.now() < options.seconds;

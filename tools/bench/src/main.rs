@@ -12,6 +12,7 @@ mod leftovers;
 mod micro;
 mod parallel;
 mod process;
+mod replay;
 mod resume;
 mod seeded;
 mod testbed;
@@ -47,6 +48,8 @@ enum Benchmark {
     CommitPoint(commit_point::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// No filesystem: send the store a recorded stream of requests, to stand in for its makers.
+    Replay(replay::Options),
     /// Write the sample workspace to a directory, built and committed.
     Workspace {
         /// Where to write it. It must not exist yet.
@@ -77,6 +80,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
             Testbed::measure(testbed, |bed| commit_point::run(bed, &options))
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Replay(options) => Testbed::measure(testbed, |bed| replay::run(bed, &options)),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
         Benchmark::Delay(options) => delay::run(&options),
     }

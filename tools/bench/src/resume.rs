@@ -56,6 +56,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     }
     let volumes = hosts.gather(&volumes)?.swap_remove(0);
 
+    eprintln!("the resumes begin");
     let mut resumes_so_far = vec![0; options.side_by_side];
     for &mounts in &options.mounts {
         for done in (0..options.resumes).step_by(options.side_by_side) {

@@ -115,6 +115,10 @@ impl Testbed {
             let lines: Vec<_> = log.lines().collect();
             let tail = &lines[lines.len().saturating_sub(20)..];
             eprintln!("The end of the mounts' log:\n{}", tail.join("\n"));
+            let kept = testbed.scratch.with_extension("log");
+            if fs::write(&kept, &log).is_ok() {
+                eprintln!("All of it is in {}", kept.display());
+            }
         }
         if testbed.crew.leads() {
             testbed.report(&load_before, &outcome)?;
