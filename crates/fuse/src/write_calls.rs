@@ -5,9 +5,11 @@
 //! Its commit must include the call if that has returned, and must not split it if it has not.
 
 use std::future::ready;
+use std::time::Duration;
 
 use tarn_fs::{Errno, Handle, Result};
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::sleep;
 
 use crate::own_calls::FileLock;
 use crate::threads::Thread;
@@ -16,6 +18,9 @@ use crate::threads::Thread;
 pub(crate) const PIECE_PAGES_MAX: usize = 256;
 /// The least that a page can be.
 pub(crate) const PAGE_BYTES: usize = 4096;
+const LOOK_INTERVAL: Duration = Duration::from_millis(2);
+/// Looks, and not time, so that a pause of the daemon does not count.
+const LOOKS_MAX: usize = 1_000;
 
 /// The calls that write to one file. Writes and commits take turns.
 #[derive(Default)]
@@ -56,6 +61,8 @@ pub(crate) enum Proof {
     /// Its caller holds the kernel's lock on the file, as every `write()` does throughout.
     Locked,
     Nothing,
+    /// Nothing, and its caller holds pages that the holder of that lock may be waiting for.
+    InTheWay,
 }
 
 impl WriteCalls {
@@ -103,8 +110,10 @@ impl WriteCalls {
         turn.conclude(proof);
         let Progress::After(Piece { thread: writer, .. }) = *turn else { return turn };
         drop(turn);
-        let lock = lock(writer).await;
-        let mut turn = self.0.lock().await;
+        let (lock, mut turn) = tokio::select! {
+            lock = lock(writer) => (lock, self.0.lock().await),
+            turn = self.lull(), if matches!(proof, Proof::InTheWay) => (None, turn),
+        };
         match (lock, &*turn) {
             (Some(lock), _) => {
                 turn.conclude(Proof::Locked);
@@ -114,6 +123,19 @@ impl WriteCalls {
             (None, _) => {}
         }
         turn
+    }
+
+    /// A turn at which a cut is unlikely to fall inside a call, or else the call has stalled.
+    async fn lull(&self) -> Turn<'_> {
+        for _ in 0..LOOKS_MAX {
+            sleep(LOOK_INTERVAL).await;
+            let turn = self.0.lock().await;
+            match *turn {
+                Progress::After(last) if !last.looks_last().await => {}
+                _ => return turn,
+            }
+        }
+        self.0.lock().await
     }
 
     /// The turn for a request whose caller holds the kernel's lock on the file.
@@ -152,8 +174,16 @@ impl Piece {
 
     /// Whether it is too short to be part of the call that its thread is in now.
     async fn ended_its_call(&self) -> bool {
-        let buffers = self.thread.buffers_being_written().await.filter(|_| self.is_direct);
-        buffers.is_some_and(|buffers| self.end - self.start <= surely_one_piece(buffers) as u64)
+        self.thread.buffers_being_written().await.is_some_and(|buffers| self.is_short(buffers))
+    }
+
+    /// The same, but a thread that cannot be seen in a call is taken to have passed one buffer.
+    async fn looks_last(&self) -> bool {
+        self.is_short(self.thread.buffers_being_written().await.unwrap_or(1))
+    }
+
+    fn is_short(&self, buffers: usize) -> bool {
+        self.is_direct && self.end - self.start <= surely_one_piece(buffers) as u64
     }
 
     fn is_last_given(&self, proof: Proof) -> bool {
@@ -161,7 +191,7 @@ impl Piece {
             Proof::Thread(thread) => !thread.is_anonymous() && thread == self.thread,
             Proof::Released(handle) => handle == self.handle,
             Proof::Locked => true,
-            Proof::Nothing => false,
+            Proof::Nothing | Proof::InTheWay => false,
         }
     }
 }

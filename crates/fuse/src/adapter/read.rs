@@ -14,8 +14,6 @@ use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 const REFRESH_PATIENCE: Duration = Duration::from_millis(2);
-/// How long a reader that holds locks waits for the file's, whose holder may be waiting for those.
-const LOCK_PATIENCE: Duration = Duration::from_millis(5);
 
 /// A READ request.
 #[derive(Clone, Copy)]
@@ -63,14 +61,8 @@ impl Adapter {
 
     async fn read_anchored(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
         let file = self.file(handle)?;
-        let lock = async |writer| {
-            let lock = self.own_calls.lock(file.ino, writer);
-            match read.caller {
-                Some(_) => lock.await,
-                None => timeout(LOCK_PATIENCE, lock).await.ok()?,
-            }
-        };
-        let proof = read.caller.map_or(Proof::Nothing, Proof::Thread);
+        let lock = |writer| self.own_calls.lock(file.ino, writer);
+        let proof = read.caller.map_or(Proof::InTheWay, Proof::Thread);
         let _turn = file.write_calls.between_calls(proof, lock).await;
         let anchored = self.filesystem.anchor_appends(handle).await;
         match self.filesystem.read(handle, read.offset, read.length).await? {

@@ -95,18 +95,24 @@ fn an_append_that_has_been_read_stays_where_it_was() {
 
 #[test]
 fn following_a_log_does_not_interrupt_its_writer() {
-    const LINE: [u8; 1000] = [b'x'; 1000];
     let testbed = testbed();
     let mount = testbed.mount();
     let mut writer = File::options().create(true).append(true).open(mount.join("log")).unwrap();
     let follower = File::open(mount.join("log")).unwrap();
+    let sink = File::create("/dev/null").unwrap();
     thread::scope(|scope| {
         let writing = scope.spawn(move || {
-            (0..2000).for_each(|_| assert_eq!(writer.write(&LINE).unwrap(), LINE.len()))
+            // The large ones come in several pieces.
+            for length in [1000; 2000].into_iter().chain([2_500_000; 60]) {
+                assert_eq!(writer.write(&vec![b'x'; length]).unwrap(), length);
+            }
         });
         while !writing.is_finished() {
-            spliced(&follower);
-            assert!(content(&follower).iter().all(|byte| *byte == b'x'));
+            let from = follower.metadata().unwrap().len().saturating_sub(5000);
+            let mut bytes = [0; 10_000];
+            sendfile(&sink, &follower, Some(&mut from.clone()), bytes.len()).unwrap();
+            let length = follower.read_at(&mut bytes, from).unwrap();
+            assert!(bytes[..length].iter().all(|byte| *byte == b'x'));
         }
     });
 }
