@@ -47,6 +47,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | The question | The answer |
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
+| [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
+| [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 

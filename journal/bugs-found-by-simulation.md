@@ -147,17 +147,19 @@ link had broken, or the welcome that was on it, and a healthy mount was sealed. 
 
 **A visitor never finished a look** (1012266), because a steward with no store kept summoning it back.
 
+**A visitor waited 30 s for the only writer, which was wedged** (1150040, 5024348, 5081786, 5092809). A
+stuck steward stood aside only for mounts that could replace it. Now it also lets the head stand for visitors,
+who then read the lanes.
+
 **Not fixed.**
 
 - A mount behind a firewall that refuses, and already sealed, saw an idle steward's head stand for eight
   seconds because one reply was lost. It took over, took the refusal for death, and sealed that steward (1132287).
-- A visitor waits up to 30 s for a steward that still renews but is of no use to it: one whose lane alone is
-  held up (1112509), or the only writer when that is wedged (1150040).
+- A visitor waits up to 30 s for a steward that still renews, but whose lane alone is held up (1112509).
 - A mount that is starting backs off for up to 12 s, and so can finish 18 s after the store has recovered (1126947).
 - A collection fails when nine writes in ten are turned away for over half a minute (1145468).
 
-We did not excuse these in the judge, so a long run reports a few. The last, of 100,000 new seeds,
-reported three, all of them a visitor and a wedged writer.
+We did not excuse these in the judge, so a long run can report a few.
 
 ## Visitors
 

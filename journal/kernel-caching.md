@@ -61,7 +61,7 @@ which would otherwise lose their pages at every `exec`.
 
 We took it that direct I/O covers `sendfile`. It does not on Linux 6.18: that reads the pages, and stops
 at the kernel's size, with no request. It has a mapping's rules, and
-[semantics.md](../docs/semantics.md#what-the-kernel-does-without-asking) says so. The history checker then
+[semantics.md](../docs/semantics.md#what-the-kernel-does-without-asking) said so, until [a close came to wait for it](telling-the-kernel.md). The history checker then
 showed that we had made it worse: with the old machinery gone, a `sendfile` that raced a truncation sent
 128 KiB of zeros, four times in 20,000. A READ for a whole page past the end now fails.
 

@@ -1,0 +1,39 @@
+# Calls that the kernel answers alone
+
+**The problem.** `sendfile`, `splice` and mappings read the kernel's pages and stop at its size, with no
+request, even on a descriptor that is marked direct. The history checker's `races` had 316 stale answers in
+a run, all from a descriptor that had stayed open while another mount closed the file. Our first response was
+to write that down as a limit and have the checker call `fstat` first, which [was a mistake](changed-tests.md).
+
+Only the chosen design was built. The others fell to argument.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse the pages, so that callers fall back on `read` | At an old end of file the kernel returns 0 without asking for any. Mappings need them too. |
+| At a recall, drop the pages and raise the size, so that the kernel must ask | A size that is too large makes `lseek` wrong, and shows the zeros that fill the last page. A recall would again wait for the kernel, which used to get healthy mounts sealed. |
+| Refresh the kernel when the batch arrives, with nobody waiting | Right only while a refresh is quicker than a PUT. |
+| The steward tracks who has which file open | Exact, but a new table, to be rebuilt at every change of steward. |
+| Announce every commit, and wait | Every fsync would depend on every mount, and on a fast store on the 16 ms between rounds. |
+| **Announce a file once each time that its lease comes to the writer** | Chosen. |
+
+A close already waited for a round in which the others are shown its directory's new time. The round now
+names files too, and a mount that has one open to read brings its kernel up to date before it answers. To do
+that it must take a lease. So if the writer still has its own after the round, nobody has the file open, and
+whoever opens it later will take the lease too. That file is *private*, as is one that the mount made itself,
+and its commits wait for no round. Nothing is stored and the steward keeps no table.
+
+Two things were not in the plan. A mount whose programs only call `sendfile` looks idle, has no validity, and
+so was never waited for; now it gets two seconds, once. And OPEN does not refresh the size, so a commit between
+the lookup and the open left a descriptor stale for good; an open now catches up too.
+
+`races` passed, unchanged, with 347,000 operations.
+
+**What is left** cannot be closed from outside the kernel. A daemon that is stopped, or cut off for longer than
+its validity, tells its kernel nothing, and those calls go on being answered until it is back.
+
+## The time of a commit
+
+Privacy settled a second question. A commit used to carry the time of its last `write`. So another mount
+could build from the old bytes in between, and `make` would call the result up to date for ever. Dating every
+commit as it is made would break git, which records what `fstat` says before it closes a new file. Now a
+commit is dated as it is made unless the file is private, in which case nobody can have seen the old bytes.
