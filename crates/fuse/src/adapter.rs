@@ -50,8 +50,6 @@ pub(crate) struct Adapter {
     /// Requests that are waiting for a lock, which a signal may interrupt.
     lock_waits: Mutex<BTreeMap<u64, AbortHandle>>,
     is_stopping: AtomicBool,
-    /// Since Linux 6.6.
-    can_map_direct_handles: bool,
 }
 
 impl Adapter {
@@ -59,7 +57,6 @@ impl Adapter {
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
-        can_map_direct_handles: bool,
     ) -> Self {
         Self {
             filesystem,
@@ -73,7 +70,6 @@ impl Adapter {
             lock_owners: LockOwners::default(),
             lock_waits: Mutex::default(),
             is_stopping: AtomicBool::new(false),
-            can_map_direct_handles,
         }
     }
 

@@ -7,11 +7,20 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
+    fsopen,
+};
 use tokio::sync::oneshot::{self, Receiver};
+use tokio::time::sleep;
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A descriptor of the same connection that closes independently, which a `dup` does not.
 pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
@@ -23,21 +32,50 @@ pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
     }
 }
 
-/// Does `work` on a new thread for which `devices` are closed. It fails if `work` gives nothing.
-pub(crate) fn without<T: Send + 'static, const N: usize>(
+/// A thread's own copies of the descriptors. It must drop them before it may wait for a request.
+pub(crate) struct Copies<const N: usize>([RawFd; N]);
+
+/// Starts `work` on a new thread, as soon as the machine has one. The result fails if it gives nothing.
+pub(crate) async fn apart<T: Send + 'static, const N: usize>(
     devices: [RawFd; N],
     name: &str,
-    work: impl FnOnce() -> Option<T> + Send + 'static,
+    work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
 ) -> Receiver<T> {
     let (end, ended) = oneshot::channel();
-    let _ = thread::Builder::new().name(name.into()).spawn(move || {
-        for device in devices {
-            // SAFETY: this thread first gets a table of its own, and never uses these descriptors.
-            unsafe {
-                libc::syscall(libc::SYS_close_range, device, device, libc::CLOSE_RANGE_UNSHARE)
-            };
+    let job = Arc::new(Mutex::new(Some(move || {
+        // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
+        unsafe { close_apart(u32::MAX) };
+        work(Copies(devices)).map(|outcome| end.send(outcome));
+    })));
+    loop {
+        let job = job.clone();
+        let run = move || job.lock().take().map(|job| job());
+        match thread::Builder::new().name(name.into()).spawn(run) {
+            Ok(_) => return ended,
+            Err(_) => sleep(RETRY_INTERVAL).await,
         }
-        work().map(|outcome| end.send(outcome));
-    });
-    ended
+    }
+}
+
+impl<const N: usize> Copies<N> {
+    /// The root of a second mount of the connection, which nobody else can see. It needs root.
+    pub(crate) fn mount_again(&self) -> Option<OwnedFd> {
+        let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).ok()?;
+        fsconfig_set_string(&context, "fd", self.0[0].to_string()).ok()?;
+        fsconfig_create(&context).ok()?;
+        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty()).ok()
+    }
+}
+
+impl<const N: usize> Drop for Copies<N> {
+    fn drop(&mut self) {
+        // SAFETY: nothing else on this thread uses them.
+        self.0.into_iter().for_each(|device| unsafe { close_apart(device as u32) });
+    }
+}
+
+/// Closes a descriptor for this thread alone.
+unsafe fn close_apart(number: u32) {
+    // SAFETY: the caller's.
+    unsafe { libc::syscall(libc::SYS_close_range, number, number, libc::CLOSE_RANGE_UNSHARE) };
 }

@@ -6,9 +6,10 @@ pub(crate) mod table;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{io, thread};
 
-use fuser::{Config, InitFlags, MountOption, Session, SessionACL};
+use fuser::{Config, MountOption, Session, SessionACL};
 use tarn_fs::Filesystem;
 use tokio::sync::oneshot;
 
@@ -18,6 +19,7 @@ use crate::meter::Timings;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::requests::{Dispatcher, Requests};
+use crate::threads::Thread;
 
 /// Threads that read requests, and answer those that need no waiting.
 /// One of them serves a lone caller, while the other stands by: see `requests/lingering.rs`.
@@ -40,7 +42,6 @@ pub struct Mount {
     entry: MountEntry,
     dispatcher: Arc<OnceLock<&'static Dispatcher>>,
     notifier: Arc<Notifier>,
-    can_map_direct_handles: bool,
 }
 
 /// A mount that is answering requests.
@@ -69,9 +70,7 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let dispatcher = Arc::default();
-        let offered = Arc::new(OnceLock::new());
-        let requests =
-            Requests { dispatcher: Arc::clone(&dispatcher), offered: Arc::clone(&offered) };
+        let requests = Requests { dispatcher: Arc::clone(&dispatcher) };
         let session = Session::new(requests, directory, &config)?;
         let entry = MountEntry::at(directory)?
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
@@ -79,12 +78,7 @@ impl Mount {
             tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
         }
         let notifier = Arc::new(Notifier::new(session.as_fd())?);
-        let can_map_direct_handles =
-            offered.get().is_some_and(|flags| flags.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
-        if !can_map_direct_handles {
-            tracing::warn!("before Linux 6.6, a read that races another mount can return zeros");
-        }
-        Ok(Self { session, entry, dispatcher, notifier, can_map_direct_handles })
+        Ok(Self { session, entry, dispatcher, notifier })
     }
 
     /// How the kernel lists this mount.
@@ -96,14 +90,22 @@ impl Mount {
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
         let devices = [self.session.as_fd(), self.notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = OwnCalls::new(self.entry.clone(), devices);
-        let adapter =
-            Adapter::new(filesystem, self.notifier.clone(), own_calls, self.can_map_direct_handles);
+        let adapter = Adapter::new(filesystem, self.notifier.clone(), own_calls);
         // A process serves one mount until it exits, so requests may borrow all this for good.
         let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, self.notifier.clone())));
         self.dispatcher.get_or_init(|| dispatcher);
         tokio::spawn(dispatcher.adapter.keep_watch());
-        let (end, ended) = oneshot::channel();
-        thread::Builder::new().name("fuse".into()).spawn(|| end.send(self.session.run()))?;
+        let (end, mut ended) = oneshot::channel();
+        let session = thread::Builder::new().name("fuse".into());
+        let session = session.spawn(|| end.send(self.session.run())).map_err(no_thread)?;
+        // If it cannot start all its threads it unmounts, and by then must not have been called ready.
+        while !Thread::exists_here(&format!("fuser-{}", DISPATCH_THREADS - 1)) {
+            if session.is_finished() {
+                ended.try_recv().map_err(io::Error::other)?.map_err(no_thread)?;
+                break;
+            }
+            thread::sleep(Duration::from_micros(100));
+        }
         Ok(Serving { entry: self.entry, dispatcher, notifier: self.notifier, ended })
     }
 }
@@ -132,6 +134,10 @@ impl Serving {
         }
         self.dispatcher.adapter.stop_writes().await;
     }
+}
+
+fn no_thread(error: io::Error) -> io::Error {
+    io::Error::other(format!("cannot start a thread: {error}"))
 }
 
 fn detach(entry: &MountEntry, notifier: &Notifier) -> io::Result<()> {

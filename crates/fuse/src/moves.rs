@@ -85,14 +85,12 @@ impl Moves {
         self.known.lock().directories.get(place).copied()
     }
 
-    /// The names by which the kernel would reach `directory` from the root.
-    pub(crate) fn path_to(&self, directory: Ino) -> Option<Vec<Vec<u8>>> {
+    /// Where the kernel has `directory`, its parent and so on, as far as that is known.
+    pub(crate) fn places_of(&self, directory: Ino) -> Vec<Place> {
         let known = self.known.lock();
         let places = successors(known.places.get(&directory), |it| known.places.get(&it.directory));
         // Places that are out of date can make a loop.
-        let places: Vec<_> = places.take(known.places.len()).collect();
-        let names = places.iter().rev().map(|place| place.name.clone());
-        (places.last()?.directory == Ino::ROOT).then(|| names.collect())
+        places.take(known.places.len()).cloned().collect()
     }
 
     pub(crate) fn forget(&self, ino: Ino) {

@@ -98,16 +98,13 @@ impl Notifier {
     }
 
     async fn send_apart(self: &Arc<Self>, code: i32, body: Vec<u8>) {
-        let send = |this: Arc<Self>, body: Vec<u8>| {
-            device::without([self.session], "notification", move || {
-                this.send(code, &body);
-                Some(())
-            })
-        };
-        // There may be no thread to spare, and what the kernel has must go all the same.
-        while send(self.clone(), body.clone()).await.is_err() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        let this = self.clone();
+        let sent = device::apart([self.session], "notification", move |copies| {
+            drop(copies);
+            this.send(code, &body);
+            Some(())
+        });
+        sent.await.await.expect("it gives something");
     }
 
     fn send(&self, code: i32, body: &[u8]) {

@@ -1,29 +1,27 @@
 //! Calls that the daemon makes on its own mount, for what no notification can do: take the
 //! kernel's lock on a file, and make it take new attributes and see that it has.
 //!
-//! They reach a file through a name in the root that is too long for any real file. A directory can
-//! have only one name, so it is opened by its number, or without that privilege by its path. Their
-//! requests come back to us like anybody's, and are known by the thread that made them.
+//! Their requests come back to us like anybody's, and are known by the thread that made them.
+//!
+//! They start from the mount point. If the mount is no longer there, root mounts it again for
+//! itself. Any other daemon starts from where its caller could have.
+
+mod target;
 
 use std::collections::HashMap;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::sync::OnceLock;
 
 use parking_lot::Mutex;
-use rustix::fs::{
-    AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, chownat, open, openat, openat2, statx,
-};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tarn_format::Ino;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
+pub(crate) use self::target::{NAME_BYTES, Target};
 use crate::threads::Thread;
 use crate::{MountEntry, device};
 
-pub(crate) const NAME_BYTES: usize = 256;
-/// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
-const FILEID_INO64_GEN: u32 = 0x81;
-const PLACE_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 pub(crate) struct OwnCalls {
@@ -41,14 +39,6 @@ struct Call {
     locked: Option<Sender<Unlock>>,
 }
 
-/// What a call is made on.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Target {
-    File(Ino),
-    /// With the names that lead to it from the root, if they are known.
-    Directory(Ino, Option<Vec<Vec<u8>>>),
-}
-
 /// Dropping it lets the request that holds the lock be answered.
 type Unlock = Sender<()>;
 
@@ -63,34 +53,38 @@ impl OwnCalls {
         Self { mount, devices, held_root: OnceLock::new(), running: Mutex::default() }
     }
 
-    /// Keeps the calls working after the mount has been detached. Otherwise they give `None`.
+    /// Keeps the calls working after the mount has been detached, whoever its callers are.
     pub(crate) fn hold_on(&self) {
         self.open_root().map(|root| self.held_root.set(root));
     }
 
-    /// If the mount is out of the tree, it reaches the file through a descriptor of its `writer`.
+    /// Like the others, this gives nothing if there is no way to the inode.
     pub(crate) async fn lock(&'static self, ino: Ino, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target::File(ino), Some((locked, writer)), touch);
+        let call = self.start(Target::File(ino), Some(writer), Some(locked), touch).await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
     /// Has the kernel send a SETATTR, whose reply it never discards. That needs the inode's lock.
-    pub(crate) async fn impose_attributes(&'static self, target: Target) {
-        let _ = self.start(target, None, touch).await;
+    pub(crate) async fn impose_attributes(&'static self, target: Target, caller: Option<Thread>) {
+        let _ = self.start(target, caller, None, touch).await.await;
     }
 
     /// Has the kernel ask for the attributes, and returns whether it then has them. Either way, no
     /// LOOKUP or GETATTR from before can change them any more.
-    pub(crate) async fn refresh_attributes(&'static self, target: Target) -> Option<bool> {
-        let call = self.start(target, None, |inode| {
+    pub(crate) async fn refresh_attributes(
+        &'static self,
+        target: Target,
+        caller: Option<Thread>,
+    ) -> Option<bool> {
+        let call = self.start(target, caller, None, |inode| {
             let look = |how| {
                 let seen = statx(inode, "", ITSELF | how, StatxFlags::BASIC_STATS).ok()?;
                 Some((seen.stx_mode, seen.stx_uid, seen.stx_gid, seen.stx_size))
             };
             Some(look(AtFlags::STATX_FORCE_SYNC)? == look(AtFlags::STATX_DONT_SYNC)?)
         });
-        call.await.ok()
+        call.await.await.ok()
     }
 
     /// The inode that `thread` is making a call on, if it is ours.
@@ -107,81 +101,49 @@ impl OwnCalls {
         true
     }
 
-    /// Has a new thread `make` a call on `target`.
-    fn start<T: Send + 'static>(
+    /// Has a new thread `make` a call on `target`, which `caller` is using.
+    async fn start<T: Send + 'static>(
         &'static self,
         target: Target,
-        locking: Option<(Sender<Unlock>, Thread)>,
+        caller: Option<Thread>,
+        locked: Option<Sender<Unlock>>,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
-        device::without(self.devices, "own-call", move || {
-            let (locked, writer) = locking.unzip();
-            let call = Call { ino: target.ino(), locked };
-            self.running.lock().insert(Thread::current(), call);
-            let inode = match self.held_root.get() {
-                Some(root) => target.open(root.as_fd()),
-                None => self.open_root().and_then(|root| target.open(root.as_fd())),
-            };
-            let inode = inode.or_else(|| {
-                writer?.descriptors().find_map(|path| self.open_as(&path, target.ino()))
-            });
+        let work = move |copies: device::Copies<2>| {
+            self.running.lock().insert(Thread::current(), Call { ino: target.ino(), locked });
+            let root = self.held_root.get().and_then(|root| root.try_clone().ok());
+            let root = root.or_else(|| self.open_root()).or_else(|| copies.mount_again());
+            drop(copies);
+            let inode = root.and_then(|root| target.open_from(root));
+            let inode = inode.or_else(|| self.follow(caller, &target));
             let outcome = inode.and_then(|inode| make(inode.as_fd()));
             self.running.lock().remove(&Thread::current());
             outcome
-        })
+        };
+        device::apart(self.devices, "own-call", work).await
+    }
+
+    /// Tries every place where a call of `caller`'s could begin, or else of anybody's.
+    fn follow(&self, caller: Option<Thread>, target: &Target) -> Option<OwnedFd> {
+        let mounts = [caller.unwrap_or_else(Thread::current)].into_iter();
+        let mounts = mounts.flat_map(|thread| thread.mount_points(&self.mount));
+        let users = caller.map_or_else(Thread::leaders, |caller| vec![caller]);
+        let mut starts = users.into_iter().flat_map(Thread::open_places).chain(mounts);
+        starts.find_map(|path| target.open_from(self.open_ours(&path)?.0))
     }
 
     fn open_root(&self) -> Option<OwnedFd> {
-        self.open_as(&self.mount.directory, Ino::ROOT)
+        let (opened, ino) = self.open_ours(&self.mount.directory)?;
+        (ino == Ino::ROOT).then_some(opened)
     }
 
-    /// Opens `path` if that is `ino` of this mount, and asks no filesystem about it.
-    fn open_as(&self, path: &Path, ino: Ino) -> Option<OwnedFd> {
+    /// Opens `path` if that is in this mount, and asks no filesystem about it.
+    fn open_ours(&self, path: &Path) -> Option<(OwnedFd, Ino)> {
         let opened = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
         let found = statx(&opened, "", flags, StatxFlags::empty()).ok()?;
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
-        (device == self.mount.device && found.stx_ino == ino.0).then_some(opened)
-    }
-}
-
-impl Target {
-    fn ino(&self) -> Ino {
-        let (Self::File(ino) | Self::Directory(ino, _)) = self;
-        *ino
-    }
-
-    fn open(&self, root: BorrowedFd<'_>) -> Option<OwnedFd> {
-        match self {
-            Self::File(Ino(number)) => {
-                openat(root, format!("{number:0NAME_BYTES$}"), PLACE_ONLY, Mode::empty()).ok()
-            }
-            Self::Directory(Ino::ROOT, _) => root.try_clone_to_owned().ok(),
-            Self::Directory(ino, path) => open_by_number(root, *ino).or_else(|| {
-                let start = root.try_clone_to_owned().ok()?;
-                let end =
-                    path.as_ref()?.iter().try_fold(start, |at, name| step(at.as_fd(), name))?;
-                let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
-                (statx(&end, "", flags, StatxFlags::empty()).ok()?.stx_ino == ino.0).then_some(end)
-            }),
-        }
-    }
-}
-
-fn step(directory: BorrowedFd<'_>, name: &[u8]) -> Option<OwnedFd> {
-    openat2(directory, name, PLACE_ONLY, Mode::empty(), ResolveFlags::NO_XDEV).ok()
-}
-
-/// It needs `CAP_DAC_READ_SEARCH`.
-fn open_by_number(root: BorrowedFd<'_>, Ino(number): Ino) -> Option<OwnedFd> {
-    let root = openat(root, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
-    let flags = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC).bits();
-    // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
-    unsafe {
-        let opened =
-            libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), &raw const handle, flags);
-        (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
+        (device == self.mount.device).then_some((opened, Ino(found.stx_ino)))
     }
 }
 

@@ -27,8 +27,6 @@ use crate::meter::Operation;
 pub(crate) struct Requests {
     /// It must be there by the time the session runs.
     pub(crate) dispatcher: Arc<OnceLock<&'static Dispatcher>>,
-    /// What the kernel can do, once it has said so.
-    pub(crate) offered: Arc<OnceLock<InitFlags>>,
 }
 
 impl Requests {
@@ -45,7 +43,6 @@ impl Requests {
 #[rustfmt::skip]
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        self.offered.get_or_init(|| config.capabilities());
         capabilities::negotiate(config)
     }
 

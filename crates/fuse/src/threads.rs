@@ -1,5 +1,6 @@
 //! What `/proc` shows of the threads that make requests.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -10,10 +11,10 @@ use rustix::process::{Pid, test_kill_process};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::MountEntry;
+
 /// A look at a system call blocks while its process is in `exec`, which may be waiting for us.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
-/// Dealing with an answer costs a thread some microseconds.
-const PROCESSOR_TIME_ENOUGH: Duration = Duration::from_millis(10);
 
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
@@ -30,17 +31,22 @@ pub(crate) struct SystemCall {
     third_argument: usize,
 }
 
-/// Successive looks at a thread that has been answered.
-#[derive(Clone, Copy)]
-pub(crate) struct Vigil {
-    thread: Thread,
-    /// What it had used at the first look.
-    processor_time: Option<Duration>,
-}
-
 impl Thread {
     pub(crate) fn current() -> Self {
         Self(rustix::thread::gettid().as_raw_pid() as u32)
+    }
+
+    /// The first thread of every process.
+    pub(crate) fn leaders() -> Vec<Self> {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Self).collect()
+    }
+
+    /// Whether this process has a thread of that name.
+    pub(crate) fn exists_here(name: &str) -> bool {
+        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        let mut names = threads.filter_map(|it| fs::read_to_string(it.path().join("comm")).ok());
+        names.any(|found| found.trim_end() == name)
     }
 
     /// All callers outside our pid namespace have the id 0, so it could be anybody.
@@ -57,13 +63,28 @@ impl Thread {
         Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
     }
 
-    /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
-    pub(crate) fn state(self) -> Option<char> {
-        field(&self.read("status")?, "State:")?.chars().next()
+    /// Whether it has surely dealt with an answer that was sent before this look. On the way it may
+    /// wait for memory, but never sleeps lightly. Of one that keeps running, nothing can be told.
+    pub(crate) fn has_run(self) -> bool {
+        // As it wakes, it passes through the state of a light sleep. It has no channel to wait on then.
+        let has_blocked = self.read("wchan").is_some_and(|channel| channel != "0");
+        match self.state() {
+            Some('R' | 'D') => false,
+            Some('S') => has_blocked,
+            Some(_) => true,
+            None => self.is_gone(),
+        }
     }
 
-    fn processor_time(self) -> Option<Duration> {
+    /// How much processor time it has had, if it wants more.
+    pub(crate) fn time_if_runnable(self) -> Option<Duration> {
+        self.state().filter(|state| *state == 'R')?;
         self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    }
+
+    /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
+    fn state(self) -> Option<char> {
+        field(&self.read("status")?, "State:")?.chars().next()
     }
 
     /// The system call that it waits in.
@@ -97,10 +118,20 @@ impl Thread {
         }
     }
 
-    /// A link to each file that it has open.
-    pub(crate) fn descriptors(self) -> impl Iterator<Item = PathBuf> {
+    /// A link to its working directory, its root and each file that it has open.
+    pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
+        let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
         let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
-        entries.into_iter().flatten().flatten().map(|entry| entry.path())
+        let files = entries.into_iter().flatten().flatten().map(|entry| entry.path());
+        directories.map(PathBuf::from).chain(files)
+    }
+
+    /// A path to wherever it sees `mount`, which may be in another namespace.
+    pub(crate) fn mount_points(self, mount: &MountEntry) -> Vec<PathBuf> {
+        let table = self.path_of("mountinfo").and_then(|path| fs::read(path).ok());
+        let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
+        let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
+        mount.directories_in(&table).into_iter().map(below_root).collect()
     }
 
     fn read(self, name: &str) -> Option<String> {
@@ -113,21 +144,35 @@ impl Thread {
     }
 }
 
-impl Vigil {
-    pub(crate) fn over(thread: Thread) -> Self {
-        Self { thread, processor_time: None }
-    }
-
-    /// Whether it has dealt with the answer. On the way it may wait for memory, but never sleeps lightly.
-    pub(crate) fn has_run(&mut self) -> bool {
-        let Some(state) = self.thread.state() else { return self.thread.is_gone() };
-        !['R', 'D'].contains(&state)
-            || self.thread.processor_time().is_some_and(|used| {
-                used >= *self.processor_time.get_or_insert(used) + PROCESSOR_TIME_ENOUGH
-            })
-    }
-}
-
 fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn no_amount_of_running_is_proof_but_a_sleep_is() {
+        let (may_sleep, (tell, told), (_wake, woken)) =
+            (&AtomicBool::new(false), mpsc::channel(), mpsc::channel::<()>());
+        thread::scope(move |scope| {
+            scope.spawn(move || {
+                tell.send(Thread::current()).unwrap();
+                while !may_sleep.load(Ordering::Relaxed) {}
+                let _ = woken.recv();
+            });
+            let (caller, _wake, mut has_run) = (told.recv().unwrap(), _wake, false);
+            while caller.time_if_runnable() < Some(Duration::from_millis(50)) {
+                has_run |= caller.has_run();
+            }
+            may_sleep.store(true, Ordering::Relaxed);
+            assert!(!has_run);
+            while !caller.has_run() {}
+        });
+    }
 }

@@ -44,6 +44,13 @@ pub(crate) fn start(log_file: Option<&Path>) -> Result<(), Failure> {
     })
 }
 
+/// Tells of a failure from before any command has begun.
+pub(crate) fn report_unstarted(failure: &Failure) {
+    let is_daemon = env::args_os().any(|argument| argument == *format!("--{FLAG}"));
+    Parent::new(is_daemon).report_failure(failure);
+    eprintln!("{failure}");
+}
+
 /// The command that started this process, if it is waiting for a report.
 pub(crate) struct Parent {
     is_waiting: bool,

@@ -79,7 +79,8 @@ pub(crate) fn is_dead(entry: &MountEntry) -> bool {
     }
     let (answer, answered) = mpsc::channel();
     let directory = entry.directory.clone();
-    let asking = thread::spawn(move || answer.send(rustix::fs::statfs(directory).err()));
+    let ask = move || answer.send(rustix::fs::statfs(directory).err());
+    let Ok(asking) = thread::Builder::new().spawn(ask) else { return false };
     answered.recv_timeout(PATIENCE).is_ok_and(|error| {
         asking.join().is_ok() && matches!(error, Some(Errno::NOTCONN | Errno::CONNABORTED))
     })

@@ -10,7 +10,7 @@ use std::{io, ptr, slice, thread};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::mount::{UnmountFlags, unmount};
-use tarn_testbed::{Mount, Signal, Testbed, in_container, run_script, wait_until};
+use tarn_testbed::{Mount, Signal, Testbed, in_container, run_script, unprivileged, wait_until};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -98,9 +98,12 @@ fn a_synchronous_call_is_committed_in_one_piece() {
 fn a_call_that_stalls_half_way() {
     const BYTES: usize = 20_000;
     let testbed = Testbed::with_volume(TARN);
-    let [elsewhere, slow, plain, detached] = testbed.mounts();
-    let contained = testbed.mount_with(in_container);
-    for (name, here) in [("plain", plain), ("contained", contained), ("detached", detached)] {
+    let [elsewhere, slow, plain] = testbed.mounts();
+    let [contained, both] = testbed.mounts_in_containers();
+    let detached = testbed.mount_with(unprivileged);
+    for (name, here) in
+        [("plain", plain), ("contained", contained), ("detached", detached), ("both", both)]
+    {
         let source = format!("{name}-source");
         fs::write(elsewhere.join(&source), [7; BYTES]).unwrap();
         let source = File::open(slow.join(source)).unwrap();
@@ -112,7 +115,7 @@ fn a_call_that_stalls_half_way() {
         };
         assert_eq!(buffer[0], 7);
         let file = File::create(here.join(name)).unwrap();
-        if name == "detached" {
+        if ["detached", "both"].contains(&name) {
             unmount(here.path(), UnmountFlags::DETACH).unwrap();
         }
         slow.signal(Signal::STOP);
@@ -169,7 +172,8 @@ fn a_writer_that_has_moved_on() {
 #[test]
 fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
     let testbed = Testbed::with_volume(TARN);
-    let (here, elsewhere) = (testbed.mount_with(in_container), testbed.mount());
+    let (here, elsewhere) =
+        (testbed.mount_with(|it| in_container(unprivileged(it))), testbed.mount());
     let file = File::create(here.join("file")).unwrap();
     unmount(here.path(), UnmountFlags::DETACH).unwrap();
     let (mut ends, mut committed) = (vec![0], Vec::new());

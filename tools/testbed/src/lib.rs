@@ -1,6 +1,7 @@
 //! A store and mounts of one volume, each its own process, for tests. Everything here panics on
 //! failure, and cleans up when dropped.
 
+mod handicaps;
 mod mount;
 mod seaweedfs;
 mod shell;
@@ -13,7 +14,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{array, env, thread};
 
-pub use mount::{Mount, Placement, in_container};
+pub use handicaps::{in_container, unprivileged, without_handles};
+pub use mount::{Mount, Placement};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 pub use shell::{Job, fingerprint, run_script};

@@ -1,14 +1,12 @@
 //! One mount, and its daemon.
 
 use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, thread};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 
 use crate::{Job, Testbed, VOLUME, run_script, succeed};
@@ -133,13 +131,6 @@ impl Drop for Mount<'_> {
             eprintln!("The log of {}:\n{}", self.path.display(), self.log());
         }
     }
-}
-
-/// Has `tarn mount` start its daemon in a pid namespace of its own, as a container would. The
-/// kernel then gives it 0 as the id of every caller.
-pub fn in_container(mount: &mut Command) -> &mut Command {
-    // SAFETY: it makes one system call, which leaves the file table alone.
-    unsafe { mount.pre_exec(|| Ok(unshare_unsafe(UnshareFlags::NEWPID)?)) }
 }
 
 /// Our id for a daemon that knows itself as process 1.

@@ -31,7 +31,7 @@ impl Adapter {
         self.nodes.copy(ino, |copy| copy.note_request(thread));
         self.sightings.note_stat(thread, ino).await;
         self.moves.give_way_in(ino).await;
-        self.catch_up(ino).await
+        self.catch_up(ino, Some(thread)).await
     }
 
     pub(crate) async fn set_attributes(

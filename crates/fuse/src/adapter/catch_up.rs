@@ -5,6 +5,7 @@
 //! until a call of our own has *seen* the kernel take them. No wait here ends because time is up,
 //! except in an error.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::Adapter;
 use crate::nodes::Decree;
 use crate::own_calls::Target;
-use crate::threads::Vigil;
+use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// Looks, and not time, so that a pause of the daemon does not count.
@@ -24,7 +25,7 @@ const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
 
 impl Adapter {
     /// An inode's attributes. From now on the kernel goes by no older ones, and shows no older page.
-    pub(super) async fn catch_up(&'static self, ino: Ino) -> Result<Stat> {
+    pub(super) async fn catch_up(&'static self, ino: Ino, caller: Option<Thread>) -> Result<Stat> {
         // Otherwise one of these could be older than our answer, and yet be numbered after it.
         for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
             while !decree.is_sent() {
@@ -40,7 +41,7 @@ impl Adapter {
             // This is rare, and would make every request's future several times as large.
             Box::pin(async {
                 tokio::select! {
-                    outcome = self.bring(ino, change) => outcome,
+                    outcome = self.bring(ino, change, caller) => outcome,
                     () = self.deadlock(ino) => Err(Errno(libc::ESTALE)),
                 }
             })
@@ -57,14 +58,14 @@ impl Adapter {
     }
 
     /// Returns once the kernel's copy has `change` for good.
-    async fn bring(&'static self, ino: Ino, change: u64) -> Result<()> {
+    async fn bring(&'static self, ino: Ino, change: u64, caller: Option<Thread>) -> Result<()> {
         let turn = self.nodes.copy(ino, |copy| copy.turn());
         let _turn = turn.lock().await;
         let mut imposing =
-            pin!(async { self.own_calls.impose_attributes(self.target(ino)).await }.fuse());
+            pin!(async { self.own_calls.impose_attributes(self.target(ino), caller).await }.fuse());
         loop {
             for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
-                if decree.is_sent() && Vigil::over(decree.thread).has_run() {
+                if decree.is_sent() && decree.thread.has_run() {
                     self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
                 }
             }
@@ -73,12 +74,12 @@ impl Adapter {
             }
             let latest = self.nodes.copy(ino, |copy| copy.changes());
             if let Some(decree) = self.nodes.copy(ino, |copy| copy.decree_before(latest)) {
-                self.outlast(&decree, ino).await;
-                self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
+                // It goes on if we give up, since that may be what frees the lock.
+                let _ = tokio::spawn(self.outlast(decree, ino, caller)).await;
                 continue;
             }
             let target = self.target(ino);
-            match self.own_calls.refresh_attributes(target.clone()).await {
+            match self.own_calls.refresh_attributes(target.clone(), caller).await {
                 Some(true) => {}
                 // While the file is being written, the kernel discards everything but a decree.
                 Some(false) => {
@@ -88,7 +89,8 @@ impl Adapter {
                 None if target != self.target(ino) => continue,
                 None => {
                     self.filesystem.stat(ino).await?;
-                    tracing::debug!("cannot check that the kernel has inode {ino} as it is now");
+                    tracing::warn!("a call fails, since there is no way to refresh inode {ino}");
+                    return Err(Errno(libc::ESTALE));
                 }
             }
             self.nodes.copy(ino, |copy| copy.note_taken(latest));
@@ -97,23 +99,30 @@ impl Adapter {
 
     fn target(&self, ino: Ino) -> Target {
         match self.nodes.is_directory(ino) {
-            true => Target::Directory(ino, self.moves.path_to(ino)),
+            true => Target::Directory(ino, self.moves.places_of(ino)),
             false => Target::File(ino),
         }
     }
 
-    /// Returns once `decree`'s caller has been seen to run, or its lock has changed hands.
-    async fn outlast(&'static self, decree: &Decree, ino: Ino) {
+    /// Notes when `decree`'s caller has been seen to run, or its lock has changed hands.
+    async fn outlast(&'static self, decree: Decree, ino: Ino, caller: Option<Thread>) {
+        let note_taken = || self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
         let has_run = async {
-            let mut vigil = Vigil::over(decree.thread);
-            while !(decree.is_sent() && vigil.has_run()) {
-                sleep(LOOK_INTERVAL).await;
+            while self.nodes.copy(ino, |copy| copy.awaits(&decree)) {
+                match decree.is_sent() && decree.thread.has_run() {
+                    true => note_taken(),
+                    false => sleep(LOOK_INTERVAL).await,
+                }
             }
         };
         let has_let_go = async {
-            match decree.lock == ino {
-                true => self.own_calls.impose_attributes(self.target(ino)).await,
-                false => self.notifier.outlast_holders(decree.lock).await,
+            if decree.lock == ino {
+                // If it gets through, its request is noted like anybody's who has that lock.
+                self.own_calls.impose_attributes(self.target(ino), caller).await;
+                sleep(LOOK_INTERVAL).await;
+            } else {
+                self.notifier.outlast_holders(decree.lock).await;
+                note_taken();
             }
         };
         tokio::select! { () = has_run => {}, () = has_let_go => {} }
@@ -122,13 +131,17 @@ impl Adapter {
     /// Returns if nothing explains a long wait. Our calls can need a lock that the very caller who
     /// waits for them holds, and ESTALE makes that caller let go and start again.
     async fn deadlock(&self, ino: Ino) {
-        let mut looks = 0;
+        let (mut looks, mut first_seen) = (0, HashMap::new());
         while looks < LOOKS_BEFORE_DEADLOCK {
             sleep(LOOK_INTERVAL).await;
             let decrees = self.nodes.copy(ino, |copy| copy.decrees());
             let mut locks = decrees.iter().map(|decree| decree.lock).chain([ino, Ino::ROOT]);
+            let mut is_starved = |thread: Thread| {
+                let used = thread.time_if_runnable();
+                used.is_some_and(|used| used == *first_seen.entry(thread).or_insert(used))
+            };
             let is_explained = locks.any(|lock| self.notifier.is_held(lock))
-                || decrees.iter().any(|decree| decree.thread.state() == Some('R'));
+                || decrees.iter().any(|decree| is_starved(decree.thread));
             looks += usize::from(!is_explained);
         }
         tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");

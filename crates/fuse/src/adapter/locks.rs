@@ -45,7 +45,7 @@ impl Adapter {
             },
         }
         // The new holder must see what the last one wrote, even through a mapping.
-        self.catch_up(file.ino).await.map(drop)
+        self.catch_up(file.ino, Some(thread)).await.map(drop)
     }
 
     pub(crate) fn interrupt(&self, id: u64) {

@@ -56,7 +56,7 @@ impl Adapter {
         // The file may have changed since the lookup, and no alert was heeded before it was open.
         if open.reads()
             && !open.truncates()
-            && let Err(error) = self.catch_up(ino).await
+            && let Err(error) = self.catch_up(ino, Some(open.thread)).await
         {
             self.release(opened.handle).await;
             return Err(error);
@@ -138,7 +138,7 @@ impl Adapter {
         open: Open,
         lock: impl FnOnce(Thread) -> F,
     ) -> Result<Opened> {
-        let is_direct = open.appends() || open.can_call_read() && self.can_map_direct_handles;
+        let is_direct = open.appends() || open.can_call_read();
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         // First, so that an alert is heeded if its commit is not in `stat`.
         let (write_calls, bypass) = self.nodes.open(ino, access);

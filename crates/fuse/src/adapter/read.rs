@@ -76,7 +76,7 @@ impl Adapter {
     /// After an error it asks for them one by one, and then gives a mapping SIGBUS.
     async fn refuse_pages_past_the_end(&'static self, ino: Ino) -> Errno {
         // That call ends only after our reply, since a smaller size makes it wait for these pages.
-        let refresh = self.own_calls.refresh_attributes(Target::File(ino));
+        let refresh = self.own_calls.refresh_attributes(Target::File(ino), None);
         let _ = timeout(REFRESH_PATIENCE, refresh).await;
         // A `sendfile` that is tried again finds the new end.
         Errno(libc::EINTR)

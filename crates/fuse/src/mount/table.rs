@@ -75,10 +75,14 @@ impl MountEntry {
         }
     }
 
+    /// Every directory on which `table` has this mount, or a part of it.
+    pub(crate) fn directories_in(&self, table: &[u8]) -> Vec<OsString> {
+        let ours = rows(table).filter(|fields| fields.get(2) == Some(&self.device.as_bytes()));
+        ours.filter_map(|fields| Some(unescape(fields.get(4)?))).collect()
+    }
+
     fn find(table: &[u8], directory: &Path) -> Option<Self> {
-        let fields = table
-            .rsplit(|byte| *byte == b'\n')
-            .map(|line| line.split(|byte| *byte == b' ').collect::<Vec<_>>())
+        let fields = rows(table)
             .find(|fields| fields.get(4).is_some_and(|path| unescape(path) == directory))?;
         let [_, _, device, .., kind, source, options] = fields[..] else { return None };
         if kind.strip_prefix(b"fuse.") != Some(SUBTYPE.as_bytes()) {
@@ -92,6 +96,11 @@ impl MountEntry {
             owner: options.find_map(|option| option.strip_prefix("user_id="))?.parse().ok()?,
         })
     }
+}
+
+/// The fields of each mount, the latest first.
+fn rows(table: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
+    table.rsplit(|byte| *byte == b'\n').map(|line| line.split(|byte| *byte == b' ').collect())
 }
 
 /// It asks for no attribute, so no daemon is consulted.

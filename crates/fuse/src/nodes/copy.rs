@@ -120,6 +120,10 @@ impl KernelCopy {
         self.conclude(|it| it.unsent.ptr_eq(&decree.unsent));
     }
 
+    pub(crate) fn awaits(&self, decree: &Decree) -> bool {
+        self.decrees.iter().any(|it| it.unsent.ptr_eq(&decree.unsent))
+    }
+
     /// Notes that the copy was seen to have a reply from after `change`, with no older decree left.
     pub(crate) fn note_taken(&mut self, change: u64) {
         self.taken = self.taken.max(change);

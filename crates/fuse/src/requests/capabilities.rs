@@ -22,6 +22,10 @@ pub(super) fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     config
         .add_capabilities(REQUIRED | WANTED & config.capabilities())
         .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
+    if !config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP) {
+        // Reading through the pages would allow them, but could return zeros that nobody wrote.
+        tracing::warn!("before Linux 6.6, shared mappings of files fail with ENODEV");
+    }
     // It would send the pieces of one `O_DIRECT` write side by side, and after it has returned.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     config.set_max_write(PIECE_BYTES_MAX).expect("within fuser's limits");

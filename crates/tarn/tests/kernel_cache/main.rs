@@ -1,13 +1,16 @@
 //! The kernel never answers with something that another mount has changed.
 
 mod late_replies;
+mod old_kernels;
 mod pages;
 mod pauses;
 mod starvation;
+mod thread_shortage;
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
@@ -70,10 +73,18 @@ fn mount_with_shim<'a>(
     name: &str,
     configure: impl Fn(&mut Command) -> &mut Command,
 ) -> Mount<'a> {
-    let source = format!("{}/tests/kernel_cache/{name}", env!("CARGO_MANIFEST_DIR"));
-    let shim = testbed.scratch().join("shim.so");
-    succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&shim));
+    let shim = build_shim(testbed, name);
     testbed.mount_with(|mount| configure(mount.env("LD_PRELOAD", &shim)))
+}
+
+fn build_shim(testbed: &Testbed, name: &str) -> PathBuf {
+    let source = format!("{}/tests/kernel_cache/{name}", env!("CARGO_MANIFEST_DIR"));
+    let shim = testbed.scratch().join(name).with_extension("so");
+    // Writing it again would harm a daemon that has it mapped.
+    if !shim.exists() {
+        succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&shim));
+    }
+    shim
 }
 
 fn set_mode(mount: &Mount, name: &str, mode: u32) {

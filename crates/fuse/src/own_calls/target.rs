@@ -1,0 +1,79 @@
+//! Getting a descriptor of an inode, from any other descriptor in the mount.
+//!
+//! A file is reached through a name that is too long for any real one. A directory can have only one
+//! name, so it is opened by its number, or without that privilege by the path that the kernel has.
+
+use std::iter::successors;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, openat, openat2, statx};
+use tarn_format::Ino;
+
+use crate::place::Place;
+
+pub(crate) const NAME_BYTES: usize = 256;
+/// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
+const FILEID_INO64_GEN: u32 = 0x81;
+const PLACE_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+
+/// What a call is made on.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Target {
+    File(Ino),
+    /// With its place, its parent's and so on, as far as they are known.
+    Directory(Ino, Vec<Place>),
+}
+
+impl Target {
+    pub(super) fn ino(&self) -> Ino {
+        let (Self::File(ino) | Self::Directory(ino, _)) = self;
+        *ino
+    }
+
+    /// `start` must be in our mount.
+    pub(super) fn open_from(&self, start: OwnedFd) -> Option<OwnedFd> {
+        match self {
+            _ if ino_of(&start) == Some(self.ino()) => Some(start),
+            Self::File(Ino(number)) => {
+                openat(start, format!("{number:0NAME_BYTES$}"), PLACE_ONLY, Mode::empty()).ok()
+            }
+            Self::Directory(ino, places) => {
+                open_by_number(start.as_fd(), *ino).or_else(|| walk(start, *ino, places))
+            }
+        }
+    }
+}
+
+/// Goes up until the way down is known.
+fn walk(start: OwnedFd, goal: Ino, places: &[Place]) -> Option<OwnedFd> {
+    let parent = |at: &OwnedFd| step(at, b"..").filter(|parent| ino_of(parent) != ino_of(at));
+    let (fork, depth) = successors(Some(start), parent).find_map(|at| {
+        let ino = ino_of(&at)?;
+        let mut lineage = [goal].into_iter().chain(places.iter().map(|place| place.directory));
+        Some((at, lineage.position(|ancestor| ancestor == ino)?))
+    })?;
+    let end = places[..depth].iter().rev().try_fold(fork, |at, place| step(&at, &place.name))?;
+    (ino_of(&end) == Some(goal)).then_some(end)
+}
+
+fn step(directory: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
+    openat2(directory, name, PLACE_ONLY, Mode::empty(), ResolveFlags::NO_XDEV).ok()
+}
+
+fn ino_of(opened: &OwnedFd) -> Option<Ino> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    Some(Ino(statx(opened, "", flags, StatxFlags::empty()).ok()?.stx_ino))
+}
+
+/// It needs `CAP_DAC_READ_SEARCH`.
+fn open_by_number(start: BorrowedFd<'_>, Ino(number): Ino) -> Option<OwnedFd> {
+    let start = openat(start, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
+    let flags = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC).bits();
+    // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
+    unsafe {
+        let opened =
+            libc::syscall(libc::SYS_open_by_handle_at, start.as_raw_fd(), &raw const handle, flags);
+        (opened >= 0).then(|| OwnedFd::from_raw_fd(opened as RawFd))
+    }
+}
