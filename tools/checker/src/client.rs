@@ -202,7 +202,7 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
         steps.extend([chase, Workload::chasing_growth, Workload::knocking, Workload::guarding]);
     }
     if load.tailing {
-        steps.extend([Workload::following as fn(&mut Workload, &mut Caller); 2]);
+        steps.extend([Workload::following, Workload::following, Workload::peering]);
     }
     if load.tailing && is_writer {
         steps.extend([Workload::logging, Workload::logging, Workload::dawdling]);

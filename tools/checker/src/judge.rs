@@ -4,6 +4,7 @@
 //! change that failed or never returned may take effect at any later time, or never.
 
 mod appends;
+mod blind;
 mod contents;
 mod exclusion;
 mod links;
@@ -40,7 +41,9 @@ pub(crate) fn judge(history: &History) -> Verdict {
     for operation in &history.operations {
         by_path.entry(operation.path.as_str()).or_default().push(operation);
     }
-    let case = Case { history, timeline: Timeline::new(history), by_id, by_path };
+    let timeline = Timeline::new(history);
+    by_path.values_mut().for_each(|operations| blind::set_aside(history, &timeline, operations));
+    let case = Case { history, timeline, by_id, by_path };
     let mut verdict = Verdict::new(history);
     contents::check(&case, &mut verdict);
     appends::check(&case, &mut verdict);

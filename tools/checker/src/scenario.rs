@@ -317,6 +317,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 10,
         ..LOGS
     },
+    Scenario { name: "contained-logs", contained: true, tracks: &[ASSORTED], ..LOGS },
     RACES,
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {

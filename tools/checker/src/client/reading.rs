@@ -28,6 +28,8 @@ const HELD_MAX: usize = 32;
 pub(super) struct Reader {
     /// Each with its inode number.
     held: HashMap<PathBuf, (File, u64)>,
+    /// The same.
+    mapped: HashMap<PathBuf, (Mapping, u64)>,
     follower: Follower,
 }
 
@@ -44,6 +46,7 @@ impl Reader {
             Manner::Spliced => return self.through_held(path, splice),
             Manner::SplicedBlindly => return self.through_held(path, splice_blindly),
             Manner::Followed | Manner::FollowedBySize => return self.follower.follow(path, manner),
+            Manner::MappedEarlier => return self.through_mapping(path),
             Manner::Executed => return program::run(path),
             Manner::Alias(alias) => match File::open(mount.join(alias)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => File::open(path),
@@ -98,6 +101,26 @@ impl Reader {
         unless_absent(File::open(path).during("open"), |file| {
             let (inode, answer) = (file.metadata().during("fstat")?.ino(), look(&file));
             self.held.insert(path.into(), (file, inode));
+            answer
+        })
+    }
+
+    fn through_mapping(&mut self, path: &Path) -> io::Result<Outcome> {
+        if let Some((mapping, inode)) = self.mapped.remove(path) {
+            let answer = mapping.load();
+            if fs::metadata(path).is_ok_and(|found| found.ino() == inode) {
+                self.mapped.insert(path.into(), (mapping, inode));
+                return answer;
+            }
+        }
+        unless_absent(File::open(path).during("open"), |file| {
+            let found = file.metadata().during("fstat")?;
+            if found.len() == 0 {
+                return Ok(Outcome::Contents(Vec::new()));
+            }
+            let mapping = Mapping::new(&file, found.len() as usize, false)?;
+            let answer = mapping.load();
+            self.mapped.insert(path.into(), (mapping, found.ino()));
             answer
         })
     }

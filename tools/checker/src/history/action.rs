@@ -61,13 +61,15 @@ pub(crate) enum Manner {
     Held,
     /// The same, by `fstat` and `sendfile`, which uses the page cache even where `read` does not.
     Spliced,
-    /// By `sendfile` alone. Tarn is known to fail this: see docs/reliability.md.
+    /// By `sendfile` alone, for which the kernel need not ask the daemon anything.
     SplicedBlindly,
     /// From where the last such read ended, and on to the end. The answer includes the earlier bytes.
     Followed,
     /// The same, by `fstat` and `pread`.
     FollowedBySize,
     Mapped,
+    /// Through a mapping that was made earlier, of a file that keeps its size. That is as blind.
+    MappedEarlier,
     /// By running it. It is a program that prints its own pages.
     Executed,
     /// Seconds after opening it, by when it has been replaced.

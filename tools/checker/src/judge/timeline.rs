@@ -53,6 +53,17 @@ impl<'a> Timeline<'a> {
         })
     }
 
+    /// Whether the operation's own mount was out of touch at some time from `since` to its end.
+    pub(super) fn was_out_of_touch(&self, since: Time, operation: &Operation) -> bool {
+        self.faults.iter().any(|fault| {
+            let can_part = match fault.kind {
+                FaultKind::Pause => fault.ended - fault.in_force > HARMLESS_PAUSE,
+                kind => kind == FaultKind::Cut,
+            };
+            can_part && fault.strikes(operation) && fault.touches(since, operation.end)
+        })
+    }
+
     /// Whether the operation started on a mount that had been paused for longer than any lease.
     pub(super) fn is_zombie(&self, operation: &Operation) -> bool {
         self.has_lapsed_since(self.history.sessions[&operation.id.session()].mounted, operation)

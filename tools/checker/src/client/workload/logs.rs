@@ -7,6 +7,8 @@ use crate::history::{Action, Appending, Commit, Manner, SECOND, now};
 
 /// The kernel sends a write this long in several requests.
 const LARGE_RECORD: u64 = (1 << 20) + 100_016;
+/// Two pages and a little.
+const PEERED_SIZE: u64 = 8_208;
 const DELAY_MAX_MILLISECONDS: u64 = 300;
 
 impl Workload {
@@ -44,6 +46,20 @@ impl Workload {
             caller.call(&log, Action::Read(other.clone()));
         }
         caller.call(&log, Action::Stat(Manner::Held));
+    }
+
+    /// No other thread looks at these files, so only Tarn can tell the kernel that one has changed.
+    pub(in crate::client) fn peering(&mut self, caller: &mut Caller) {
+        let path = format!("logs/peered{}", self.skewed(self.nodes.min(3)));
+        let action = if self.node < self.nodes && self.random.u32(..4) == 0 {
+            let commit = self.file_commit();
+            Action::Overwrite { slot: 0, size: PEERED_SIZE, commit, closing_dups: false }
+        } else {
+            Action::Read(self.pick(&[Manner::SplicedBlindly, Manner::MappedEarlier]))
+        };
+        caller.call(&path, action);
+        caller.call(&log_of(self.random.u32(..self.nodes)), Action::Read(Manner::SplicedBlindly));
+        self.rest(30 * u64::from(self.nodes));
     }
 
     /// The everyday work, by a program that takes its time to close or sync.

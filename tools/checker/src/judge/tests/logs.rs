@@ -1,6 +1,7 @@
-//! What one mount may show of its own appends before they are committed.
+//! What a mount may show of appends that it has not committed, and of commits that it has not heard of.
 
 use super::*;
+use crate::history::Manner;
 
 /// Node 0 reads a record of its own that is not confirmed, and then node 1 confirms one.
 fn race(story: &mut Story) -> (Piece, Piece) {
@@ -32,5 +33,15 @@ fn a_log_never_shrinks_on_one_mount() {
         story.add(0, "log", APPEND, Outcome::Unfinished);
         story.stat(0, "log", SIZE, 0);
         story.stat(if wrong { 0 } else { 1 }, "log", 0, 0);
+    });
+}
+
+#[test]
+fn a_blind_read_may_be_old_only_on_a_mount_that_is_out_of_touch() {
+    assert_breaks(&[Visible], |story, wrong| {
+        let (old, _) = (story.done(0, "f", OVERWRITE), story.done(0, "f", OVERWRITE));
+        story.fault(FaultKind::Cut, if wrong { 2 } else { 1 }, 5);
+        let blindly = Action::Read(Manner::SplicedBlindly);
+        story.add(1, "f", blindly, Outcome::Contents(vec![whole(old)]));
     });
 }
