@@ -20,6 +20,10 @@ Our first version gave such a reader 5 ms and then cut the call short. That spli
 with no fault in sight. Now it goes ahead without the lock only when the last piece is too short to be followed
 by another, or when the call has stalled for two seconds. The same probe then had no short write in 240.
 
+A `sendfile` could still see them with no request, if the descriptor had been switched to `O_APPEND` after it was
+opened, as `make` does to its output: its writes went through the kernel's pages. Now all writes are direct but
+synchronous ones, which need the FSYNC that follows only that way. For those we drop the pages before we reply.
+
 ## Two more of the kind
 
 Both came from asking what else a mount shows before it is committed.

@@ -54,8 +54,8 @@ five ways to a wrong answer under it. Each has a test that fails on it.
 - **A direct write left `security.capability` in place.**
 - **`copy_file_range` read old pages.** The daemon now does the copy.
 
-Descriptors that only write still go through the pages, which is safe, and so do programs being run,
-which would otherwise lose their pages at every `exec`.
+Programs being run still use the pages, which they would otherwise lose at every `exec`. So did descriptors
+that only write, until [that proved unsafe](floating-appends.md); now only synchronous ones do.
 
 ## What we could not close
 

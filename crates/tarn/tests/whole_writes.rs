@@ -14,6 +14,14 @@ use tarn_testbed::{Mount, Signal, Testbed, in_container, run_script, unprivilege
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
+/// The flags that decide how a descriptor that only writes sends its bytes.
+const DIRECTLY: i32 = 0;
+const THROUGH_PAGES: i32 = libc::O_DSYNC;
+
+fn create(mount: &Mount, name: &str, flags: i32) -> File {
+    File::options().write(true).create_new(true).custom_flags(flags).open(mount.join(name)).unwrap()
+}
+
 #[test]
 fn calls_that_cross_a_page() {
     race_closes_against(&vec![7; 10_007], 2_000, 1);
@@ -40,15 +48,23 @@ fn calls_from_untouched_memory() {
 
 /// Writes `bytes` `repeats` times over, in `calls` calls each time.
 fn race_closes_against(bytes: &[u8], repeats: usize, calls: usize) {
-    for is_in_container in [false, true] {
+    for (is_in_container, flags) in
+        [false, true].into_iter().flat_map(|it| [(it, DIRECTLY), (it, THROUGH_PAGES)])
+    {
         let testbed = Testbed::with_volume(TARN);
         let here = if is_in_container { testbed.mount_with(in_container) } else { testbed.mount() };
-        race_closes([here, testbed.mount()], bytes, repeats, calls);
+        race_closes([here, testbed.mount()], flags, bytes, repeats, calls);
     }
 }
 
-fn race_closes([here, elsewhere]: [Mount; 2], bytes: &[u8], repeats: usize, calls: usize) {
-    let file = File::create(here.join("file")).unwrap();
+fn race_closes(
+    [here, elsewhere]: [Mount; 2],
+    flags: i32,
+    bytes: &[u8],
+    repeats: usize,
+    calls: usize,
+) {
+    let file = create(&here, "file", flags);
     let call_bytes = bytes.len() / calls;
     let returned = AtomicU64::new(0);
     thread::scope(|scope| {
@@ -93,10 +109,19 @@ fn a_synchronous_call_is_committed_in_one_piece() {
     assert!(seen.iter().all(|size| ends.contains(size)), "a call was split");
 }
 
-/// The call's buffer is a mapping of a file on a paused mount, and only its first page is there.
 #[test]
 fn a_call_that_stalls_half_way() {
-    const BYTES: usize = 20_000;
+    stall_half_way(DIRECTLY, 1 << 20);
+}
+
+#[test]
+fn so_does_one_that_goes_through_the_pages() {
+    stall_half_way(THROUGH_PAGES, 4096);
+}
+
+/// The call's buffer is a mapping of a file on a paused mount, and only its first piece is there.
+fn stall_half_way(flags: i32, first_piece: usize) {
+    let bytes = first_piece + 16_000;
     let testbed = Testbed::with_volume(TARN);
     let [elsewhere, slow, plain] = testbed.mounts();
     let [contained, both] = testbed.mounts_in_containers();
@@ -105,16 +130,16 @@ fn a_call_that_stalls_half_way() {
         [("plain", plain), ("contained", contained), ("detached", detached), ("both", both)]
     {
         let source = format!("{name}-source");
-        fs::write(elsewhere.join(&source), [7; BYTES]).unwrap();
+        fs::write(elsewhere.join(&source), vec![7; bytes]).unwrap();
         let source = File::open(slow.join(source)).unwrap();
         // SAFETY: the source is never changed, nor the mapping unmapped.
         let buffer = unsafe {
-            let start = mmap(ptr::null_mut(), BYTES, ProtFlags::READ, MapFlags::PRIVATE, source, 0);
-            madvise(start.unwrap(), BYTES, Advice::Random).unwrap();
-            &slice::from_raw_parts(start.unwrap().cast::<u8>(), BYTES)[100..]
+            let start = mmap(ptr::null_mut(), bytes, ProtFlags::READ, MapFlags::PRIVATE, source, 0);
+            madvise(start.unwrap(), bytes, Advice::Random).unwrap();
+            &slice::from_raw_parts(start.unwrap().cast::<u8>(), bytes)[100..]
         };
-        assert_eq!(buffer[0], 7);
-        let file = File::create(here.join(name)).unwrap();
+        assert!(buffer[..first_piece - 100].iter().all(|byte| *byte == 7));
+        let file = create(&here, name, flags);
         if ["detached", "both"].contains(&name) {
             unmount(here.path(), UnmountFlags::DETACH).unwrap();
         }
@@ -129,7 +154,7 @@ fn a_call_that_stalls_half_way() {
             committed
         });
         assert_eq!(committed_meanwhile.unwrap(), 0, "{name}");
-        assert_eq!(fs::read(elsewhere.join(name)).unwrap(), buffer);
+        assert!(fs::read(elsewhere.join(name)).unwrap() == buffer);
     }
 }
 

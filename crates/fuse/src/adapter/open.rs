@@ -138,7 +138,7 @@ impl Adapter {
         open: Open,
         lock: impl FnOnce(Thread) -> F,
     ) -> Result<Opened> {
-        let is_direct = open.appends() || open.can_call_read();
+        let is_direct = open.writes_directly() || open.can_call_read();
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         // First, so that an alert is heeded if its commit is not in `stat`.
         let (write_calls, bypass) = self.nodes.open(ino, access);
@@ -176,10 +176,11 @@ impl Open {
         self.reads() && self.flags & EXECUTES == 0
     }
 
-    /// The kernel would put the bytes in the page where it wrongly thinks that the file ends. A
-    /// synchronous write must go that way all the same, to be followed by its FSYNC.
-    fn appends(self) -> bool {
-        self.flags & (libc::O_APPEND | libc::O_DSYNC) == libc::O_APPEND
+    /// Any descriptor can be switched to `O_APPEND`, and the kernel would put those bytes in the page
+    /// where it only thinks that the file ends. A synchronous write must go that way all the same, to
+    /// be followed by its FSYNC.
+    fn writes_directly(self) -> bool {
+        self.writes() && self.flags & libc::O_DSYNC == 0
     }
 
     fn writes(self) -> bool {

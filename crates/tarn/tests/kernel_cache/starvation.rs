@@ -58,6 +58,15 @@ fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
 /// The daemon cannot take such an answer back, and meanwhile the other mount gets its leases.
 #[test]
 fn nor_while_its_daemon_is_paused() {
+    // The scheduler decides whether an attempt gets that far. Every attempt's answers are checked.
+    assert!(
+        (0..10).any(|_| pause_amid_starved_callers() > 0),
+        "no caller was starved until after the change"
+    );
+}
+
+/// Returns how many callers took an old answer after the change.
+fn pause_amid_starved_callers() -> usize {
     let testbed = Testbed::with_volume(TARN);
     let [elsewhere, here] = testbed.mounts();
     let names: Vec<_> = (0..CALLERS).map(|caller| caller.to_string()).collect();
@@ -91,7 +100,7 @@ fn nor_while_its_daemon_is_paused() {
         thread::sleep(Duration::from_secs(1));
         here.signal(Signal::CONT);
     });
-    assert!(late_answers.into_inner() > 0, "no caller was starved until after the change");
+    late_answers.into_inner()
 }
 
 fn crowded(bustle: &(dyn Fn() + Sync), pairs: usize, check: &dyn Fn()) {

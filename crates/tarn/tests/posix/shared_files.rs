@@ -6,7 +6,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create, sendfile};
+use rustix::fs::{
+    FallocateFlags, MemfdFlags, OFlags, fallocate, fcntl_setfl, memfd_create, sendfile,
+};
 use tarn_testbed::{Mount, side_by_side};
 
 use crate::{content, names, open, testbed};
@@ -74,12 +76,13 @@ fn an_append_that_has_been_read_stays_where_it_was() {
     let [here, there] = testbed.mounts();
     let by_read = |log: &File, from: usize| content(log).split_off(from);
     let by_sendfile = |log: &File, from: usize| spliced(log).split_off(from);
-    for (name, follow) in [("read", by_read as fn(&File, usize) -> Vec<u8>), ("sent", by_sendfile)]
-    {
-        let append = |mount: &Mount| {
-            File::options().create(true).append(true).open(mount.join(name)).unwrap()
-        };
-        let (mut writer, follower) = (append(&here), File::open(here.join(name)).unwrap());
+    let ways = [("read", by_read as fn(&File, usize) -> Vec<u8>), ("sent", by_sendfile)];
+    for (name, follow) in ways {
+        let append = |mount: &Mount| File::options().append(true).open(mount.join(name)).unwrap();
+        let mut writer = File::create(here.join(name)).unwrap();
+        // As make does to its output.
+        fcntl_setfl(&writer, OFlags::APPEND).unwrap();
+        let follower = File::open(here.join(name)).unwrap();
         let mut seen = Vec::new();
         for round in 0..20 {
             writer.write_all(format!("a longer line from here, {round}\n").as_bytes()).unwrap();
