@@ -40,21 +40,32 @@ struct Line {
     age: u8,
 }
 
-/// Where a hint's copies are.
+/// Where a hint's copies are. A mount keeps this for life, so the object is named only once.
 #[derive(Default)]
-pub(crate) struct Copies(Vec<(ChunkId, Place)>);
+pub(crate) struct Copies {
+    object: Option<ObjectId>,
+    /// Each chunk's offset and length.
+    chunks: Vec<(ChunkId, u32, u32)>,
+}
 
 impl Copies {
+    /// For the `entries` of one hint.
     pub(crate) fn new(entries: &[Entry]) -> Self {
-        let mut copies = Vec::from_iter(entries.iter().map(|entry| (entry.id, entry.place)));
-        copies.sort_unstable_by_key(|(id, _)| *id);
-        Self(copies)
+        let brief = |Entry { id, place, .. }: &Entry| (*id, place.offset as u32, place.length);
+        let mut chunks = Vec::from_iter(entries.iter().map(brief));
+        chunks.sort_unstable();
+        Self { object: entries.first().map(|entry| entry.place.object), chunks }
     }
 
     /// The copy of the chunk at `place`. A chunk that has been hollowed has another length.
     pub(crate) fn of(&self, id: ChunkId, place: Place) -> Option<Place> {
-        let at = self.0.binary_search_by_key(&id, |(id, _)| *id).ok()?;
-        Some(self.0[at].1).filter(|copy| copy.length == place.length)
+        let at = self.chunks.binary_search_by_key(&id, |(id, ..)| *id).ok()?;
+        let (_, offset, length) = self.chunks[at];
+        (length == place.length).then_some(Place {
+            object: self.object?,
+            offset: offset.into(),
+            length,
+        })
     }
 }
 

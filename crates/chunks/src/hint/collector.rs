@@ -1,9 +1,9 @@
 //! The steward's half: merges the mounts' reports with the previous hint.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use tarn_format::ChunkId;
+use tarn_format::{ChunkId, Place};
 
 use super::recorder::Report;
 use super::{BYTES_MAX, CHUNKS_MAX, Copies, Entry};
@@ -15,11 +15,13 @@ const GLANCE_MAX: usize = 128;
 /// A chunk stays through this many hints without being read.
 const AGE_MAX: u8 = 2;
 
+/// It lasts until the volume pauses, however long the mount is idle. So it is kept small, and in a
+/// few allocations: a tree's nodes would each keep a page of the heap from being given back.
 #[derive(Default)]
 pub(crate) struct Collector {
-    /// By reporter, the chunks that it was the first to report.
-    reads: BTreeMap<u64, Vec<Entry>>,
-    seen: BTreeSet<ChunkId>,
+    /// By reporter, the chunks that it was the first to report, encoded end to end.
+    reads: BTreeMap<u64, Vec<u8>>,
+    seen: HashSet<ChunkId>,
 }
 
 impl Collector {
@@ -27,16 +29,16 @@ impl Collector {
         let Ok(Report { reporter, reads }) = postcard::from_bytes(report) else { return };
         for (id, place) in reads {
             if self.seen.len() < CHUNKS_MAX && self.seen.insert(id) {
-                self.reads.entry(reporter).or_default().push(Entry { id, place, age: 0 });
+                let encoded = self.reads.entry(reporter).or_default();
+                encoded.extend(postcard::to_stdvec(&(id, place)).expect("reads serialise"));
             }
         }
     }
 
     /// All that it has been told, as reports for another collector.
     pub(crate) fn into_reports(self) -> impl Iterator<Item = Bytes> {
-        self.reads.into_iter().map(|(reporter, entries)| {
-            let reads = entries.iter().map(|entry| (entry.id, entry.place)).collect();
-            Report { reporter, reads }.encode()
+        self.reads.into_iter().map(|(reporter, encoded)| {
+            Report { reporter, reads: decode(&encoded).collect() }.encode()
         })
     }
 
@@ -50,8 +52,8 @@ impl Collector {
             return None;
         }
         let copies = Copies::new(previous);
-        let read = (self.reads.values().flatten())
-            .map(|&new| Entry { place: copies.of(new.id, new.place).unwrap_or(new.place), ..new });
+        let read = (self.reads.values().flat_map(|encoded| decode(encoded)))
+            .map(|(id, place)| Entry { id, place: copies.of(id, place).unwrap_or(place), age: 0 });
         let unread = (previous.iter())
             .filter(|old| old.age < AGE_MAX && !self.seen.contains(&old.id))
             .map(|&old| Entry { age: old.age + 1, ..old });
@@ -67,4 +69,12 @@ impl Collector {
         let changed = next.len().max(previous.len()) - kept;
         (changed >= SIGNIFICANT_COUNT.max(previous.len() / 16)).then_some(next)
     }
+}
+
+fn decode(mut encoded: &[u8]) -> impl Iterator<Item = (ChunkId, Place)> {
+    std::iter::from_fn(move || {
+        let (read, rest) = postcard::take_from_bytes(encoded).ok()?;
+        encoded = rest;
+        Some(read)
+    })
 }
