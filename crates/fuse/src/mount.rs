@@ -10,6 +10,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use fuser::{Config, MountOption, Session, SessionACL};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tokio::sync::oneshot;
 
@@ -115,6 +117,12 @@ impl Serving {
     pub fn timings(&self) -> impl Fn() -> Vec<Timings> + use<> {
         let dispatcher = self.dispatcher;
         || dispatcher.meter.read()
+    }
+
+    /// What has the kernel forget every inode that is not in use, and tells how many are left.
+    pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, usize> + use<> {
+        let adapter = &self.dispatcher.adapter;
+        || adapter.shed_inodes().boxed()
     }
 
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.

@@ -97,6 +97,13 @@ impl Moves {
         self.known.lock().take(ino);
     }
 
+    /// Frees the room of the directories that have been forgotten.
+    pub(crate) fn shrink(&self) {
+        let mut known = self.known.lock();
+        known.places.shrink_to_fit();
+        known.directories.shrink_to_fit();
+    }
+
     async fn wait_for(&self, is_awaited: impl Fn(&&Dropping) -> bool) {
         let awaited: Vec<_> = {
             let drops = &mut self.known.lock().drops;

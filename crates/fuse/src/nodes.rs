@@ -3,6 +3,7 @@
 mod copy;
 mod padding;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -102,6 +103,21 @@ impl Nodes {
             table.remove(&ino);
             if_rid();
         }
+    }
+
+    /// Every inode that the kernel holds. Directories come last, and the newest of those first.
+    pub(crate) fn all(&self) -> Vec<Ino> {
+        let mut nodes =
+            Vec::from_iter(self.table.lock().iter().map(|(ino, node)| (node.is_directory, *ino)));
+        nodes.sort_unstable_by_key(|&(is_directory, ino)| (is_directory, Reverse(ino)));
+        nodes.into_iter().map(|(_, ino)| ino).collect()
+    }
+
+    /// Frees the room of those that have been forgotten, and gives the number that are left.
+    pub(crate) fn shrink(&self) -> usize {
+        let mut table = self.table.lock();
+        table.shrink_to_fit();
+        table.len()
     }
 
     pub(crate) fn copy<T: Default>(

@@ -20,6 +20,8 @@ use crate::device;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
+/// Since Linux 6.18.
+const PRUNE: i32 = 9;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A file that is being streamed may never fall quiet, and its pages must go all the same.
 const PAGES_PATIENCE: Duration = Duration::from_millis(250);
@@ -91,6 +93,13 @@ impl Notifier {
         self.send_apart(INVALIDATE_ENTRY, body).await;
     }
 
+    /// Has the kernel evict those of `inodes` that nothing is using, as it would if memory were short.
+    pub(crate) async fn prune(self: &Arc<Self>, inodes: &[Ino]) {
+        let mut body = [&(inodes.len() as u32).to_ne_bytes()[..], &[0; 12]].concat();
+        body.extend(inodes.iter().flat_map(|ino| ino.0.to_ne_bytes()));
+        self.send_apart(PRUNE, body).await;
+    }
+
     async fn quiet(&self, ino: Ino) {
         while self.is_held(ino) {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -112,6 +121,8 @@ impl Notifier {
         let message = [&length[..], &code.to_ne_bytes(), &[0; 8], body].concat();
         match rustix::io::write(&self.device, &message) {
             Ok(_) | Err(Errno::NOENT) => {}
+            // It is only a request, and an older kernel does not know it.
+            Err(_) if code == PRUNE => {}
             // Once the connection is gone, so is everybody who could see a stale answer. Kernels
             // differ in what they then say.
             Err(_) if !self.is_connected() => {}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 use tokio::time::sleep;
 
@@ -12,7 +13,11 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A minute: longer than a worker waits for another in the middle of a build.
 const CHECKS_TO_SHED: u32 = 12;
 
-pub(crate) async fn give_back_memory(filesystem: Arc<Filesystem>, observer: Observer) {
+pub(crate) async fn give_back_memory(
+    filesystem: Arc<Filesystem>,
+    observer: Observer,
+    shed_inodes: impl Fn() -> BoxFuture<'static, usize>,
+) {
     let (mut seen, mut quiet_checks) = (0, 0_u32);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -20,7 +25,11 @@ pub(crate) async fn give_back_memory(filesystem: Arc<Filesystem>, observer: Obse
         quiet_checks = if seen == before { quiet_checks.saturating_add(1) } else { 0 };
         match quiet_checks {
             1 => return_freed_pages(|| {}),
-            CHECKS_TO_SHED => return_freed_pages(|| filesystem.shed_caches()),
+            CHECKS_TO_SHED => {
+                let inodes = shed_inodes().await;
+                return_freed_pages(|| filesystem.shed_caches());
+                tracing::info!(inodes, "idle, so it has given back its caches");
+            }
             _ => {}
         }
     }

@@ -1,5 +1,7 @@
 //! Looking names up.
 
+use std::time::Duration;
+
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
 
@@ -9,6 +11,9 @@ use crate::nodes::Mark;
 use crate::own_calls::NAME_BYTES;
 use crate::place::Place;
 use crate::threads::Thread;
+
+/// For the kernel's word of what it has evicted to arrive.
+const FORGETTING_TIME: Duration = Duration::from_millis(200);
 
 impl Adapter {
     pub(crate) async fn lookup(&'static self, thread: Thread, place: Place) -> Result<Stat> {
@@ -26,6 +31,21 @@ impl Adapter {
 
     pub(crate) fn forget(&self, ino: Ino, lookups: u64) {
         self.nodes.forget(ino, lookups, || self.moves.forget(ino));
+    }
+
+    /// Has the kernel forget the inodes that are not in use, and gives the number that are left.
+    pub(crate) async fn shed_inodes(&self) -> usize {
+        let mut left = usize::MAX;
+        // A directory can go only after all that is in it, which may take another pass.
+        loop {
+            self.notifier.prune(&self.nodes.all()).await;
+            tokio::time::sleep(FORGETTING_TIME).await;
+            let before = std::mem::replace(&mut left, self.nodes.shrink());
+            if left >= before {
+                self.moves.shrink();
+                return left;
+            }
+        }
     }
 
     async fn look_up_name(&'static self, thread: Thread, place: &Place) -> Result<Stat> {

@@ -93,7 +93,11 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
         let serving = mount.serve(filesystem.clone())?;
         let observer = Observer::new(filesystem.clone(), serving.timings());
         control.open_to(observer.clone());
-        tokio::spawn(idle::give_back_memory(filesystem.clone(), observer.clone()));
+        tokio::spawn(idle::give_back_memory(
+            filesystem.clone(),
+            observer.clone(),
+            serving.shedder(),
+        ));
         if let Some(listener) = metrics {
             tokio::spawn(metrics::serve(listener, args.url.clone(), observer));
         }
