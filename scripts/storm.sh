@@ -9,10 +9,9 @@
 #   --hosts N         how many load generators share them (1)
 #   --tarn PATH       the build to mount with (target/release/tarn, which always serves the store)
 #   --beside 'ARGS'   also run `tarn-bench ARGS` once the storm has begun; repeat it for more
-#   --replayed N      also replay the requests of N busy workspaces, recorded on first use
 #   --link MB         the store sends at most this many megabytes a second
 #   --descriptors N   the store has only this many
-# The main job, on 5 mounts, over and over. Each cold round is reported as in the storm or in the calm:
+# The main job, on 5 mounts, over and over. Its cold rounds are listed as before, in, partly in or after the storm:
 #   --jobs N          how many pairs of workspaces do it, each five seconds behind the last (0)
 #   --job-cores LIST  they run on these. Put the whole script on the others with taskset.
 #   --calm B,A        they have the store to themselves for B seconds before the storm, and A after (0,0)
@@ -32,14 +31,13 @@ fi
 dir=$(realpath -m "${2:?a directory}") && shift 2
 build=$PWD/target/release
 seconds=90 hosts=1 tarn=$build/tarn beside=() link='' descriptors=$(ulimit -Hn) lasts=10 cut='' set=''
-replayed=0 jobs=0 job_cores=0-$(($(nproc --all) - 1)) calm=0,0
+jobs=0 job_cores=0-$(($(nproc --all) - 1)) calm=0,0
 while (($#)) && [[ $1 != -- ]]; do
     case $1 in
     --seconds) seconds=$2 ;;
     --hosts) hosts=$2 ;;
     --tarn) tarn=$2 ;;
     --beside) beside+=("$2") ;;
-    --replayed) replayed=$2 ;;
     --jobs) jobs=$2 ;;
     --job-cores) job_cores=$2 ;;
     --calm) calm=$2 ;;
@@ -53,7 +51,6 @@ while (($#)) && [[ $1 != -- ]]; do
     shift 2
 done
 fleet_flags=("${@:2}")
-((replayed == 0)) || beside+=("replay $dir/busy.requests --copies $replayed --seconds $seconds")
 run=$dir/run endpoint=http://10.0.0.2:9000
 
 # machine NAME NUMBER: makes a network namespace whose address is 10.0.0.NUMBER.
@@ -91,7 +88,7 @@ make_volumes() {
     wait "$store" || true
 }
 
-# job NUMBER: runs until the script ends, and notes when each resume did.
+# job NUMBER: runs until the script ends, and stamps each line with the time.
 job() {
     sleep $((5 * $1))
     taskset --cpu-list --pid "$job_cores" $BASHPID >/dev/null
@@ -99,17 +96,13 @@ job() {
         while read -r line; do echo "$EPOCHSECONDS $line"; done >"$run/job$1"
 }
 
-# Two resumes begin when the two before them have ended. One that met both calm and storm is left out.
+# The storm is at its height once the first resumes have begun to leave.
 report_jobs() {
-    awk -v from="$storm_began" -v to="$((storm_began + seconds))" -v over="$storm_ended" '
-        FNR == 1 { rounds = 0 }
-        / resume [0-9]+: [0-9.]+ s$/ {
-            if (rounds++ % 2 == 0) began = ended
-            ended = $1; cold = $(NF - 1)
-            if (began >= from + 10 && began + cold <= to) print "storm", cold
-            else print (began + cold <= from || began >= over ? "calm" : "between"), cold
-        }
-        /the resumes begin/ { ended = $1 }' "$run"/job[0-9]* | sort -k1,1 -k2n |
+    awk -v from="$storm_began" -v to="$((storm_began + seconds))" -v over="$storm_ended" '/: cold round, / {
+            cold = $(NF - 1); began = $1 - cold
+            if (began >= from + 10 && $1 <= to) print "storm", cold
+            else print ($1 <= from ? "before" : began >= over ? "after" : "partly"), cold
+        }' "$run"/job[0-9]* | sort -k1,1 -k2n |
         awk '$1 != kind { kind = $1; printf "\nCold rounds, %s:", kind } { printf " %s", $2 } END { print "" }'
     ! grep --no-filename Error "$run"/job[0-9]*
 }
@@ -152,9 +145,6 @@ done
 
 fleet=(fleet --volumes "$dir/volumes.json" "${fleet_flags[@]}")
 [[ -e $dir/volumes.json ]] || make_volumes
-if ((replayed > 0)) && [[ ! -s $dir/busy.requests ]]; then
-    ip netns exec host0 scripts/record-busy.sh >"$dir/busy.requests"
-fi
 cp --archive --link "$dir/objects/"*.d "$run/objects"
 [[ -z $link ]] || limit_link "$link"
 for ((pair = 0; pair < jobs; pair++)); do

@@ -66,8 +66,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
                 parallel::all(volumes.iter().zip(&resumes_so_far).take(lanes), |&(volume, &n)| {
                     let session = Session { testbed, volume, mounts, number: n, job: options.job };
                     let what = format!("{} on {mounts}, resume {n}", volume.target.name());
-                    if let Some(timings) = session.run().context(what.clone())? {
-                        eprintln!("{what}: {:.2} s", total(&timings.cold, ""));
+                    if let Some(timings) = session.run().context(what)? {
                         record(testbed, volume.target, mounts, &timings);
                     }
                     Ok(())

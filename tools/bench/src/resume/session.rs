@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use super::Job;
 use super::round::{Round, Worker};
+use super::{Job, total};
 use crate::crew::Meeting;
 use crate::parallel;
 use crate::testbed::{Testbed, Traffic, Volume};
@@ -58,7 +58,13 @@ impl Session<'_> {
             let steps = Round::STEPS.iter();
             steps.map(|(name, step)| Ok(clock.time(name, || step(round, &root))?.1)).collect()
         };
-        let cold = [mounting].into_iter().chain(play(&first).context("cold round")?).collect();
+        let cold =
+            Vec::from_iter([mounting].into_iter().chain(play(&first).context("cold round")?));
+        if index == 0 && self.number > 0 {
+            let Self { volume, mounts, number, .. } = self;
+            let (target, seconds) = (volume.target.name(), total(&cold, ""));
+            eprintln!("{target} on {mounts}, resume {number}: cold round, {seconds:.2} s");
+        }
         let warm = play(&second).context("warm round")?;
 
         clock.time("audit", || second.audit(&root).and_then(|()| first.audit(&root)))?;
