@@ -28,7 +28,7 @@ const REQUESTS_AT_ONCE: usize = 64;
 const MANDATE_POLL: Duration = Duration::from_millis(10);
 
 /// What was found in each slot; `None` is a seal.
-type Slots = BTreeMap<u64, Option<Segment>>;
+pub(crate) type Slots = BTreeMap<u64, Option<Segment>>;
 
 pub(crate) struct Lane {
     pub(crate) store: Store,
@@ -55,25 +55,28 @@ impl Lane {
         found.into_iter().map(stored).collect()
     }
 
-    /// Ends the lane, and returns all its segments from slot `first`.
-    pub(crate) async fn seal(&self, first: u64) -> Result<Vec<Stored>, ReadError> {
-        let after = self.object(first - 1).to_string();
-        let listing = self.store.list(&ObjectId::lane_prefix(self.writer), Some(&after)).await;
-        let listed: Vec<u64> = (listing.map_err(ReadError::Store)?.iter())
-            .filter_map(|listed| match ObjectId::parse(&listed.key)? {
-                ObjectId::Segment { slot, .. } => Some(slot),
-                _ => None,
-            })
-            .collect();
-        let next = first + listed.len() as u64;
-        let mut slots = if listed.last().is_none_or(|&last| last + 1 == next) {
-            let (mut slots, sealed) = try_join(self.fetch(listed), self.fill(vec![next])).await?;
-            slots.extend(sealed);
-            slots
-        } else {
-            // A hole may be a lost object. Find out before covering it with a seal.
-            self.fetch(listed).await?
+    /// Reads what the lane holds so far from slot `first`, which does its writer no harm.
+    pub(crate) async fn survey(&self, first: u64) -> Result<Slots, ReadError> {
+        self.fetch(self.list(first).await?).await
+    }
+
+    /// Ends the lane, and returns all its segments from slot `first`. After a [survey](Self::survey)
+    /// from there, that takes one request unless the writer has carried on.
+    pub(crate) async fn seal(
+        &self,
+        first: u64,
+        surveyed: Option<Slots>,
+    ) -> Result<Vec<Stored>, ReadError> {
+        let (mut slots, unread) = match surveyed {
+            Some(slots) => (slots, Vec::new()),
+            None => (Slots::new(), self.list(first).await?),
         };
+        let next = first + (slots.len() + unread.len()) as u64;
+        // A hole may be a lost object. Find out before covering it with a seal.
+        let has_hole = slots.keys().chain(&unread).any(|&slot| slot >= next);
+        let seal = async { if has_hole { Ok(Slots::new()) } else { self.fill(vec![next]).await } };
+        let (read, sealed) = try_join(self.fetch(unread), seal).await?;
+        slots.extend(read.into_iter().chain(sealed));
         let end = loop {
             let end =
                 (first..).find(|slot| !matches!(slots.get(slot), Some(Some(_)))).expect("finite");
@@ -97,6 +100,16 @@ impl Lane {
             Some(Stored { slot, batches: segment?.batches })
         };
         Ok(slots.into_iter().filter_map(stored).collect())
+    }
+
+    async fn list(&self, first: u64) -> Result<Vec<u64>, ReadError> {
+        let after = self.object(first - 1).to_string();
+        let listing = self.store.list(&ObjectId::lane_prefix(self.writer), Some(&after)).await;
+        let slot = |key: &str| match ObjectId::parse(key)? {
+            ObjectId::Segment { slot, .. } => Some(slot),
+            _ => None,
+        };
+        Ok(listing.map_err(ReadError::Store)?.iter().filter_map(|it| slot(&it.key)).collect())
     }
 
     async fn fetch(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {

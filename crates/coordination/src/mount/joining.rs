@@ -133,6 +133,7 @@ impl Shared {
             heartbeat: joining.heartbeat,
             renewed_for: Moment::default(),
             heard_at: state.now,
+            unanswered_since: None,
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);

@@ -51,6 +51,8 @@ pub(super) struct Session {
     /// When the last heartbeat that was answered had been sent.
     pub(super) renewed_for: Moment,
     pub(super) heard_at: Moment,
+    /// When the first heartbeat since then was sent.
+    pub(super) unanswered_since: Option<Moment>,
 }
 
 impl Session {
@@ -98,7 +100,7 @@ impl Shared {
             }
             return ControlFlow::Break(());
         };
-        session.heard_at = now;
+        (session.heard_at, session.unanswered_since) = (now, None);
         match message {
             ToMount::Renewed { sent, validity, lease, revision } => {
                 // Counting from the send means that a reply delayed by a pause buys no time.

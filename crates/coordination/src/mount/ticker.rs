@@ -69,6 +69,7 @@ impl Shared {
                 hears_steward: session.hears_steward(state.now),
                 grants_settled: session.grants_settled(),
             };
+            session.unanswered_since.get_or_insert(state.now);
             session.sender.send(&ToSteward::Heartbeat(session.heartbeat));
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tarn_chunks::ReadError;
 use tarn_format::{LaneEnd, WriterId};
 use tarn_host::{Channel, DialError, Moment};
@@ -14,6 +15,8 @@ use crate::message::{Greeting, Stored, ToMount, Whereabouts, split};
 
 /// A closed port is probably a dead mount, but may be a firewall that has cut the steward off.
 const REFUSED_GRACE: Duration = Duration::from_millis(1500);
+/// Time enough for a writer to answer a summons, or for its port to be found closed.
+const SURVEY_DELAY: Duration = Duration::from_millis(250);
 const LANE_RETRY: Duration = Duration::from_secs(1);
 
 /// What came of a summons.
@@ -104,8 +107,37 @@ impl Steward {
         self.read_lane(writer, Duration::ZERO);
     }
 
+    /// Starts reading the lane of a writer that will probably have to be sealed, unless it is
+    /// heard from first, so that everybody does not wait for that afterwards.
+    pub(super) fn survey_lane(&mut self, writer: WriterId) {
+        let (lane, first) = self.unknown_part_of(writer);
+        let survey = async move {
+            tokio::time::sleep(SURVEY_DELAY).await;
+            lane.survey(first).await.ok()
+        };
+        let (survey, surveyed) = survey.remote_handle();
+        self.setup.host.spawn(survey.boxed());
+        self.peer(writer).survey = Some(surveyed);
+    }
+
     /// Reads what is unknown of a lane, sealing it unless it has already ended.
     pub(super) fn read_lane(&mut self, writer: WriterId, delay: Duration) {
+        let (lane, first) = self.unknown_part_of(writer);
+        let end = self.peers[&writer].record.end;
+        let surveyed = self.peer(writer).survey.take().and_then(|survey| survey.now_or_never()?);
+        let job = self.job(async move {
+            tokio::time::sleep(delay).await;
+            let slots = match end {
+                Some(end) => lane.read(first..end.last_slot + 1).await,
+                None => lane.seal(first, surveyed).await,
+            };
+            Event::LaneRead { writer, slots }
+        });
+        self.peer(writer).job = Some(job);
+    }
+
+    /// A writer's lane, and the first slot of it that the ledger lacks.
+    fn unknown_part_of(&self, writer: WriterId) -> (Lane, u64) {
         let lane = Lane {
             store: self.setup.store.clone(),
             reader: self.reader.clone(),
@@ -113,17 +145,7 @@ impl Steward {
             host: self.setup.host.clone(),
             mandate: self.renewal.mandate.clone(),
         };
-        let first = self.ledger.mark(writer).slot + 1;
-        let end = self.peers[&writer].record.end;
-        let job = self.job(async move {
-            tokio::time::sleep(delay).await;
-            let slots = match end {
-                Some(end) => lane.read(first..end.last_slot + 1).await,
-                None => lane.seal(first).await,
-            };
-            Event::LaneRead { writer, slots }
-        });
-        self.peer(writer).job = Some(job);
+        (lane, self.ledger.mark(writer).slot + 1)
     }
 
     pub(super) fn handle_lane_read(

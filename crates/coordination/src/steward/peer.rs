@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::RemoteHandle;
 use tarn_format::{LooseBatch, Member};
 use tarn_host::{Moment, Task};
 
@@ -11,6 +12,7 @@ use super::HICCUP;
 use super::handover::Candidacy;
 use super::offers::Burden;
 use crate::Timing;
+use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Sender, Stored, ToMount};
 
 pub(super) struct Peer {
@@ -47,6 +49,8 @@ pub(super) struct Peer {
     pub(super) burden: Burden,
     /// A summons to it, or the reading of its lane.
     pub(super) job: Option<Task>,
+    /// What its lane held while it was still being waited for. A join discards it.
+    pub(super) survey: Option<RemoteHandle<Option<Slots>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +118,7 @@ impl Peer {
             candidacy: Candidacy::default(),
             burden: Burden::default(),
             job: None,
+            survey: None,
         }
     }
 

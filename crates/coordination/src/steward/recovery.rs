@@ -63,6 +63,8 @@ impl Steward {
                 && matches!(succession, Succession::Abandonment)
             {
                 self.evict(writer, "its lease ran out long ago");
+            } else if is_predecessor {
+                self.survey_lane(writer);
             }
         }
     }
