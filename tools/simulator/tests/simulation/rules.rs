@@ -136,14 +136,18 @@ fn a_seal_is_never_deleted() {
         .strike(1000, Member, Isolate, 14_000)
         .strike(7000, Steward, Cleanup, 6000)
         .reaches(&["sealing a mount's lane", "sending deletions"]);
-    // That zombie nearly always hears of its eviction first. This one gets only the store back.
-    Scenario::new()
-        .with(|plan| plan.mounts = 2)
-        .doing(&[Append, Rewrite, Read])
-        .strike(1000, Member, Cut(CutKind::Both), 18_000)
-        .strike(1000, Member, StoreCut(Outage::Silent), 14_000)
-        .strike(7000, Steward, Cleanup, 6000)
-        .reaches(&["found a seal", "sending deletions"]);
+    // That zombie nearly always hears of its eviction first. This one gets only the store back,
+    // and meets its seal if it sends its commit again before it next reads the head.
+    let with_store_back_after = |ms| {
+        Scenario::new()
+            .with(|plan| plan.mounts = 2)
+            .doing(&[Append, Rewrite, Read])
+            .strike(1000, Member, Cut(CutKind::Both), 18_000)
+            .strike(1000, Member, StoreCut(Outage::Silent), ms)
+            .strike(7000, Steward, Cleanup, 6000)
+    };
+    with_store_back_after(14_000).reaches(&["sending deletions"]);
+    with_store_back_after(15_250).reaches(&["found a seal", "sending deletions"]);
 }
 
 #[test]
