@@ -67,7 +67,7 @@ add_host() {
     ((round_trip)) || return 0
     # What the host sends goes into the device `slow`, comes out later, and is then forwarded.
     ip -netns "$host" -batch - <<-END
-		tuntap add dev slow mode tun
+		tuntap add dev slow mode tun multi_queue
 		link set slow mtu $mtu txqueuelen 10000 up
 		route add $network dev slow src $address table 1
 		rule add iif lo lookup 1

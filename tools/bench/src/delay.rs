@@ -1,41 +1,50 @@
 //! A wire that takes its time, for network namespaces on a kernel that was built without `netem`.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
-use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::parallel;
 
 const PACKET_BYTES_MAX: usize = 1 << 16;
+/// Writing a packet also does all the work of receiving it, which is too much for one thread when
+/// the host is a busy steward's.
+const QUEUES: usize = 4;
 
 #[derive(clap::Args)]
 pub(crate) struct Options {
-    /// An existing TUN device.
+    /// An existing TUN device, made with `multi_queue`.
     device: String,
     /// For how long each packet is held.
     microseconds: u64,
 }
 
-/// Hands every packet that is routed to the device back to the kernel, later and in order.
+/// Hands every packet that is routed to the device back to the kernel, later and in its flow's order.
 pub(crate) fn run(options: &Options) -> Result<()> {
-    let device = attach(&options.device).with_context(|| format!("no {}", options.device))?;
     let delay = Duration::from_micros(options.microseconds);
-    let (held, released) = mpsc::channel::<(Instant, Vec<u8>)>();
-    let mut outlet = device.try_clone()?;
-    thread::spawn(move || {
-        for (due, packet) in released {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            // What the kernel refuses is lost, as on any wire.
-            _ = outlet.write(&packet);
-        }
-    });
-    let mut buffer = vec![0; PACKET_BYTES_MAX];
+    let queue = |_| attach(&options.device).with_context(|| format!("no {}", options.device));
+    let queues: Vec<_> = (0..QUEUES).map(queue).collect::<Result<_>>()?;
+    parallel::all(&queues, |queue| carry(queue, delay)).map(drop)
+}
+
+fn carry(mut queue: &File, delay: Duration) -> Result<()> {
+    let (mut held, mut buffer) = (VecDeque::<(Instant, Vec<u8>)>::new(), vec![0; PACKET_BYTES_MAX]);
     loop {
-        let length = (&device).read(&mut buffer)?;
-        held.send((Instant::now() + delay, buffer[..length].to_vec()))?;
+        let wait = held.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
+        let wait = wait.map(Timespec::try_from).transpose()?;
+        if poll(&mut [PollFd::new(&queue, PollFlags::IN)], wait.as_ref())? > 0 {
+            let length = queue.read(&mut buffer)?;
+            held.push_back((Instant::now() + delay, buffer[..length].to_vec()));
+        }
+        if let Some((_, packet)) = held.pop_front_if(|(due, _)| *due <= Instant::now()) {
+            // What the kernel refuses is lost, as on any wire.
+            _ = queue.write(&packet);
+        }
     }
 }
 
@@ -45,7 +54,7 @@ fn attach(name: &str) -> Result<File> {
     let mut request = libc::ifreq {
         ifr_name: std::array::from_fn(|at| name.as_bytes().get(at).map_or(0, |&byte| byte as _)),
         ifr_ifru: libc::__c_anonymous_ifr_ifru {
-            ifru_flags: (libc::IFF_TUN | libc::IFF_NO_PI) as _,
+            ifru_flags: (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as _,
         },
     };
     // SAFETY: TUNSETIFF reads and writes one `ifreq`, which outlives the call.
