@@ -71,6 +71,10 @@ impl Chores {
         }
     }
 
+    pub(super) fn put_off_folding(&mut self, until: Moment) {
+        self.next_fold_at = until;
+    }
+
     pub(super) fn collect_for(&mut self, writer: WriterId) {
         self.collectors.push(writer);
     }

@@ -12,6 +12,8 @@ use super::{End, Steward};
 
 /// What is left of a predecessor's grace after the others have already waited for it.
 const PREDECESSOR_GRACE: Duration = Duration::from_millis(1000);
+/// Time for busy mounts to work off what has piled up, without a fold to compete with.
+const BACKLOG: Duration = Duration::from_secs(1);
 
 /// What became of the last steward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,9 @@ impl Steward {
             durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(durable)?;
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
+            if self.traffic.shares_lane() {
+                self.chores.put_off_folding(self.now + BACKLOG);
+            }
         }
         Ok(())
     }

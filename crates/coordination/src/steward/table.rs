@@ -295,17 +295,14 @@ impl LeaseTable {
     }
 
     fn update(&mut self, range: &KeyRange, change: impl Fn(Holders) -> Holders) {
-        let held = self
-            .holders
-            .overlapping(range)
-            .map(|(stretch, holders)| (intersection(stretch, range), *holders));
-        let free = self.holders.gaps(range).map(|gap| (gap, Holders::default()));
-        let changed: Vec<_> = held
-            .chain(free)
-            .filter_map(|(stretch, old)| {
-                Some((stretch, change(old))).filter(|(_, new)| *new != old)
-            })
-            .collect();
+        // A release may span thousands of stretches and change a few, so it copies no other's keys.
+        let changed = |old| Some(change(old)).filter(|new| *new != old);
+        let held = self.holders.overlapping(range).filter_map(|(stretch, holders)| {
+            changed(*holders).map(|new| (intersection(stretch, range), new))
+        });
+        let free = (changed(Holders::default()).into_iter())
+            .flat_map(|new| self.holders.gaps(range).map(move |gap| (gap, new)));
+        let changed: Vec<_> = held.chain(free).collect();
         for (stretch, holders) in changed {
             match holders.seats {
                 0 => self.holders.remove(stretch),
