@@ -36,7 +36,7 @@ pub(super) fn problems(
             files.entry(&read.path).or_default().reads.push(read);
         }
     }
-    let found = parallel::map(&Vec::from_iter(files), 64, |&(path, ref file)| {
+    let found = parallel::map(&Vec::from_iter(files), 256, |&(path, ref file)| {
         let found = match read_records(&root.join(path), usize::MAX) {
             Ok((_, ids)) if path != HOT_FILE => file.check_appended(&ids, 0, skew),
             Ok((_, ids)) if options.hot == Some(Hot::Append) => file.check_appended(&ids, 1, skew),
@@ -157,7 +157,7 @@ fn check_entries(root: &Path, options: &Options, histories: &[History]) -> Resul
             };
             Ok(Some(format!("{} {fault}: found at {found:?}", entry.path())))
         };
-        let files = parallel::map(&history.files, 64, |file| check(file, true))?;
+        let files = parallel::map(&history.files, 256, |file| check(file, true))?;
         problems.extend(files.into_iter().flatten());
         if victim {
             continue;

@@ -35,7 +35,7 @@ pub(super) fn create(root: &Path, workers: usize) -> Result<()> {
         files.extend((0..LOGS_PER_WORKER).map(|index| (log(worker, index), Vec::new())));
         files.extend(first_files(worker).iter().map(|file| (file.path(), contents(file))));
     }
-    parallel::map(&files, 64, |(path, bytes)| Ok(files::write(&root.join(path), bytes)?)).map(drop)
+    parallel::map(&files, 256, |(path, bytes)| Ok(files::write(&root.join(path), bytes)?)).map(drop)
 }
 
 pub(super) fn first_files(worker: usize) -> Vec<Entry> {
