@@ -30,7 +30,7 @@ use crate::{MountError, Timing};
 const VALIDITY_LOW: Duration = Duration::from_millis(1400);
 /// A steward that leaves a heartbeat unanswered for longer may have renewed the head and not said
 /// so. Every wait for it runs from when that renewal is first seen.
-const ANSWER: Duration = Duration::from_millis(200);
+const ANSWER: Duration = Duration::from_millis(100);
 /// How long the steward has to renew the head for a mount that was idle.
 const WAKING: Duration = Duration::from_millis(400);
 /// A lease this old has missed even an idle steward's renewals.
@@ -185,7 +185,7 @@ impl State {
             session.valid_until - self.now > VALIDITY_LOW || self.now - self.in_use_since < WAKING;
         let has_lease =
             self.lease_until.is_some_and(|until| until - self.now > Timing::LEASE - LEASE_AGE_HIGH);
-        let is_ignored = session.unanswered_since.is_some_and(|since| self.now - since > ANSWER);
+        let is_ignored = session.unanswered_since.is_some_and(|since| self.now - since >= ANSWER);
         // A steward that is cut off stands aside only briefly, so even an idle mount must notice.
         has_lease
             && if self.is_in_use() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tarn_host::Moment;
 
 use super::Shared;
+use super::session::Session;
 use super::state::State;
 use super::supervisor::Signal;
 use crate::Timing;
@@ -46,7 +47,13 @@ impl Shared {
         let interval = if is_in_use { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
         let is_due =
             |last: Heartbeat| last.in_use != is_in_use || state.now >= Moment(last.sent) + interval;
-        if state.session.as_ref().is_some_and(|session| is_due(session.heartbeat)) {
+        // A mount that is waiting for something finds out at once whether its steward is still there.
+        let is_uneasy = |session: &Session| {
+            state.operations_waiting > 0
+                && state.now - session.heard_at >= WATCHFUL
+                && session.unanswered_since.is_none()
+        };
+        if state.session.as_ref().is_some_and(|it| is_due(it.heartbeat) || is_uneasy(it)) {
             self.send_heartbeat(state);
         }
         self.answer_recalls(state);

@@ -272,3 +272,39 @@ fn a_lone_writer_that_is_stuck_lets_its_visitors_read_the_lanes() {
         .strike(1000, Steward, Jam, 45_000)
         .reaches(&["its own mount is stuck", "every operation will read the lanes"]);
 }
+
+/// The simulated seconds from the first line with `from` to the next with `to`.
+fn gap(transcript: &str, from: &str, to: &str) -> f64 {
+    let mut lines = transcript.lines();
+    let mut time_of = |words| -> f64 {
+        let line = lines.find(|line| line.contains(words)).expect(transcript);
+        line.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let began = time_of(from);
+    time_of(to) - began
+}
+
+#[test]
+fn a_renewal_that_nobody_was_told_of_hardly_delays_a_takeover() {
+    // Some of these cuts come just before a swap of the head.
+    for (seed, at_ms) in (0..).zip((2000..3000).step_by(25)) {
+        let Scenario(plan) = Scenario::new()
+            .with(|plan| (plan.mounts, plan.workload.rest_max_ms) = (8, 300))
+            .with(|plan| plan.aftermath = Duration::ZERO)
+            .strike(at_ms, Steward, Cut(CutKind::Both), 4000);
+        let transcript = run(&plan, seed).transcript();
+        let waited = gap(&transcript, " strikes process", "now the steward");
+        assert!(waited < 2.6, "{transcript}seed {seed}: {waited} s");
+    }
+}
+
+#[test]
+fn a_silent_stewards_lane_is_read_while_it_is_waited_for() {
+    for seed in 0..16 {
+        let Scenario(plan) = Scenario::new().strike(3000, Steward, Pause, 6000).rushing();
+        let transcript = run(&plan, seed).transcript();
+        let took = gap(&transcript, "sealing a mount's lane", "must wait for a sealed");
+        let one_request = 2.0 * (plan.service.delay_max_ms + 2) as f64 / 1000.0;
+        assert!(took < one_request, "{transcript}seed {seed}: {took} s");
+    }
+}
