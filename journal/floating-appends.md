@@ -22,7 +22,9 @@ by another, or when the call has stalled for two seconds. The same probe then ha
 
 A `sendfile` could still see them with no request, if the descriptor had been switched to `O_APPEND` after it was
 opened, as `make` does to its output: its writes went through the kernel's pages. Now all writes are direct but
-synchronous ones, which need the FSYNC that follows only that way. For those we drop the pages before we reply.
+synchronous ones at an offset, which need the FSYNC that follows only that way. For synchronous appends we first tried
+dropping the pages before we replied, and a probe still saw the wrong record once in 150: the kernel fills the page
+before it asks. They are direct too, at the price of a short count above 1,016 KiB.
 
 ## Two more of the kind
 

@@ -92,6 +92,10 @@ impl OwnCalls {
         self.running.lock().get(&thread).map(|call| call.ino)
     }
 
+    pub(crate) fn is_for_lock(&self, thread: Thread) -> bool {
+        self.running.lock().get(&thread).is_some_and(|call| call.locked.is_some())
+    }
+
     /// If a SETATTR from one of our threads is for the lock, waits until that has been given up.
     pub(crate) async fn lend_lock(&self, thread: Thread) -> bool {
         let locked = self.running.lock().get_mut(&thread).and_then(|call| call.locked.take());

@@ -21,6 +21,7 @@ impl Adapter {
         if self.own_calls.inode_of(thread).is_some() {
             let stat = self.filesystem.stat(ino).await?;
             self.nodes.tell(&stat);
+            self.drop_old_pages(&stat).await;
             return Ok(stat);
         }
         // Unless it reads through the pages, only `lseek` names a handle, and it locks the file.

@@ -50,6 +50,8 @@ impl Adapter {
         Ok(stat)
     }
 
+    /// Do this before a reply shows `stat`. The kernel raises its size before it drops any page, which
+    /// would show the zeros that fill the last one.
     pub(super) async fn drop_old_pages(&self, stat: &Stat) {
         if self.nodes.has_old_pages(stat) {
             self.notifier.drop_pages(stat.ino).await;

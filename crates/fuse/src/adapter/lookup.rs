@@ -24,7 +24,7 @@ impl Adapter {
             _ => self.moves.directory_at(&place),
         });
         match sought {
-            Some(ino) => self.look_up_inode(ino).await,
+            Some(ino) => self.look_up_inode(thread, ino).await,
             None => self.look_up_name(thread, &place).await,
         }
     }
@@ -52,6 +52,7 @@ impl Adapter {
         let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, place.clone(), found);
         let stat = self.find(place).await.inspect_err(|_| note(None))?;
+        self.drop_old_pages(&stat).await;
         let stale = self.stale_names(thread, place, &stat).await;
         match self.sightings.judge(thread, place.directory, &stat, &stale).await {
             Verdict::Answer => {
@@ -72,9 +73,13 @@ impl Adapter {
         }
     }
 
-    async fn look_up_inode(&self, ino: Ino) -> Result<Stat> {
+    async fn look_up_inode(&self, thread: Thread, ino: Ino) -> Result<Stat> {
         let mark = self.nodes.mark();
         let stat = self.filesystem.stat(ino).await?;
+        // Whoever wants the lock may be holding a page.
+        if !self.own_calls.is_for_lock(thread) {
+            self.drop_old_pages(&stat).await;
+        }
         self.introduce(&stat, mark);
         Ok(stat)
     }

@@ -177,10 +177,10 @@ impl Open {
     }
 
     /// Any descriptor can be switched to `O_APPEND`, and the kernel would put those bytes in the page
-    /// where it only thinks that the file ends. A synchronous write must go that way all the same, to
-    /// be followed by its FSYNC.
+    /// where it only thinks that the file ends. Only that way is a synchronous write followed by an
+    /// FSYNC, which lets it be of any size.
     fn writes_directly(self) -> bool {
-        self.writes() && self.flags & libc::O_DSYNC == 0
+        self.writes() && self.flags & (libc::O_APPEND | libc::O_DSYNC) != libc::O_DSYNC
     }
 
     fn writes(self) -> bool {

@@ -1,19 +1,15 @@
 //! Changing a file's bytes.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, WriteFlags};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position, Result};
-use tokio::time::timeout;
 
 use super::{Adapter, OpenFile};
 use crate::threads::Thread;
 use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, surely_one_piece};
-
-const DROP_PATIENCE: Duration = Duration::from_millis(10);
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -66,11 +62,6 @@ impl Adapter {
         if open_flags & libc::O_APPEND != 0 {
             // The kernel's idea of the end is only as new as its last look.
             self.filesystem.write(handle, Position::End, data).await?;
-            if !file.access.is_direct && self.nodes.may_be_mapped(ino) {
-                // The last page may stay locked until we reply, but then it shows nothing.
-                let _ = timeout(DROP_PATIENCE, self.notifier.drop_pages_at_once(ino, offset..end))
-                    .await;
-            }
         } else if file.access.is_direct {
             self.write_around_pages(&file, handle, offset, data).await?;
         } else {

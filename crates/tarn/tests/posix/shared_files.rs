@@ -193,6 +193,27 @@ fn so_does_sendfile_even_on_a_mount_that_is_idle() {
     }
 }
 
+/// The kernel raises its size first, and drops the last page afterwards.
+#[test]
+fn nor_does_it_send_the_zeros_that_fill_the_last_page_of_a_growing_file() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    there.run("echo first > log");
+    let reader = File::open(here.join("log")).unwrap();
+    thread::scope(|scope| {
+        let appending = scope.spawn(|| {
+            let mut log = File::options().append(true).open(there.join("log")).unwrap();
+            for _ in 0..100 {
+                log.write_all(b"another line\n").and_then(|()| log.sync_all()).unwrap();
+            }
+        });
+        while !appending.is_finished() {
+            scope.spawn(|| fs::metadata(here.join("log")));
+            (0..100).for_each(|_| assert!(!spliced(&reader).contains(&0)));
+        }
+    });
+}
+
 /// Or `make` would take what was built from the old bytes for up to date.
 #[test]
 fn a_commit_is_newer_than_what_another_mount_did_before_it() {
