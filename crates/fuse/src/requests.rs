@@ -5,6 +5,7 @@ mod capabilities;
 mod dispatcher;
 mod lingering;
 mod replies;
+mod reserves;
 
 use std::ffi::OsStr;
 use std::io;
