@@ -33,7 +33,3 @@ pub use mount::{
     Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake,
     Transaction, Vitals,
 };
-
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}

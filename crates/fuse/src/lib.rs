@@ -35,7 +35,3 @@ mod write_calls;
 pub use meter::Timings;
 pub use mount::table::{MountEntry, Unmount, resolve};
 pub use mount::{Mount, MountOptions, Serving};
-
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}

@@ -60,7 +60,7 @@ impl Mount {
     /// The mount stops working when the calling thread ends.
     pub fn attach(directory: &Path, options: MountOptions) -> io::Result<Self> {
         let mut config = Config::default();
-        config.n_threads = Some(crate::knob("XT", DISPATCH_THREADS));
+        config.n_threads = Some(DISPATCH_THREADS);
         config.mount_options = vec![
             MountOption::FSName(options.source),
             MountOption::Subtype(SUBTYPE.to_owned()),

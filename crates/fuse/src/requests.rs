@@ -5,7 +5,6 @@ mod capabilities;
 mod dispatcher;
 mod lingering;
 mod replies;
-mod reserves;
 
 use std::ffi::OsStr;
 use std::io;

@@ -233,15 +233,7 @@ impl Drop for Mount {
 impl Shared {
     /// Locks the state and reads the clock, noticing first of all whether the lease has run out.
     fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
-        static SPIN: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| crate::knob("XSPIN", 0));
-        let spun = (0..*SPIN).find_map(|_| {
-            self.state.try_lock().or_else(|| {
-                (0..4).for_each(|_| std::hint::spin_loop());
-                None
-            })
-        });
-        let mut state = spun.unwrap_or_else(|| self.state.lock());
+        let mut state = self.state.lock();
         state.now = self.setup.host.now();
         let has_run_out = state.lease_until.is_some_and(|until| state.now > until);
         if has_run_out && state.lapse.is_none() && self.setup.may_store {

@@ -18,21 +18,13 @@ pub(crate) struct Dispatcher {
     notifier: Arc<Notifier>,
     runtime: tokio::runtime::Handle,
     lingering: Lingering,
-    reserves: super::reserves::Reserves,
 }
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, notifier: Arc<Notifier>) -> Self {
         let runtime = tokio::runtime::Handle::current();
-        Self {
-            adapter,
-            meter: Meter::default(),
-            notifier,
-            runtime,
-            lingering: Lingering::new(),
-            reserves: Default::default(),
-        }
+        Self { adapter, meter: Meter::default(), notifier, runtime, lingering: Lingering::new() }
     }
 
     /// Starts `work`, whose outcome goes into `reply`, and lingers if that was enough to end it.
@@ -68,11 +60,8 @@ impl Dispatcher {
     }
 
     /// The last thing to do for a request that has been answered. It may hold the thread for long.
-    pub(super) fn linger(&'static self) {
-        let has_backlog = super::lingering::has_request(self.notifier.device());
-        if !self.reserves.report(has_backlog) && !has_backlog {
-            self.lingering.linger(self.notifier.device());
-        }
+    pub(super) fn linger(&self) {
+        self.lingering.linger(self.notifier.device());
     }
 
     /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.

@@ -65,7 +65,7 @@ impl Lingering {
     pub(super) fn linger(&self, device: BorrowedFd<'_>) {
         let Some(mut poller) = self.poller.try_lock() else { return };
         let ((record, processors), began) = (&mut *poller, Instant::now());
-        if record.skips() || !processors.has_spare(began) {
+        if record.skips() || !processors.has_spare(began) || has_request(device) {
             return;
         }
         if record.streak >= STREAK
@@ -130,7 +130,7 @@ impl Processors {
 }
 
 /// Also true once the connection has ended, which the next read reports.
-pub(super) fn has_request(device: BorrowedFd<'_>) -> bool {
+fn has_request(device: BorrowedFd<'_>) -> bool {
     poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
 }
 
