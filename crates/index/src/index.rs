@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Ino, Key, KeyRange, Run};
 
-use crate::answers::Answers;
 use crate::cache::{Cache, OpenRun, Resident};
 use crate::scan::{Deserts, scan};
 use crate::stored_bytes;
@@ -42,7 +40,6 @@ pub struct Index {
     /// Newest first.
     runs: Arc<[Arc<OpenRun>]>,
     deserts: Arc<Deserts>,
-    answers: Arc<Mutex<Answers>>,
 }
 
 impl Index {
@@ -54,8 +51,7 @@ impl Index {
     /// The same, keeping at most `cache_bytes` of decoded blocks.
     pub fn with_cache_bytes(reader: Reader, runs: &[Run], cache_bytes: usize) -> Self {
         let cache = Arc::new(Cache::new(reader, cache_bytes));
-        let (none, deserts, answers) = Default::default();
-        Self { cache, runs: none, deserts, answers }.with_runs(runs)
+        Self { cache, runs: Arc::default(), deserts: Arc::default() }.with_runs(runs)
     }
 
     /// The index made of `runs`, sharing this one's cache.
@@ -66,13 +62,12 @@ impl Index {
             None => Arc::new(OpenRun::new(run.clone())),
         };
         let runs = runs.iter().rev().map(open).collect();
-        Self { cache: self.cache.clone(), runs, deserts: Arc::default(), answers: Arc::default() }
+        Self { cache: self.cache.clone(), runs, deserts: Arc::default() }
     }
 
     /// Drops every decoded block that no lookup is holding.
     pub fn shed_blocks(&self) {
         self.cache.clear();
-        *self.answers.lock() = Answers::default();
     }
 
     /// Its runs, oldest first.
@@ -104,17 +99,6 @@ impl Index {
 
     /// The value of `key`.
     pub fn get(&self, key: &Key) -> Result<Option<Bytes>, Miss> {
-        if *MEMO == 0 {
-            return self.search(key);
-        }
-        let mut answers = self.answers.lock();
-        match answers.value(key) {
-            Some(value) => Ok(value),
-            None => self.search(key).inspect(|value| answers.note_value(key, value.as_deref())),
-        }
-    }
-
-    fn search(&self, key: &Key) -> Result<Option<Bytes>, Miss> {
         let miss = || Miss { range: key.alone(), blocks_per_run: 1 };
         let sought = key.as_bytes();
         for open in self.runs.iter().filter(|open| open.run.first <= *key && *key <= open.run.last)
@@ -135,18 +119,7 @@ impl Index {
 
     /// The first `limit` live keys in `range`, with their values.
     pub fn scan(&self, range: &KeyRange, limit: usize) -> Result<Vec<(Key, Bytes)>, Miss> {
-        if *MEMO == 0 {
-            return scan(&self.runs, &self.deserts, range, limit);
-        }
-        let mut answers = self.answers.lock();
-        if let Some(found) = answers.range(range, limit) {
-            return Ok(found);
-        }
-        let found = scan(&self.runs, &self.deserts, range, limit)?;
-        if found.len() < limit {
-            answers.note_range(range, &found);
-        }
-        Ok(found)
+        scan(&self.runs, &self.deserts, range, limit)
     }
 
     /// Fetches what a lookup missed. Repeating the lookup then gets further.
@@ -168,4 +141,3 @@ impl Index {
         try_join_all(numbers.map(|number| self.cache.load_block(table, number))).await
     }
 }
-static MEMO: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::knob("XMEMO", 1));

@@ -3,7 +3,6 @@
 //! A [`RunWriter`] makes a run. An [`Index`] answers a mount's lookups from a stack of runs, out
 //! of a bounded cache. A [`Merge`] reads a whole stack once, in order, and caches nothing.
 
-mod answers;
 mod block;
 mod cache;
 mod index;
@@ -15,7 +14,3 @@ mod writer;
 pub use index::{Index, Loaded, Miss};
 pub use merge::Merge;
 pub use writer::{RunWriter, stored_bytes};
-
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
