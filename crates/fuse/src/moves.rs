@@ -119,6 +119,9 @@ impl Moves {
 impl Known {
     /// Returns where the directory was. Whichever had the new place no longer has any.
     fn put(&mut self, directory: Ino, place: Place) -> Option<Place> {
+        if self.places.get(&directory) == Some(&place) {
+            return Some(place);
+        }
         let old = self.take(directory);
         if let Some(displaced) = self.directories.insert(place.clone(), directory) {
             self.places.remove(&displaced);

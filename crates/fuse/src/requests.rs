@@ -2,8 +2,10 @@
 
 mod arguments;
 mod capabilities;
+mod couriers;
 mod dispatcher;
 mod lingering;
+mod processors;
 mod replies;
 
 use std::ffi::OsStr;
@@ -54,7 +56,7 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let work = self.adapter().lookup(thread(request), place(parent, name));
-        self.dispatcher().answer(Operation::Lookup, reply, work);
+        self.dispatcher().answer_step(Operation::Lookup, reply, work);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -72,7 +74,7 @@ impl Filesystem for Requests {
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
         let work = self.adapter().stat(thread(request), Ino(ino.0), handle);
-        self.dispatcher().answer(Operation::Stat, reply, work);
+        self.dispatcher().answer_step(Operation::Stat, reply, work);
     }
 
     /// There is no birth time to add, so this sends the kernel back to `getattr` for good.

@@ -5,8 +5,11 @@ use std::task::{Context, Poll, Waker};
 
 use fuser::ReplyEmpty;
 use futures::FutureExt;
+use tarn_fs::Stat;
 
-use super::lingering::Lingering;
+use super::couriers::Couriers;
+use super::lingering::{Lingering, has_request};
+use super::processors::Processors;
 use super::replies::Reply;
 use crate::adapter::Adapter;
 use crate::meter::{Meter, Operation};
@@ -17,14 +20,25 @@ pub(crate) struct Dispatcher {
     pub(crate) meter: Meter,
     notifier: Arc<Notifier>,
     runtime: tokio::runtime::Handle,
+    processors: Processors,
     lingering: Lingering,
+    couriers: Couriers,
 }
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, notifier: Arc<Notifier>) -> Self {
         let runtime = tokio::runtime::Handle::current();
-        Self { adapter, meter: Meter::default(), notifier, runtime, lingering: Lingering::new() }
+        let (meter, lingering, couriers) = Default::default();
+        Self {
+            adapter,
+            meter,
+            notifier,
+            runtime,
+            processors: Processors::new(),
+            lingering,
+            couriers,
+        }
     }
 
     /// Starts `work`, whose outcome goes into `reply`, and lingers if that was enough to end it.
@@ -35,6 +49,17 @@ impl Dispatcher {
         work: impl Future<Output = tarn_fs::Result<T>> + Send + 'static,
     ) {
         self.run(operation, work.map(|outcome| reply.send(outcome)));
+    }
+
+    /// The same, for the requests that make up the walk of a path. They come in floods, and are
+    /// answered in less time than it takes to send the answer.
+    pub(super) fn answer_step(
+        &'static self,
+        operation: Operation,
+        reply: impl Reply<Stat>,
+        work: impl Future<Output = tarn_fs::Result<Stat>> + Send + 'static,
+    ) {
+        self.run(operation, work.map(|outcome| self.send_soon(move || reply.send(outcome))));
     }
 
     /// The same, for a `request` that sends its own reply.
@@ -61,7 +86,17 @@ impl Dispatcher {
 
     /// The last thing to do for a request that has been answered. It may hold the thread for long.
     pub(super) fn linger(&self) {
-        self.lingering.linger(self.notifier.device());
+        self.lingering.linger(self.notifier.device(), &self.processors, &self.couriers);
+    }
+
+    /// Leaves a reply to a courier if another request is waiting for this thread.
+    fn send_soon(&'static self, send: impl FnOnce() + Send + 'static) {
+        if !has_request(self.notifier.device()) {
+            send();
+            self.couriers.note_lull();
+        } else if self.couriers.run(send) && self.processors.has_spare() {
+            self.couriers.hire(self.processors.count);
+        }
     }
 
     /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.
