@@ -23,6 +23,8 @@ const RATION_INTERVAL: Duration = Duration::from_millis(22);
 const RATIONS_MAX: u32 = 400;
 /// What a copy must save to be sent. At S3's prices, that values an hour of waiting at $7.
 const GAIN_MIN_MS: f64 = 2.5;
+/// A write that is worth more copies than this is worth them for half that gain.
+const COPIES_USUAL: u32 = 4;
 /// Until races have been timed, the store is taken to be one that rewards them.
 const LEAD_FIRST_MS: f64 = 20.0;
 /// No loser counts for more than this, and a collision counts for this much against.
@@ -122,7 +124,8 @@ impl Races {
         if copies_max < 2 || repaid_at - now > RATION_INTERVAL * RATIONS_MAX {
             return 1;
         }
-        let worthwhile = (2..=copies_max).rfind(|&copy| self.gain_ms(copy) >= GAIN_MIN_MS);
+        let gain_min_ms = if copies_max > COPIES_USUAL { GAIN_MIN_MS / 2.0 } else { GAIN_MIN_MS };
+        let worthwhile = (2..=copies_max).rfind(|&copy| self.gain_ms(copy) >= gain_min_ms);
         self.unraced += 1;
         let Some(copies) = worthwhile.or((self.unraced == TRIAL_INTERVAL).then_some(2)) else {
             return 1;

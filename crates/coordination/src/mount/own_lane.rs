@@ -93,7 +93,7 @@ impl Shared {
         role: Role,
     ) {
         let lane = &mut writer.lane;
-        let copies = lane.pacing.send(now, role, batches.len());
+        let copies = lane.pacing.send(now, role, lane.is_sending(), batches.len());
         let slot = lane.settled_slot + lane.in_flight.len() as u64 + 1;
         let put = self.clone().put_segment(writer.id, slot, lane.settled_slot, batches, copies);
         lane.in_flight

@@ -19,6 +19,10 @@ const BACK_TO_BACK: Duration = Duration::from_millis(60);
 /// The more of those come in a row, the surer it is that a program's time is going on the store.
 const STREAK_PER_COPY: u32 = 2;
 const COPIES_MAX: u32 = 4;
+/// After this many with no two on their way at once, a program is doing nothing but wait for them.
+/// All that a copy saves is then saved by the program, where one of eight compilers gains an eighth.
+const SERIES_MIN: u32 = 12;
+const SERIES_COPIES: u32 = 6;
 /// If no caller has waited for a commit for this long, as under `--async-close`, none is raced.
 const DEMAND_MEMORY: Duration = Duration::from_secs(1);
 
@@ -40,6 +44,8 @@ pub(super) struct Pacing {
     last_awaited: Moment,
     /// How many segments in a row have been sent back to back.
     streak: u32,
+    /// How many of the latest of those found the lane empty.
+    series: u32,
     /// The batches that last landed, less those sent since.
     expected: usize,
 }
@@ -54,13 +60,22 @@ impl Pacing {
     }
 
     /// Notes that a segment leaves, and says how many copies it is worth.
-    pub(super) fn send(&mut self, now: Moment, role: Role, batches: usize) -> u32 {
+    pub(super) fn send(
+        &mut self,
+        now: Moment,
+        role: Role,
+        is_sending: bool,
+        batches: usize,
+    ) -> u32 {
         let is_back_to_back =
             now - self.last_landed < BACK_TO_BACK && now - self.last_awaited < DEMAND_MEMORY;
         self.streak = if is_back_to_back { self.streak.saturating_add(1) } else { 0 };
+        self.series =
+            if is_back_to_back && !is_sending { self.series.saturating_add(1) } else { 0 };
         self.expected = self.expected.saturating_sub(batches);
         self.last_sent = now;
         match role {
+            Role::Private if self.series >= SERIES_MIN => SERIES_COPIES,
             Role::Private => COPIES_MAX.min(1 + self.streak / STREAK_PER_COPY),
             Role::Shared => SHARED_COPIES,
             Role::Overflow => 1,
@@ -90,7 +105,7 @@ mod tests {
         let copies = [0, 40, 80, 120, 160, 200, 240, 280, 500].map(|ms| {
             assert!(pacing.next_at(Role::Private, false, 1) <= at(ms));
             pacing.note_awaited(at(ms));
-            let copies = pacing.send(at(ms), Role::Private, 1);
+            let copies = pacing.send(at(ms), Role::Private, false, 1);
             pacing.note_landed(at(ms + 39), 1);
             copies
         });
@@ -98,10 +113,25 @@ mod tests {
     }
 
     #[test]
+    fn only_a_long_series_with_nothing_beside_it_gets_the_most_copies() {
+        let mut pacing = Pacing::default();
+        let copies: Vec<_> = (0..30)
+            .map(|number| {
+                pacing.note_awaited(at(number * 40));
+                let copies = pacing.send(at(number * 40), Role::Private, number == 15, 1);
+                pacing.note_landed(at(number * 40 + 39), 1);
+                copies
+            })
+            .collect();
+        assert_eq!(copies[11..17], [4, 6, 6, 6, 4, 4]);
+        assert_eq!(copies[26..28], [4, 6]);
+    }
+
+    #[test]
     fn commits_that_nobody_waits_for_are_not_raced() {
         let mut pacing = Pacing::default();
         for ms in (0..400).step_by(40) {
-            assert_eq!(pacing.send(at(ms), Role::Private, 1), 1);
+            assert_eq!(pacing.send(at(ms), Role::Private, false, 1), 1);
             pacing.note_landed(at(ms + 39), 1);
         }
     }
@@ -109,7 +139,7 @@ mod tests {
     #[test]
     fn callers_that_were_answered_together_are_waited_for_briefly() {
         let mut pacing = Pacing::default();
-        pacing.send(at(0), Role::Private, 3);
+        pacing.send(at(0), Role::Private, false, 3);
         assert_eq!(pacing.next_at(Role::Private, true, 1), at(0) + PACE);
         pacing.note_landed(at(40), 3);
         assert_eq!(pacing.next_at(Role::Private, false, 2), at(40) + GATHERING);

@@ -126,6 +126,23 @@ async fn copies_are_sent_only_while_they_save_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_is_worth_six_copies_gets_them_unless_they_save_nothing() {
+    let (store, backend) = scripted([]);
+    for (times, copies) in [([28, 37, 46, 54, 63, 71], 6), ([50; 6], 1)] {
+        let mut fewest = u64::MAX;
+        for _ in 0..100 {
+            *backend.script.lock() = times.map(Answered).into();
+            let before = store.usage().puts;
+            let created = store.create_racing(&before.to_string(), "ours".into(), 6).await;
+            assert_eq!(created.unwrap(), Created::Won);
+            sleep(Duration::from_millis(100)).await;
+            fewest = fewest.min(store.usage().puts - before);
+        }
+        assert_eq!(fewest, copies);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn winning_races_does_not_make_an_ordinary_write_look_late() {
     let (store, backend) = scripted([]);
     copies_after_a_while(&store, &backend, [30, 50, 60, 70].map(Answered)).await;
