@@ -29,6 +29,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What do we take from the S3 library?](s3-client.md) | Signing and parsing, but not its retries or its errors. |
 | [When is a slow request sent again?](hedging.md) | A quarter beyond the 90th percentile. |
 | [Can a close be quicker than the mean PUT?](racing-commits.md) | Yes, by sending copies and taking the first. |
+| [What is left in a round, and what is worth buying?](six-copies.md) | Mostly PUTs in series, so those get two more copies. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read
@@ -50,6 +51,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
 | [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
+| [And when twenty threads ask at once?](couriers.md) | Other threads send the replies, since more readers only fight over a lock. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 
 ## Running it
