@@ -32,9 +32,12 @@ summary='
         show("close/fsync/PUT"; p99("create, write, close", "open, append, fsync", "raw PUT, meanwhile")),
         show("hot"; p99("write the hot file", "read the hot file")),
         show("worst"; figure("every operation"; "max"; 1)),
+        show("last tenth"; p99("those due in the last tenth")),
         show("PUTs"; figure("PUTs"; "p50"; 1)),
         show("cores"; figure("processor of the first mount", "processor of each other mount"; "p50"; 100))
-    ] end + [.error // empty] | join(", ")'
+    ] end + [
+        show("% busy/stolen"; figure("processors busy on the first host", "stolen from the first host"; "p50"; 1))
+    ] + [.error // empty] | join(", ")'
 
 results=$(mktemp -d)
 trap 'rm -rf "$results"' EXIT

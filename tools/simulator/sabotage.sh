@@ -184,11 +184,11 @@ without "fix for the locks of strays" a_sealed_mounts_lock \
 without "fix for wars of succession" no_war_of_succession \
     coordination 's/age.min(now - followed)/age.max(now - followed)/'
 without "fix for idle mounts" idle_mounts_replace \
-    coordination 's/else { session.hears_steward(self.now) }/else { session.hears_steward(self.now) | true }/'
+    coordination 's/  session.hears_steward(self.now)/& | true/'
 without "fix for a steward that stopped again" has_stopped_renewing \
     coordination 's/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
 without "fix for a stuck steward" own_mount_cannot_answer \
-    coordination 's/is_stuck && self.rivals/is_stuck \& false \&\& self.rivals/'
+    coordination 's/is_stuck && (/is_stuck \& false \&\& (/'
 without "fix for a steward that is stuck again" stands_aside_again \
     coordination 's/Timing::RENEWAL && self.holds_others_up()/Timing::LEASE * 9 \&\& self.holds_others_up()/;s/self.waited(\*since) > HOST_GRACE/self.now - *since > HOST_GRACE/;s/self.give_way();//'
 without "fix for a stuck writer's visitors" lets_its_visitors_read \
