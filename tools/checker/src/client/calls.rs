@@ -236,6 +236,10 @@ fn with_file(path: &Path, change: impl Fn() -> io::Result<()>) -> io::Result<Out
 /// Unless it starts from nothing it writes too much, so that there are bytes that must not return.
 fn rewrite(id: OperationId, path: &Path, size: u64, hole: u64, shrink: Shrink) -> io::Result<File> {
     let on_open = shrink == Shrink::OnOpen;
+    // An open that makes the file truncates nothing, so another writer's bytes could rightly stay.
+    if on_open && !path.try_exists().during("stat")? {
+        close(open(path, File::options().write(true).create(true))?)?;
+    }
     let file = open(path, options_for(id).write(true).create(true).truncate(on_open))?;
     let written = if on_open { size } else { size + hole + 4_112 };
     file.write_all_at(&generate(id, written), 0).during("write")?;
