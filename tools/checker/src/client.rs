@@ -53,6 +53,9 @@ pub(crate) struct Load {
     /// Adds threads that leave writes uncommitted for a while, and others that follow their logs.
     #[arg(long)]
     pub tailing: bool,
+    /// Adds a thread that looks at those files only in ways for which the kernel asks nothing.
+    #[arg(long)]
+    pub blind: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -65,6 +68,7 @@ impl Load {
             self.crowded.then_some("--crowded"),
             self.racing.then_some("--racing"),
             self.tailing.then_some("--tailing"),
+            self.blind.then_some("--blind"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
@@ -202,7 +206,10 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
         steps.extend([chase, Workload::chasing_growth, Workload::knocking, Workload::guarding]);
     }
     if load.tailing {
-        steps.extend([Workload::following, Workload::following, Workload::peering]);
+        steps.extend([Workload::following as fn(&mut Workload, &mut Caller); 2]);
+    }
+    if load.blind {
+        steps.push(Workload::peering);
     }
     if load.tailing && is_writer {
         steps.extend([Workload::logging, Workload::logging, Workload::dawdling]);

@@ -47,7 +47,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 13] = [
+pub(crate) const SHORT_SET: [&str; 14] = [
     "calm",
     "kills",
     "zombie",
@@ -61,6 +61,7 @@ pub(crate) const SHORT_SET: [&str; 13] = [
     "handovers",
     "imports",
     "blackouts",
+    "logs",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -71,7 +72,14 @@ const USUAL: Scenario = Scenario {
     rounds: 1,
     calm_seconds: 6,
     skewed_clocks: false,
-    load: Load { varied: false, crowded: false, racing: false, tailing: false, pace: 0 },
+    load: Load {
+        varied: false,
+        crowded: false,
+        racing: false,
+        tailing: false,
+        blind: false,
+        pace: 0,
+    },
     writer_flags: &[""],
     reader_flags: &[""],
     visitors: 0,
@@ -104,7 +112,7 @@ const RACES: Scenario = Scenario {
     ..USUAL
 };
 const LOGS: Scenario = Scenario {
-    load: Load { tailing: true, ..USUAL.load },
+    load: Load { tailing: true, blind: true, ..USUAL.load },
     calm_seconds: 8,
     must_test: &[Promise::Appends, Promise::Intact],
     ..USUAL
@@ -306,7 +314,14 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..VARIED
     },
     Scenario { name: "majorities", mounts: 7, tracks: &[MAJORITIES], calm_seconds: 22, ..VARIED },
-    Scenario { name: "logs", readers: 1, tracks: &[SHORT_CUTS, SHORT_PAUSES], ..LOGS },
+    Scenario {
+        name: "logs",
+        readers: 1,
+        // A starved mount may be passed over by a close, which the judge cannot see.
+        load: Load { blind: false, ..LOGS.load },
+        tracks: &[SHORT_CUTS, SHORT_PAUSES],
+        ..LOGS
+    },
     Scenario {
         name: "lost-logs",
         readers: 2,
