@@ -70,3 +70,18 @@ These were read, not tried with their rules removed, except by `sabotage.sh`.
 | The history checker's `sendfile` follows an `fstat`, and is tried again after `EINTR` | **Looser than its first version, which Tarn failed**, and as strict as `semantics.md` now is. The first found old bytes through a descriptor that stayed open. The kernel sends no request for that call, so it became a documented limit and not a fix. Promise 2 speaks of `open` and `stat`. A second reader agreed that it is looser. **Since undone** in `races`, where it first failed, and fails still. The other scenarios keep the call that follows an `fstat`. |
 | Three simulator tests try more timings, and the removal of a leaver's deference is no longer tried (97eb80b, 10823b2) | **The tests are stricter, and one rule is unguarded.** The roll call now covers the same case, so no test fails without it. |
 | The race for a directory's old mode shares one testbed, and also runs without privilege (f054de4) | **Stricter.** Every earlier case is still run. |
+
+## When appends were anchored, and closes began to wait for other kernels
+
+These were read, not tried with their rules removed.
+
+| Change | Verdict |
+| --- | --- |
+| The plain `sendfile` in `races` | **Not changed.** Tarn was (e9ea42a). The judge has since learnt to set that call aside on a mount that is cut off or paused for over 1.5 s, or beside an `--async-close` close, for the new scenarios. `races` has none of those. |
+| `destroy` leaves a head, where it left nothing or one seal (98a1387) | **As strict.** The one key and its words are pinned, and a destroy is now paused at every request. |
+| One 503 stops guesses, where it took two (2953129) | **Stricter.** Both sides of the new threshold are pinned. |
+| The detached cases of `whole_writes.rs` use an unprivileged daemon, and `race_modes` checks the error (2b64cc5) | **Stricter.** A privileged one no longer needs the fallback that they are about, and has a case of its own. |
+| `a_call_that_stalls_half_way` has a buffer of over 1 MiB (84eb5a9) | **Stricter.** A direct call cannot stall sooner. The old shape still runs, through `O_DSYNC`, and the races run both ways. |
+| `nor_while_its_daemon_is_paused` makes up to ten attempts (84eb5a9) | **As strict.** It had failed because no caller was starved. Only that control is tried again: a stale answer in any attempt fails it. |
+| `a_seal_is_never_deleted` brings the store back 1.25 s later (3dd2a17) | **Stricter.** The old plan is still judged, but had met its seal in one seed of 120. The new one must meet it, and by its author's count does in about a quarter. |
+| The benchmark's delay uses four queues, and its set-up more threads (17e5e71, 489ded5) | **The load and the checks are unchanged**, but figures with delay are not comparable with earlier ones. |

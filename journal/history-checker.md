@@ -102,6 +102,18 @@ every call blocks before it gets as far as a close.
 11. **A takeover on a throttling store sealed a healthy mount**, in two of the seven changes of steward
     in the first run of `throttled`. The simulator found it in the same minute: the mount was busy with
     its own claim, and did not act on the winner's summons. Fixed by 8ac9806.
+12. **A reader got the tail of a record twice**, once, in CI's `cuts`, after 18 million operations had
+    missed it. It had read an append of its own mount that was not yet committed, and another mount's was
+    then committed ahead of it. `logs` was written to aim at that: 7,579 violations in 93 s on that build,
+    and none on ff195bc.
+13. **The same tear was left in the kernel's pages**, for `sendfile`, by any append that went through
+    them: three times in two runs, from descriptors that were switched to `O_APPEND` (fixed by 84eb5a9), and in
+    a small program about once in 150 synchronous appends (eb96854).
+
+After 12, a page of two-mount cases asked what else a mount's uncommitted writes can race. They found a commit
+dated before what another mount had built from the old bytes, and a mapped last page whose zeros replaced a
+closed append; both were fixed. They also found that `RWF_APPEND` is not passed on by the kernel, and that the
+first fix let a `sendfile` cut a large append short, 4 times in 84 (fixed by bacf583).
 
 One more came from a small program beside the checker, which then saw no permissions.
 After c7d20f6, a lookup could be checked against a directory's mode from before another mount's
@@ -117,9 +129,14 @@ After c7d20f6, a lookup could be checked against a directory's mode from before 
 - The last kills could leave a visitor with no writer, and its documented `EIO` was counted.
 - It ran a program that it still had open for writing, and blamed Tarn for `ETXTBSY`. And it took
   `ENOEXEC` for an empty file, when the daemon had been killed while the kernel read the header.
+- Two mounts raced to make a file with `O_CREAT | O_TRUNC`, and it wanted one's bytes alone. But the open that
+  makes a file truncates nothing, on a local disk either. That took over 18 million operations to come up too.
 
 ## What it missed at first
 
+- Every write was committed at once, and every read of a log began at its start. So an uncommitted append
+  lived for a millisecond, and only a reader between two of its `read` calls could see it move. Appends
+  now wait up to 300 ms, and followers keep what they have read.
 - Every client kept a file open for writing, so every sealed mount lapsed, and the path by which a
   mount with nothing to lose carries on was never taken. This showed only on reading the source for
   the sabotage patches. Mounts that only read were added.
