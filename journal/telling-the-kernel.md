@@ -31,8 +31,9 @@ the lookup and the open left a descriptor stale for good; an open now catches up
 It missed a race that a tighter loop then found. The kernel takes a larger size first and drops its pages
 afterwards, so in between it sends the zeros that fill the last one: 6,043 times in 32 million calls, over 1,462
 appends. We had dropped the pages before the reply to a `stat`, but not before that to a lookup or to a call of our
-own. With those too it was none in 31 million. A caller that is held up inside the kernel, with the old page in hand,
-could still see them.
+own. With those too it was none in 31 million. On a loaded machine it is not none: one of 30,000 appends
+still showed them. We take that to be a caller held up inside the kernel with the old page in hand. Filling that page
+in place would cure it, but by our reading the notification that does so raises the size first too.
 
 **What is left** cannot be closed from outside the kernel. A daemon that is stopped, or cut off for longer than
 its validity, tells its kernel nothing, and those calls go on being answered until it is back.

@@ -47,13 +47,18 @@ impl Adapter {
             return Err(Errno(libc::ECANCELED));
         }
         self.refuse_former_owner(user, ino, &changes).await?;
-        let _holding = self.notifier.holding(ino);
+        let holding = self.notifier.holding(ino);
         let decree = self.nodes.copy(ino, |copy| copy.begin_decree(thread, ino));
         let stat = match is_own {
             true => self.filesystem.stat(ino).await?,
             false => self.filesystem.set_attributes(ino, handle, changes).await?,
         };
         self.nodes.tell_by(&decree, &stat);
+        // During a truncation the kernel writes no page back, so one that is dirty could not go.
+        if changes.size.is_none() {
+            drop(holding);
+            self.drop_old_pages(&stat).await;
+        }
         Ok(Decreed(stat, decree))
     }
 
