@@ -147,6 +147,10 @@ link had broken, or the welcome that was on it, and a healthy mount was sealed. 
 
 **A visitor never finished a look** (1012266), because a steward with no store kept summoning it back.
 
+**An unlock that failed left its lock behind** (6011162). It gave up just before its mount lapsed, so the file
+then gave `EIO` there for good, and without the lapse the lock would have stayed held. Trying again later could
+undo a newer lock of the same owner, so now the mount lapses.
+
 **A visitor waited 30 s for the only writer, which was wedged** (1150040, 5024348, 5081786, 5092809). A
 stuck steward stood aside only for mounts that could replace it. Now it also lets the head stand for visitors,
 who then read the lanes.

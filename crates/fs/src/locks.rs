@@ -126,6 +126,10 @@ impl Filesystem {
             self.store_locks(transaction, ino, locks)
         });
         let unlocked = unlocked.await;
+        if unlocked.is_err() && self.require_writer(life).is_ok() {
+            // Nobody will try again, and only the end of this writer frees the lock now.
+            self.mount.lapse("it could not give up a lock");
+        }
         if self.require_writer(life).is_err() {
             self.locks.0.lock().remove(&(ino, request.owner));
         }

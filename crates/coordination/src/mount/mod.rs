@@ -157,6 +157,15 @@ impl Mount {
             .with_state(|state| state.lapse.as_ref().map_or(Ok(()), |_| Err(Unavailable::Lapsed)))
     }
 
+    /// Gives up the right to write, and with it every lock, unless this mount is leaving anyway.
+    pub fn lapse(&self, reason: &str) {
+        self.shared.with_state(|state| {
+            if state.lapse.is_none() && !state.is_leaving {
+                self.shared.lapse(state, reason);
+            }
+        });
+    }
+
     /// Keeps `ino` from being swept, even with no links. `None` if it is too late for that.
     pub fn keep(&self, ino: Ino) -> Option<InUse> {
         self.shared.in_use.keep(ino)

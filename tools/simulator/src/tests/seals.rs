@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use tarn_format::{Ino, Kind};
+use tarn_format::{Ino, Kind, ObjectId, WriterId};
+use tarn_store::Urgency;
 use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
@@ -128,4 +129,28 @@ fn a_sealed_mounts_fsync_fails_even_on_a_clean_file() {
         holder.sync(file, 0).await.unwrap_err();
     });
     assert_sound(&outcome);
+}
+
+/// A dead mount's lane is damaged, so its lease on the locks never moves.
+#[test]
+fn a_mount_that_cannot_give_up_a_lock_does_not_keep_it() {
+    let mut has_lapsed = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, holder, dead) = (mount(world).await, mount(world).await, mount(world).await);
+        let ino = make_file(&steward, "file").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        let dying = async {
+            sleep(Duration::from_millis(100)).await;
+            world.kill(&world.node(dead.process.id).unwrap());
+        };
+        let _ = join(dead.call(Call::Lock(ino, 2)), dying).await;
+        let (_, store) = world.tool();
+        for slot in 1..=3 {
+            let key = ObjectId::Segment { writer: WriterId(3), slot }.to_string();
+            let _ = store.create(&key, "nonsense".into(), Urgency::Foreground).await.unwrap();
+        }
+        holder.call(Call::Unlock(ino, 1)).await.unwrap_err();
+        has_lapsed = holder.has_lapsed();
+    });
+    assert!(has_lapsed && outcome.mentions("cannot read a lane") > 0, "{}", outcome.transcript());
 }
