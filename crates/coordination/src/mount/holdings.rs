@@ -182,6 +182,12 @@ impl Holdings {
         scraps.filter(|stretch| is_idle(stretch)).take(STRETCHES_MAX / 2).cloned().collect()
     }
 
+    /// Carries on after a time without a steward, as if that had not passed. Otherwise every key
+    /// would look idle, and the first recall would take all that the waiting operations need.
+    pub(super) fn resumed(self, now: Moment) -> Self {
+        Self { period_began: now, ..self }
+    }
+
     /// Forgets the keys that are no longer in use.
     pub(super) fn age(&mut self, now: Moment) {
         let [current, previous] = &mut self.recent;
@@ -191,5 +197,28 @@ impl Holdings {
             *previous = if elapsed > RECENT * 2 { Used::default() } else { current };
             self.period_began = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_was_in_use_when_the_steward_failed_is_spared_by_the_next() {
+        let (at, key) = (|ms| Moment(Duration::from_millis(ms)), |ino| Key::first_of(Ino(ino)));
+        let given_up_from = |mut holdings: Holdings, now| {
+            let (needed, wanted) = (key(9).alone(), Key::everything());
+            let mut claim = Claim { needed, wanted, mode: Mode::Shared };
+            holdings.spare_recent(now, &mut claim);
+            claim.wanted.start
+        };
+        let used = || {
+            let mut holdings = Holdings::default();
+            holdings.note_use(at(10_000), key(5), Mode::Exclusive);
+            holdings
+        };
+        assert_eq!(given_up_from(used(), at(13_500)), key(0));
+        assert_eq!(given_up_from(used().resumed(at(13_400)), at(13_500)), key(5).successor());
     }
 }

@@ -124,7 +124,7 @@ impl Shared {
             sender,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
-            holdings: std::mem::take(&mut writer.retained),
+            holdings: std::mem::take(&mut writer.retained).resumed(state.now),
             requests: BTreeMap::new(),
             recalls: Vec::new(),
             grants_seen: 0,

@@ -67,7 +67,10 @@ impl Shared {
     }
 
     pub(super) fn shed_clutter(self: &Arc<Self>, state: &mut State) {
-        let Some(session) = &mut state.session else { return };
+        let Some(session) = state.session.as_mut().filter(|it| it.unanswered_since.is_none())
+        else {
+            return;
+        };
         let mut release = Release::default();
         for wanted in session.holdings.clutter(state.now) {
             if !session.pinned(state.now).any(|pinned| overlap(&pinned.needed, &wanted)) {

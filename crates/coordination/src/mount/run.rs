@@ -191,8 +191,10 @@ impl Shared {
 
     fn conclude(self: &Arc<Self>, state: &mut State, effects: Effects, succeeded: bool) {
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
+        // Keys do not fall out of use while their users are waiting for a silent steward.
+        let used_at = session.unanswered_since.unwrap_or(state.now);
         for lease in effects.leases {
-            session.holdings.note_use(state.now, lease.range.start, lease.mode);
+            session.holdings.note_use(used_at, lease.range.start, lease.mode);
         }
         let record = effects.record;
         if succeeded && !record.changes.is_empty() {
