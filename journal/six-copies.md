@@ -20,7 +20,7 @@ one after another.
 
 **A close in `tar`** has no fat left. The best of four draws from 20 to 80 ms averages 32. The local store adds
 about 2, and the first copy leaves some 0.25 ms after the kernel's FLUSH. From one close to the next is 1.4 ms,
-for 22 requests. Starting the PUT at the last write would save a tenth of a millisecond.
+for 22 requests. Starting the PUT at the last write could save only the last five of those.
 
 **What a copy buys** differs more than [we had allowed](racing-commits.md). By arithmetic, on this store:
 
@@ -44,5 +44,5 @@ requests are slow independently, and the copies still stop where they do not hel
 
 On five mounts, a workspace's fourth resume had been 1 to 2 s slower than its first, in three runs of three.
 With no other workspace beside it, on a busy machine, six resumes took 29.1, 30.8, 28.9, 29.3, 29.5 and 29.4 s.
-In the first four, no phase made more requests in series as time went on.
+Each phase of the fourth made about as many requests to the store as in the first.
 So it is not history.
