@@ -113,7 +113,11 @@ impl Shared {
                 if state.revision.is_none_or(|(known, _)| known != revision) {
                     state.revision = Some((revision, now));
                 }
-                state.lease_until = state.lease_until.max(Some(sent + lease));
+                // A first lease counts from a join that may have waited long. Rather than begin
+                // with one that is about to lapse, a newcomer waits for the next.
+                if state.lease_until.is_some() || sent + lease > now + Timing::LEASE / 2 {
+                    state.lease_until = state.lease_until.max(Some(sent + lease));
+                }
                 state.revive_if_allowed();
                 self.progress.notify_waiters();
             }

@@ -63,6 +63,8 @@ pub enum Outage {
     Stalled,
     /// Those for the head vanish, and the others work.
     Headless,
+    /// Those for the head work, and the others are held up as if it had stalled.
+    HeadOnly,
     /// Segments are held up as if it had stalled, and the others work, even seals.
     Laneless,
     /// They are refused, as when keys have expired.
@@ -176,7 +178,10 @@ impl Wire {
         let exchange = tokio::spawn(async move {
             sleep(bucket.delay() + bucket.queueing(process)).await;
             let has = |outage| bucket.has_outage(process, outage);
-            while has(Outage::Stalled) || (is_segment && has(Outage::Laneless)) {
+            while has(Outage::Stalled)
+                || (is_segment && has(Outage::Laneless))
+                || (!is_for_head && has(Outage::HeadOnly))
+            {
                 sleep(STALL_POLL).await;
             }
             if has(Outage::Silent) || (is_for_head && has(Outage::Headless)) {

@@ -205,6 +205,16 @@ fn a_successor_that_is_cut_off_while_mounts_are_joining_seals_nobody() {
 }
 
 #[test]
+fn a_mount_that_waits_longer_than_a_lease_for_its_welcome_does_not_begin_lapsed() {
+    Scenario::new()
+        .doing(&[Stat])
+        .strike(1000, All, Kill, 100)
+        .strike(1000, All, StoreDown(Outage::HeadOnly), 36_000)
+        .never(&["has lapsed"])
+        .reaches(&["joined the volume epoch=2"]);
+}
+
+#[test]
 fn no_mount_lapses_on_a_store_that_takes_seconds_over_every_request() {
     for mounts in [1, 3] {
         Scenario::new()
