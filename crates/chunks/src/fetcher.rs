@@ -51,6 +51,8 @@ struct State {
 
 /// A span on its way. Waiters are handed it directly, so reads work with a cache of any size.
 struct Flight {
+    /// All that its request asks for.
+    part: Stretch,
     urgency: Urgency,
     waiters: Vec<oneshot::Sender<Outcome>>,
 }
@@ -208,10 +210,10 @@ impl Fetcher {
         spans
     }
 
-    fn launch(self: &Arc<Self>, stretch: Stretch, urgency: Urgency, route: Route) {
+    fn launch(self: &Arc<Self>, part: Stretch, urgency: Urgency, route: Route) {
         let fetcher = self.clone();
         self.tasks.spawn(async move {
-            let Some(stretch) = fetcher.load_from_disk(stretch).await else { return };
+            let Some(stretch) = fetcher.load_from_disk(part).await else { return };
             let outcome = match route {
                 Route::Shared => fetcher.sources.read_shared(stretch, urgency).await,
                 Route::Direct => fetcher.sources.read_store(stretch, urgency).await,
@@ -219,8 +221,7 @@ impl Fetcher {
             if let Ok(body) = outcome {
                 fetcher.keep(stretch, &body);
             } else {
-                let mut state = fetcher.state.lock();
-                stretch.spans().for_each(|span| state.land(span, &outcome));
+                fetcher.state.lock().fail(part, urgency, &outcome);
             }
         });
     }
@@ -272,7 +273,7 @@ impl State {
     fn board(&mut self, stretch: Stretch, urgency: Urgency) {
         for span in stretch.spans() {
             if self.lacks(span) {
-                self.flights.insert(span, Flight { urgency, waiters: Vec::new() });
+                self.flights.insert(span, Flight { part: stretch, urgency, waiters: Vec::new() });
             }
         }
     }
@@ -282,6 +283,16 @@ impl State {
         let flight = self.flights.get_mut(&span).expect("a needed span is cached or in flight");
         flight.waiters.push(sender);
         receiver
+    }
+
+    /// A request may bridge spans that others are fetching, and its failure says nothing of theirs.
+    fn fail(&mut self, part: Stretch, urgency: Urgency, outcome: &Outcome) {
+        let is_its = |flight: &Flight| flight.part == part && flight.urgency == urgency;
+        for span in part.spans() {
+            if self.flights.get(&span).is_some_and(is_its) {
+                self.land(span, outcome);
+            }
+        }
     }
 
     fn land(&mut self, span: Span, outcome: &Outcome) {

@@ -105,3 +105,17 @@ async fn a_throttling_store_is_asked_for_no_guesses() {
         assert_eq!(mount.gets() - answered, gets);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_guess_that_is_given_up_fails_no_read_that_it_spanned() {
+    let volume = Volume::new();
+    let chunks = volume.pack(repack(1), 0..3, 600_000);
+    let mount = volume.mount(MEMORY);
+    let guess = async {
+        tokio::time::sleep(LATENCY / 2).await;
+        mount.reader.prefetch_start(repack(1), 1_800_000);
+        // The store has no room by the time that the guess's turn comes.
+        let _ = mount.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
+    };
+    tokio::join!(mount.read(&chunks[1..2]), guess);
+}
