@@ -20,6 +20,9 @@ Our first version gave such a reader 5 ms and then cut the call short. That spli
 with no fault in sight. Now it goes ahead without the lock only when the last piece is too short to be followed
 by another, or when the call has stalled for two seconds. The same probe then had no short write in 240.
 
+It also made a deadlock, found by reading: a write at an offset dropped the pages under it while it still had its turn,
+and the reader of one of them was waiting for that turn.
+
 A `sendfile` could still see them with no request, if the descriptor had been switched to `O_APPEND` after it was
 opened, as `make` does to its output: its writes went through the kernel's pages. Now all writes are direct but
 synchronous ones at an offset, which need the FSYNC that follows only that way. For synchronous appends we first tried

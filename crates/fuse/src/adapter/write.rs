@@ -9,7 +9,7 @@ use tarn_fs::{Errno, Handle, Position, Result};
 
 use super::{Adapter, OpenFile};
 use crate::threads::Thread;
-use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, surely_one_piece};
+use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, Turn, surely_one_piece};
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -59,16 +59,16 @@ impl Adapter {
         if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
             self.drop_capabilities(ino).await?;
         }
-        if open_flags & libc::O_APPEND != 0 {
-            // The kernel's idea of the end is only as new as its last look.
-            self.filesystem.write(handle, Position::End, data).await?;
-        } else if file.access.is_direct {
-            self.write_around_pages(&file, handle, offset, data).await?;
+        // The kernel's idea of the end is only as new as its last look.
+        let appends = open_flags & libc::O_APPEND != 0;
+        if file.access.is_direct && !appends {
+            self.write_around_pages(&file, handle, (offset, data), turn).await?;
         } else {
-            self.filesystem.write(handle, Position::At(offset), data).await?;
+            let position = if appends { Position::End } else { Position::At(offset) };
+            self.filesystem.write(handle, position, data).await?;
+            drop(turn);
         }
         self.note_written_to(thread, ino, end);
-        drop(turn);
         if needs_sync {
             self.sync(handle).await?;
         }
@@ -104,13 +104,14 @@ impl Adapter {
         &self,
         file: &OpenFile,
         handle: Handle,
-        offset: u64,
-        data: Bytes,
+        (offset, data): (u64, Bytes),
+        turn: Turn<'_>,
     ) -> Result<()> {
         let bytes = offset..offset + data.len() as u64;
-        let turn = file.bypass.begin(offset, data.clone()).await;
+        let bypassing = file.bypass.begin(offset, data.clone()).await;
         let outcome = self.filesystem.write(handle, Position::At(offset), data).await;
-        drop(turn);
+        // Whoever holds one of those pages may be waiting for either.
+        drop((bypassing, turn));
         if self.nodes.may_be_mapped(file.ino) {
             self.notifier.drop_pages_at_once(file.ino, bytes).await;
         }

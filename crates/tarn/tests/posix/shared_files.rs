@@ -121,6 +121,28 @@ fn following_a_log_does_not_interrupt_its_writer() {
     });
 }
 
+/// The write waits for the reader's page, and the reader for a moment between calls.
+#[test]
+fn nor_does_it_hang_one_that_keeps_a_header_up_to_date() {
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let header = open(mount.join("log"));
+    let mut writer = File::options().append(true).open(mount.join("log")).unwrap();
+    writer.write_all(b"head").and_then(|()| writer.sync_all()).unwrap();
+    thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            for count in 0..1000_u32 {
+                writer.write_all(b"x").unwrap();
+                header.write_all_at(&count.to_le_bytes(), 0).unwrap();
+            }
+        });
+        while !writing.is_finished() {
+            spliced(&header);
+        }
+    });
+    assert_eq!(content(&header), [&999_u32.to_le_bytes()[..], &[b'x'; 1000]].concat());
+}
+
 /// As when a log is trimmed from its start.
 #[test]
 fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
