@@ -1,6 +1,5 @@
 //! One file, open on several mounts.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -8,7 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{
-    FallocateFlags, MemfdFlags, OFlags, fallocate, fcntl_setfl, memfd_create, sendfile,
+    AtFlags, FallocateFlags, MemfdFlags, OFlags, StatxFlags, fallocate, fcntl_setfl, memfd_create,
+    sendfile, statx,
 };
 use tarn_testbed::{Mount, side_by_side};
 
@@ -217,13 +217,16 @@ fn so_does_sendfile_even_on_a_mount_that_is_idle() {
 }
 
 /// The kernel raises its size first and drops the last page afterwards, which would show its zeros at
-/// most appends. A caller that sleeps with the old page in hand still meets them, at one in 30,000.
+/// most appends. A caller that sleeps with the old page in hand still meets them, at one in 30,000, but
+/// only beyond the size that the kernel had when its call began.
 #[test]
 fn the_last_page_of_a_growing_file_goes_before_its_size_is_raised() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     there.run("echo first > log");
-    let (reader, mut sizes_with_zeros) = (File::open(here.join("log")).unwrap(), BTreeSet::new());
+    let reader = File::open(here.join("log")).unwrap();
+    let without_asking = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let kernels_size = || statx(&reader, "", without_asking, StatxFlags::SIZE).unwrap().stx_size;
     thread::scope(|scope| {
         let appending = scope.spawn(|| {
             let mut log = File::options().append(true).open(there.join("log")).unwrap();
@@ -233,11 +236,12 @@ fn the_last_page_of_a_growing_file_goes_before_its_size_is_raised() {
         });
         while !appending.is_finished() {
             scope.spawn(|| fs::metadata(here.join("log")));
-            let with_zeros = (0..100).map(|_| spliced(&reader)).filter(|bytes| bytes.contains(&0));
-            sizes_with_zeros.extend(with_zeros.map(|bytes| bytes.len()));
+            for _ in 0..100 {
+                let size = kernels_size() as usize;
+                assert!(!spliced(&reader)[..size].contains(&0), "zeros within {size} bytes");
+            }
         }
     });
-    assert!(sizes_with_zeros.len() <= 2, "zeros at the sizes {sizes_with_zeros:?}");
 }
 
 /// Or `make` would take what was built from the old bytes for up to date.
