@@ -19,6 +19,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
+| [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |
 | [Must a mount store everything before it joins a new steward?](joining-without-the-store.md) | No: it brings its batches along. |
 | [How does a steward leave without a stall?](handover.md) | As in a takeover, but the mounts keep their leases. |
 
@@ -61,6 +62,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
 | [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
+| [Does a busy steward leak?](steward-memory.md) | No: the allocator keeps what each thread has freed. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |
 | [How does an editor see other machines' changes?](change-feed.md) | From the batches that every mount already gets. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |

@@ -56,8 +56,7 @@ renames tens of seconds late, but we have no record of what those two machines w
 
 A mount's memory grew from 39 to 133 MB in the long run, as its caches filled. With six mounts at twice
 the load it reached 150 MB in four minutes, and then gained 5 MB a minute. The steward's went from 216
-to 426 MB in eight. The tree and its logs grow throughout, and a sweep's memory with them, but we did not
-run long enough to tell that from a leak.
+to 426 MB in eight. A longer run showed that this is [no leak](steward-memory.md).
 
 ## A worst case of 3.1 s at 7,500 fsyncs a second
 
