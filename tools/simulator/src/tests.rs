@@ -7,6 +7,7 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod seals;
+mod standing_aside;
 mod vigils;
 
 use std::sync::Arc;

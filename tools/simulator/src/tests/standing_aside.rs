@@ -1,0 +1,75 @@
+//! A steward that is itself the one cut off gets out of the others' way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tarn_format::Ino;
+use tokio::time::{Instant, sleep};
+
+use super::{assert_sound, mount};
+use crate::client::Client;
+use crate::history::{Call, Fact};
+use crate::machine::network::{Cut, CutKind};
+use crate::run::simulate;
+use crate::world::World;
+use crate::{Plan, chronicle};
+
+const SEEDS: u64 = 12;
+const STEWARD: usize = 1;
+
+/// Idle mounts, at a point in their rhythm that depends on the seed.
+async fn settle_in(world: &Arc<World>, seed: u64) -> [Client; 4] {
+    let clients = [mount(world).await, mount(world).await, mount(world).await, mount(world).await];
+    sleep(Duration::from_millis(10_000 + seed * 330)).await;
+    clients
+}
+
+/// Returns how long it took for any mount to become steward.
+async fn cut_off(world: &World, kind: CutKind) -> Duration {
+    let (cut, began) = (Cut { process: STEWARD, kind }, Instant::now());
+    chronicle::record(STEWARD, Fact::Harmed);
+    world.switch.cut(cut);
+    chronicle::next_mention("this mount is now the steward").await;
+    let took = began.elapsed();
+    sleep(Duration::from_secs(3)).await;
+    world.switch.mend(cut);
+    sleep(Duration::from_secs(10)).await;
+    took
+}
+
+/// Their heartbeats still arrive, and must not count as support.
+#[test]
+fn one_that_is_not_heard_is_replaced_within_a_second_of_one_that_hears_nothing_either() {
+    let [mute, cut] = [CutKind::Mute, CutKind::Both].map(|kind| {
+        let mut total = Duration::ZERO;
+        for seed in 0..SEEDS {
+            assert_sound(&simulate(&Plan::calm(), seed, async |world| {
+                let clients = settle_in(world, seed).await;
+                total += join(cut_off(world, kind), clients[1].call(Call::Stat(Ino::ROOT))).await.0;
+            }));
+        }
+        total / SEEDS as u32
+    });
+    assert!(mute < cut + Duration::from_secs(1), "{mute:?} against {cut:?}");
+}
+
+/// Its successor never hears of it, so everybody is waiting to take over.
+#[test]
+fn one_that_is_leaving_does_not_take_the_office_back() {
+    let kinds = [CutKind::Both, CutKind::HalfOpen];
+    for (seed, kind) in (0..SEEDS).flat_map(|seed| kinds.map(|kind| (seed, kind))) {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            for client in settle_in(world, seed).await {
+                client.call(Call::Stat(Ino::ROOT)).await.unwrap();
+            }
+            let mishap = async {
+                chronicle::next_mention("naming a successor").await;
+                cut_off(world, kind).await
+            };
+            join(world.leave(&world.node(STEWARD).unwrap()), mishap).await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.lines_of(STEWARD, "now the steward"), 1, "{}", outcome.transcript());
+    }
+}
