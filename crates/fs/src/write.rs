@@ -6,7 +6,7 @@ use crate::errno::require;
 use crate::staged::Edit;
 use crate::{Filesystem, Handle, Result, inode};
 
-const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+pub(crate) const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 
 /// Where a write goes.
 #[derive(Clone, Copy, Debug)]

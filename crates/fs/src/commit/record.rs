@@ -11,6 +11,7 @@ use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::pieces::Piece;
 use crate::staged::Staged;
+use crate::write::FILE_BYTES_MAX;
 use crate::{Result, inode};
 
 /// The parts of a commit that can be made ready without a lease.
@@ -71,5 +72,6 @@ pub(super) fn write_record(
     }
     (attributes.allocated, attributes.version) = (allocated, version);
     inode::store(transaction, ino, &attributes);
-    require(!transaction.is_too_large(), libc::EFBIG)
+    // Only now is it known where appends end.
+    require(attributes.size <= FILE_BYTES_MAX && !transaction.is_too_large(), libc::EFBIG)
 }

@@ -1,7 +1,7 @@
 //! A very large directory, and very large or scattered files.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, symlink};
 
 use tarn_testbed::side_by_side;
@@ -55,6 +55,41 @@ fn a_file_takes_a_million_scattered_writes_before_its_first_sync() {
     assert!(fs::read(cold.join("file")).unwrap() == b"\0x".repeat(WRITES as usize));
     cold.run(": > file");
     assert_eq!(testbed.start_cold([cold]).run("stat -c %s file"), "0");
+}
+
+/// One batch could not list what goes, and no reader could decode it.
+#[test]
+#[ignore = "long"]
+fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
+    const WRITES: u64 = 2_600_000;
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let file = open(mount.join("file"));
+    (0..WRITES).for_each(|number| file.write_all_at(b"x", 2 * number + 1).unwrap());
+    file.sync_all().unwrap();
+    drop(file);
+    let shorten = |size| {
+        let file = open(mount.join("file"));
+        file.set_len(size).and_then(|()| file.sync_all()).map_err(|error| error.kind())
+    };
+    assert_eq!(shorten(0), Err(ErrorKind::FileTooLarge));
+    assert_eq!(mount.join("file").metadata().unwrap().len(), 2 * WRITES);
+    [WRITES, 4].into_iter().for_each(|size| shorten(size).unwrap());
+    assert_eq!(fs::read(testbed.start_cold([mount]).join("file")).unwrap(), b"\0x\0x");
+}
+
+/// The kernel checks that limit too, but against the size that it last saw.
+#[test]
+fn an_append_past_the_largest_size_gives_efbig() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let mut file = File::options().create(true).append(true).open(here.join("file")).unwrap();
+    there.run(&format!("truncate -s {} file", i64::MAX - 1));
+    let appended = file.write_all(b"too much").and_then(|()| file.sync_all());
+    assert_eq!(appended.unwrap_err().kind(), ErrorKind::FileTooLarge);
+    drop(file);
+    let size = testbed.start_cold([here, there]).join("file").metadata().unwrap().len();
+    assert_eq!(size, i64::MAX as u64 - 1);
 }
 
 #[test]
