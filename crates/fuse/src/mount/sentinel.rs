@@ -33,7 +33,7 @@ pub(super) fn post(entry: &MountEntry) -> io::Result<()> {
 }
 
 /// The file that aborts this connection when written to, and never any later one.
-fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
+pub(super) fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
     let path = format!("{}/abort", entry.device.trim_start_matches("0:"));
     if let Ok(file) = File::options().write(true).open(format!("/sys/fs/fuse/connections/{path}")) {
         return Ok(file.into());

@@ -10,6 +10,8 @@ use std::{fs, io};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::mount::UnmountFlags;
 
+use super::sentinel::abort_switch;
+
 /// What follows `fuse.` in the type of Tarn's mounts.
 pub(super) const SUBTYPE: &str = "tarn";
 
@@ -64,6 +66,10 @@ impl MountEntry {
         match rustix::mount::unmount(&self.directory, flags) {
             Err(rustix::io::Errno::PERM) => {}
             outcome => return Ok(outcome?),
+        }
+        if how == Unmount::Abort {
+            // The helper cannot do that. This file is the owner's, if it is there.
+            let _ = abort_switch(self).and_then(|switch| Ok(rustix::io::write(switch, b"1")?));
         }
         let mut helper = Command::new("fusermount3");
         let output =

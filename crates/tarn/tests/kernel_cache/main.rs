@@ -1,5 +1,6 @@
 //! The kernel never answers with something that another mount has changed.
 
+mod killed_dropping;
 mod late_replies;
 mod old_kernels;
 mod pages;
