@@ -61,6 +61,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | --- | --- |
 | [What happens when the store cannot keep up?](overload.md) | Those who hold leases ask first, and newcomers wait. |
 | [And when it does not say so?](swamped-store.md) | Never copy a reply that is arriving, and hang up on a 500. |
+| [Why did a mount lapse on a slow store?](lapses-on-a-slow-store.md) | A swap dropped the copy that won, and a first lease could arrive spent. |
+| [How do 70 cores of load fit on 32?](storm-on-one-machine.md) | Replay their requests, and keep real what is being timed. |
 | [What does an idle mount cost?](idle-memory.md) | Little, once it gives its caches and its heap back. |
 | [Does a busy steward leak?](steward-memory.md) | No: the allocator keeps what each thread has freed. |
 | [How do 25 mounts start at once?](starting-together.md) | With fewer requests in series. |

@@ -37,8 +37,24 @@ small thing each: 5,900 keys that the mount had "just" used, since that set was 
 use, and 1,200 nodes of the set of chunks that it had reported. Letting go of those with the caches took the
 worker from 29.8 MB resident to 26.7. (An earlier commit, on another machine, had 36.3.)
 
-That still misses 25, and 16.4 MB of it is the binary and its libraries. Unmapping those when idle would
-meet the target and free nothing, since every mount shares them, so we did not.
+That still missed 25, and 16.4 MB of it is the binary and its libraries. Unmapping those when idle would
+meet the target and free nothing, since every mount shares them, so we did not. We listed what was still
+allocated by *count* as well as by size. These are single runs with five mounts, in MB.
+
+| | resident | private |
+| --- | --- | --- |
+| as it was | 29.0 | 11.6 |
+| the hint's bookkeeping encoded, and in a hash table instead of 1,400 nodes (a63d9d6) | 27.6 | 10.3 |
+| that, with one codegen unit | 25.6 | 10.6 |
+| and no per-thread cache in the allocator; or one arena | 25.1; 25.2 | 9.9; 10.0 |
+
+So the allocator's settings were not it. What remained belonged to the inodes that the kernel knows: their table, and
+1,300 copies of directories' names, of nine bytes each. And that grows with the work, to some 18 MB for a mount
+that has looked at all 60,000 files. Since Linux 6.18 the kernel can be asked to evict the inodes that nothing is using,
+and an idle mount now does that (2c2c607). The benchmark's worker went from 27.0 MB to **23.0**, and the kernel has its own
+memory back too. We left the codegen units alone, since one would slow every release build.
+
+Dropping names would work on any kernel, but it detaches whatever is mounted beneath them, so we did not try it.
 
 ## Starting one
 

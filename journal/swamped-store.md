@@ -53,6 +53,16 @@ wait that it causes. And a guess that was turned away was retried like upkeep; n
 limits at half of demand for 30 s of 90, prefetch's attempts went from 0.64 a mount to 0.58 and then
 0.48, of 11.5 in all. Unthrottled they are 0.31 of 6.2.
 
+That was only halved, and we blamed mounts that had been lucky. Counting at the store showed otherwise: a
+throttled mount asked for its hint six times as *often*, 0.79 times against 0.13. Most guesses go through a peer,
+and the peer took them for upkeep, which is retried for 30 s. Now a peer may decline one, and the asker then drops
+it. And one 503 stops guesses until eight answers have come in time, where it took two in a row: so they end once
+one request in nine is turned away, and a stray 503 only interrupts them. Together those gave 0.02 (2953129). Nothing
+changes on a store that sends no 503 and keeps up.
+
+Giving up more guesses made an old bug likelier. A request may bridge spans that another is fetching, and its failure
+was handed to whoever waited for any of them, so a dropped guess could fail a program's read with `EIO` (b677445).
+
 ## A bound on reads gained nothing that we could measure
 
 We had thought that it would be the heart of the design. It slid from 16 reads at once down to 4 as the
@@ -78,7 +88,7 @@ paused mounts said that it was waiting for the store, and was believed for 20 s.
 - An upload's progress cannot be seen, so a large one is still copied, at intervals that double.
 - A reply that trickles on a bad connection of a healthy store is waited for, where it was once hedged.
 - Demand that stays above what the store can serve still builds a backlog, of waiting mounts.
-- At full size we could only starve the store of processors, and once in three runs [a mount lapsed](../docs/benchmarks.md#figures-1).
+- At full size we could only starve the store of processors, and once in three runs [a mount lapsed](lapses-on-a-slow-store.md).
 
 ## A deadline that ran away
 
