@@ -49,7 +49,7 @@ allocated by *count* as well as by size. These are single runs with five mounts,
 | and no per-thread cache in the allocator; or one arena | 25.1; 25.2 | 9.9; 10.0 |
 
 So the allocator's settings were not it. What remained belonged to the inodes that the kernel knows: their table, and
-1,300 copies of directories' names, of nine bytes each. And that grows with the work, to some 18 MB for a mount
+1,300 copies of directories' names, of nine bytes each. And that grows with the work, by our reckoning to 18 MB for a mount
 that has looked at all 60,000 files. Since Linux 6.18 the kernel can be asked to evict the inodes that nothing is using,
 and an idle mount now does that (2c2c607). The benchmark's worker went from 27.0 MB to **23.0**, and the kernel has its own
 memory back too. We left the codegen units alone, since one would slow every release build.

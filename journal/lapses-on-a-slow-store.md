@@ -24,7 +24,7 @@ to pay for it. With requests taking 2 to 12 s for 80 s, 5 mounts lapsed before a
 
 A lease counts from when the mount asked for it. A newcomer's first counts from its join, and is granted only once the
 steward has recovered every lane, which on a swamped store took over 30 s. The log said *joined*, *lapsed* and *mounted*
-within 50 ms: `tarn mount` succeeded, and gave a mount that would never write. Now a first lease with less than half of
+within 0.1 s: `tarn mount` succeeded, and gave a mount that would never write. Now a first lease with less than half of
 its term left is not taken, and the mount waits for the next heartbeat's (9e5e325).
 
 Both have a scenario in the simulator, which lapses without the fix.
@@ -34,5 +34,6 @@ Both have a scenario in the simulator, which lapses without the fix.
 - A look at the head is given up after 1.5 s, and a claim after 5. On a store that is slower than that, newcomers wait until it
   recovers, and a mount that has lost its steward cannot find the next, and lapses. A claim that was given up can still
   land, and deposes a steward with nobody to follow it. We saw all three on one overloaded core.
-- Validity lasts 3 s, so when swaps take longer, operations wait, and fail after 30 s. A quarter of the resumes above did.
-- Two swaps in a row must fit in a lease, so a store that takes over 15 s lapses everybody.
+- Validity lasts 3 s, so when swaps take longer, operations wait, and fail after 30 s. A fifth of the resumes above did.
+- Two swaps in a row must fit in a lease, so a store that takes over 15 s lapses everybody. On the overloaded core, with both
+  fixes, one run starved the store outright for 40 s and 171 mounts lapsed, though none at birth. A lighter one lapsed none, with or without them.
