@@ -50,6 +50,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | --- | --- |
 | [What may the kernel cache?](kernel-caching.md) | Nothing that it could repeat unasked, in the end. |
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
+| [What if the daemon cannot reach an inode, or start a thread?](reaching-inodes.md) | It goes the way that its caller went, waits, or fails the call. |
 | [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies, since more readers only fight over a lock. |

@@ -224,6 +224,8 @@ in the meantime. The close waited for the announcement of the file's last batch 
   when the model kernel went. One rule has since been deleted. The rest had gained a second guard, as had
   three more by the last pass, so the sabotage takes out more. No test could tell whether a leaving steward
   still needs to let the others take over first, nor whether a heartbeat need say that it hears the
-  steward. Both stay.
+  steward. Both stayed, and have since got tests (`standing_aside.rs`). Neither is needed to keep anybody from being
+  sealed in the runs that we tried. Without the first, a leaver that is cut off takes the office back in up to half of
+  the runs. Without the second, an idle steward that is not heard is replaced after 3.5 s on average, and not 2.9.
 - It never closed a file that it had only read, though a kernel does, and any cut between peers
   excused every mount from making progress.

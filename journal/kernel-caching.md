@@ -45,7 +45,7 @@ five ways to a wrong answer under it. Each has a test that fails on it.
   reply back with a preloaded `writev` did it every time. Now a GETATTR that shows a new mode, owner or
   size waits until a call of our own has seen the kernel's copy agree (`adapter/catch_up.rs`). Replies to
   SETATTR, LINK and CREATE are taken however late, so it first waits until their callers have run or
-  their locks have changed hands. For a caller that never sleeps, 10 ms of processor time counts as having run.
+  their locks have changed hands. For a caller that never sleeps, 10 ms of processor time counted as having run, [until later](reaching-inodes.md).
 - **A mapping undid a direct write** to the same page, within a dozen writes. Our first cure, to drop the
   page and write again, failed the same test: a fault between the two fetched the old bytes. Now the
   write is laid over whatever the mapping sends back meanwhile (`bypass.rs`).

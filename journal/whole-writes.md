@@ -74,7 +74,7 @@ counted, and a writer that is computing or blocked elsewhere is no longer waited
   closes its copy of the connection first.
 - If the mount is out of the tree, the thread opens the writer's own descriptor in `/proc`. Holding the
   root open would make every `umount` fail, and holding a private copy of the mount needs root and would
-  keep the daemon alive after one.
+  keep the daemon alive after one. Root now [makes such a copy for the one call](reaching-inodes.md).
 - If `/proc` does not show the writer either, there is no way in. Then we commit, and refuse the next piece with
   `EINTR` if it could be the same call's. That call returns the count that was committed.
 

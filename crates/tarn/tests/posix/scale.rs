@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, symlink};
 
-use tarn_testbed::side_by_side;
+use tarn_testbed::{side_by_side, wait_until};
 
 use crate::{names, open, testbed};
 
@@ -73,7 +73,9 @@ fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
         file.set_len(size).and_then(|()| file.sync_all()).map_err(|error| error.kind())
     };
     assert_eq!(shorten(0), Err(ErrorKind::FileTooLarge));
-    assert_eq!(mount.join("file").metadata().unwrap().len(), 2 * WRITES);
+    // The kernel says that the descriptor is gone only after `close` has returned.
+    let size = || mount.join("file").metadata().unwrap().len();
+    wait_until("the truncation is given up", || size() == 2 * WRITES);
     [WRITES, 4].into_iter().for_each(|size| shorten(size).unwrap());
     assert_eq!(fs::read(testbed.start_cold([mount]).join("file")).unwrap(), b"\0x\0x");
 }
