@@ -232,6 +232,11 @@ impl Action {
         self.commit().is_some() && *self != Self::Probe
     }
 
+    /// The kernel may answer it without asking the daemon.
+    pub(crate) fn is_blind(&self) -> bool {
+        matches!(self, Self::Read(Manner::SplicedBlindly | Manner::MappedEarlier))
+    }
+
     pub(crate) fn is_fsync(&self) -> bool {
         matches!(self.commit(), Some(Commit::Fsync | Commit::Synchronous))
     }

@@ -43,25 +43,29 @@ fn check_growth(case: &Case, verdict: &mut Verdict, operations: &[&Operation], b
                 format!("{flaw}\nbefore: {earlier}\nafter:  {observer}")
             });
         };
-        if let Some(last) = last.filter(|_| !case.timeline.is_disturbed(begun, observer.end)) {
+        // A blind read is owed a record only once that is confirmed, even if a `read` has shown it.
+        let is_blind = observer.action.is_blind();
+        if let Some(last) = last
+            && !is_blind
+            && !case.timeline.is_disturbed(begun, observer.end)
+        {
             check(size_seen(last) <= size_seen(observer), "a log that shrank", last);
         }
         if let Some((earlier, pieces)) = last_read.zip(pieces_read(observer)) {
             let may_be_lost = |append: &Operation| {
                 !append.saved && case.timeline.is_disturbed(append.start, observer.end)
             };
-            let moved = first_difference(pieces_read(earlier).unwrap_or_default(), pieces);
-            let kept = moved.is_none_or(|piece| writer(case, piece).is_some_and(may_be_lost));
+            let length = size_seen(earlier).unwrap_or(0);
+            let length =
+                if is_blind { length.min(size_seen(observer).unwrap_or(0)) } else { length };
+            let [then, now] = [pieces_read(earlier).unwrap_or_default(), pieces]
+                .map(|pieces| excerpt(pieces, 0, length));
+            let moved = then.iter().zip(&now).find(|(then, now)| then != now);
+            let kept = moved.is_none_or(|(piece, _)| writer(case, piece).is_some_and(may_be_lost));
             check(kept, "bytes that changed once they had been read", earlier);
         }
         before.push(observer);
     }
-}
-
-/// The first of the `earlier` pieces that is not in the same place `later`.
-fn first_difference<'a>(earlier: &'a [Piece], later: &[Piece]) -> Option<&'a Piece> {
-    let later = excerpt(later, 0, earlier.iter().map(|piece| piece.length).sum());
-    earlier.iter().zip(later).find(|(earlier, later)| *earlier != later).map(|(earlier, _)| earlier)
 }
 
 fn size_seen(observer: &Operation) -> Option<u64> {

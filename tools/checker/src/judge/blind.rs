@@ -1,7 +1,7 @@
 //! Reads that the kernel answers without asking, which are fresh only if it could be told in time.
 
 use super::timeline::Timeline;
-use crate::history::{Action, Commit, History, Manner, Operation, SECOND, Time};
+use crate::history::{Commit, History, Operation, SECOND, Time};
 
 /// How long a mount is given to hear of a change that did not wait for it.
 const CATCHING_UP: Time = 3 * SECOND;
@@ -13,7 +13,7 @@ pub(super) fn set_aside(history: &History, timeline: &Timeline, operations: &mut
     let hasty: Vec<_> = operations.iter().copied().filter(is_hasty).collect();
     operations.retain(|read| {
         let since = read.start - CATCHING_UP;
-        !matches!(read.action, Action::Read(Manner::SplicedBlindly | Manner::MappedEarlier))
+        !read.action.is_blind()
             || !timeline.was_out_of_touch(since, read)
                 && !hasty.iter().any(|close| since <= close.end && close.start <= read.end)
     });
