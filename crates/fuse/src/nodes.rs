@@ -32,6 +32,8 @@ struct Node {
     copy: KernelCopy,
     /// No page is older than this version.
     pages_version: Option<u64>,
+    /// No page is filled with zeros before this.
+    pages_end: u64,
     has_had_pages: bool,
     open: Option<Box<Open>>,
 }
@@ -180,7 +182,7 @@ impl Nodes {
         let version = Some(stat.attributes.version);
         self.with(stat.ino, |node| {
             if !node.has_had_pages {
-                node.pages_version = version;
+                (node.pages_version, node.pages_end) = (version, stat.attributes.size);
             }
             node.pages_version != version && node.open.as_deref().is_some_and(Open::reads)
         })
@@ -188,7 +190,22 @@ impl Nodes {
 
     /// Notes that the kernel has *finished* dropping a file's pages, after `stat` was read.
     pub(crate) fn note_pages_dropped(&self, stat: &Stat) {
-        self.with(stat.ino, |node| node.pages_version = Some(stat.attributes.version));
+        self.with(stat.ino, |node| {
+            (node.pages_version, node.pages_end) =
+                (Some(stat.attributes.version), stat.attributes.size);
+        });
+    }
+
+    pub(crate) fn note_short_page(&self, ino: Ino, end: u64) {
+        self.with(ino, |node| {
+            node.pages_end = node.pages_end.min(end);
+            node.copy.note_short_page(end);
+        });
+    }
+
+    /// Whether the size in `stat` could take in zeros that only fill a page.
+    pub(crate) fn outgrows_pages(&self, stat: &Stat) -> bool {
+        self.with(stat.ino, |node| stat.attributes.size > node.pages_end)
     }
 
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {

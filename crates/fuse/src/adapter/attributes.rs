@@ -21,7 +21,7 @@ impl Adapter {
         if self.own_calls.inode_of(thread).is_some() {
             let stat = self.filesystem.stat(ino).await?;
             self.nodes.tell(&stat);
-            self.drop_old_pages(&stat).await;
+            self.drop_outgrown_pages(&stat).await;
             return Ok(stat);
         }
         // Unless it reads through the pages, only `lseek` names a handle, and it locks the file.
@@ -57,7 +57,7 @@ impl Adapter {
         // During a truncation the kernel writes no page back, so one that is dirty could not go.
         if changes.size.is_none() {
             drop(holding);
-            self.drop_old_pages(&stat).await;
+            self.drop_outgrown_pages(&stat).await;
         }
         Ok(Decreed(stat, decree))
     }

@@ -51,7 +51,13 @@ impl Adapter {
     }
 
     /// Do this before a reply shows `stat`. The kernel raises its size before it drops any page, which
-    /// would show the zeros that fill the last one.
+    /// would show the zeros that fill the last one. A smaller size must not wait: a READ may need it.
+    pub(super) async fn drop_outgrown_pages(&self, stat: &Stat) {
+        if self.nodes.outgrows_pages(stat) {
+            self.drop_old_pages(stat).await;
+        }
+    }
+
     pub(super) async fn drop_old_pages(&self, stat: &Stat) {
         if self.nodes.has_old_pages(stat) {
             self.notifier.drop_pages(stat.ino).await;

@@ -52,7 +52,7 @@ impl Adapter {
         let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, place.clone(), found);
         let stat = self.find(place).await.inspect_err(|_| note(None))?;
-        self.drop_old_pages(&stat).await;
+        self.drop_outgrown_pages(&stat).await;
         let stale = self.stale_names(thread, place, &stat).await;
         match self.sightings.judge(thread, place.directory, &stat, &stale).await {
             Verdict::Answer => {
@@ -78,7 +78,7 @@ impl Adapter {
         let stat = self.filesystem.stat(ino).await?;
         // Whoever wants the lock may be holding a page.
         if !self.own_calls.is_for_lock(thread) {
-            self.drop_old_pages(&stat).await;
+            self.drop_outgrown_pages(&stat).await;
         }
         self.introduce(&stat, mark);
         Ok(stat)

@@ -42,7 +42,7 @@ impl Adapter {
         let end = offset + bytes.len() as u64;
         self.nodes.padding(ino, |padding| padding.note_read(offset..end));
         if bytes.len() < length as usize {
-            self.nodes.copy(ino, |copy| copy.note_short_page(end));
+            self.nodes.note_short_page(ino, end);
         }
         if bytes.len().next_multiple_of(page_size()) < length as usize {
             return Err(self.refuse_pages_past_the_end(ino).await);
