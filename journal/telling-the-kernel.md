@@ -35,6 +35,10 @@ own. With those too it was none in 31 million. On a loaded machine it is not non
 still showed them. We take that to be a caller held up inside the kernel with the old page in hand. Filling that page
 in place would cure it, but by our reading the notification that does so raises the size first too.
 
+That fix broke `races`, with some 20 `EINTR`s a run. A READ past the end of a file that has shrunk waited 2 ms for the
+kernel's size to fall, and the reply that would lower it now waited for that READ's pages. Only a size that grows waits
+now. Two errors remained, since 2 ms was a guess; the READ now waits until it has seen the size fall, for up to a second.
+
 **What is left** cannot be closed from outside the kernel. A daemon that is stopped, or cut off for longer than
 its validity, tells its kernel nothing, and those calls go on being answered until it is back.
 

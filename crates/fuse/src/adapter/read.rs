@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::param::page_size;
-use tarn_format::Ino;
 use tarn_fs::{Errno, Excerpt, Handle, Result};
 use tokio::time::timeout;
 
@@ -14,6 +13,7 @@ use crate::threads::Thread;
 use crate::write_calls::Proof;
 
 const REFRESH_PATIENCE: Duration = Duration::from_millis(2);
+const REFRESH_PATIENCE_MAX: Duration = Duration::from_millis(600);
 
 /// A READ request.
 #[derive(Clone, Copy)]
@@ -38,16 +38,28 @@ impl Adapter {
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
-        let bytes = self.read_bytes(handle, read).await?;
-        let end = offset + bytes.len() as u64;
-        self.nodes.padding(ino, |padding| padding.note_read(offset..end));
-        if bytes.len() < length as usize {
-            self.nodes.note_short_page(ino, end);
+        let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
+        loop {
+            let bytes = self.read_bytes(handle, read).await?;
+            let end = offset + bytes.len() as u64;
+            self.nodes.padding(ino, |padding| padding.note_read(offset..end));
+            if bytes.len() < length as usize {
+                self.nodes.note_short_page(ino, end);
+            }
+            if bytes.len().next_multiple_of(page_size()) >= length as usize {
+                return Ok(bytes);
+            }
+            // The file has shrunk, and the kernel would fill the other pages with zeros. After an
+            // error it asks for them one by one, and then gives a mapping SIGBUS. A `sendfile`
+            // returns what it has, and the next one must find the new end.
+            if has_size_fallen || patience > REFRESH_PATIENCE_MAX {
+                return Err(Errno(libc::EINTR));
+            }
+            // The call that lowers the size then waits for these pages, so it is the next that ends.
+            let refresh = self.own_calls.refresh_attributes(Target::File(ino), None);
+            has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
+            patience *= 2;
         }
-        if bytes.len().next_multiple_of(page_size()) < length as usize {
-            return Err(self.refuse_pages_past_the_end(ino).await);
-        }
-        Ok(bytes)
     }
 
     /// Reads only bytes that will stay where they are.
@@ -70,15 +82,5 @@ impl Adapter {
             // If they were lost to a lapse, that is for their writer to hear of.
             Excerpt { bytes, .. } => Ok(bytes),
         }
-    }
-
-    /// The file has shrunk. The kernel would fill such pages with zeros, and might keep its old size.
-    /// After an error it asks for them one by one, and then gives a mapping SIGBUS.
-    async fn refuse_pages_past_the_end(&'static self, ino: Ino) -> Errno {
-        // That call ends only after our reply, since a smaller size makes it wait for these pages.
-        let refresh = self.own_calls.refresh_attributes(Target::File(ino), None);
-        let _ = timeout(REFRESH_PATIENCE, refresh).await;
-        // A `sendfile` that is tried again finds the new end.
-        Errno(libc::EINTR)
     }
 }
