@@ -69,6 +69,27 @@ machine of 32 cores, for 15 s, three times each. With no real network the old co
 benchmark starts its names with its own prefix, so that would remove nearly every round trip here,
 and few where names are hashes.
 
+## On one machine
+
+Later code, whose kernel caches nothing, falls seconds behind at five times the load when all 25 mounts share 32 cores.
+Renames go first. Each mount has 8 ms for one, half of them ask for a new name, and that took 11 to 12 ms on average
+where the network accounts for 2. At 7,500 fsyncs a second it took 4.4. We tried four suspects, in runs of 12 s.
+
+| suspect | test | a new name's lease, mean ms |
+| --- | --- | --- |
+| the steward's three threads | six | 12.3, against 12.1 |
+| the one thread that delayed all its packets | four (17e5e71) | 11.6, with 16% of the machine stolen |
+| the delay itself | none | 11.0, likewise |
+| BBR, this kernel's congestion control | Reno, at four times the load | 8.0 and 8.3 for any lease, against 7.1 and 8.7 |
+
+None was it. Stamping one request in 16 at each step, on a machine that other work had filled, showed no one queue:
+4.0 ms to reach the steward's process, 1.6 to be handled, 4.0 to be granted, recalls included, and 3.2 to come back. At twice
+the load each was a quarter of that or less. The steward's own task used a quarter of a core. Most of the time goes in steps
+that only wake a thread, so we take the limit to be the machine's scheduler, with two thirds of its processors busy in
+bursts that every publication sets off on all mounts at once. **That is an inference**: it needs separate machines to test.
+
+The design that would remove the round trip is still the one above that we did not build, and for the same reason.
+
 ## A hot file replaced by rename
 
 On these machines, slower than the last, it collapsed again: p99 5.2 and 5.7 s. A turn took six

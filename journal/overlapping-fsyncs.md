@@ -27,4 +27,7 @@ write waits for the rest of one PUT and then for its own. The target is 125.
 pass this benchmark, which opens the log each time, and do nothing for threads that share a
 descriptor. It would also split the page cache and shared mappings.
 
+We looked again once every descriptor that only writes had become direct. An append takes the same lock either way, and
+the p99 was 235 and 263 ms. The floor holds for any design in which the two threads share a kernel inode, so we built no other.
+
 **Choice.** Leave it, and say so in [the semantics](../docs/semantics.md).

@@ -50,6 +50,9 @@ queue at its end. The stall therefore includes the whole backlog, and that had t
   leaves that for a second (a332782). Renames ended 0.35 and 0.40 s after the fsyncs without that, and 0.17, 0.20 and
   0.49 with it, so we have not shown that it helps.
 
+**What is left.** The worst moment adds up to 4.0 s: 2.4 to take over, 1 of grace, 0.1 to seal, and 0.5 of backlog. That is
+no slack, though it needs the failure to fall within about a tenth of a second of a swap. Any other moment gives 3.7 at most.
+
 **Not done.** The steward's own task spends about 200 ms on the backlog, a third of it comparing each request with all
 those that wait. An index of them might save 70 ms. Ending the grace 0.2 s early, so that the seal is recorded just as the
 old validity runs out, would seal a steward for a shorter pause. And nothing can be granted during the grace: most of the
