@@ -96,7 +96,8 @@ every call blocks before it gets as far as a close.
 9. **`sendfile` sent old bytes, and stopped at an old size**, through a descriptor that had stayed
    open: 181 stale answers in 19,660 calls, in the first run that made any, with no fault needed. The
    kernel serves it from its pages and asks nothing, even where `read` is direct. It was not fixed but
-   made a documented limit, and the checker now calls `fstat` first.
+   made a documented limit, and the checker was made to call `fstat` first. Both were later undone: see
+   [telling the kernel](telling-the-kernel.md).
 10. **It then sent 128 KiB of zeros that the file never held**, 4 times in 70 s of `races`, when
     another mount shortened the file meanwhile. Fixed by 6a18e29.
 11. **A takeover on a throttling store sealed a healthy mount**, in two of the seven changes of steward
@@ -109,6 +110,12 @@ every call blocks before it gets as far as a close.
 13. **The same tear was left in the kernel's pages**, for `sendfile`, by any append that went through
     them: three times in two runs, from descriptors that were switched to `O_APPEND` (fixed by 84eb5a9), and in
     a small program about once in 150 synchronous appends (eb96854).
+14. **`sendfile` sent zeros from the last page of a growing log**, twice. eb96854 made that far rarer. What is
+    left we take for a race inside the kernel, which reads the size after it has the page.
+15. **That fix made `sendfile` fail with `EINTR`** on a file that shrank, about 20 times in each run of `races`.
+    The refresh that lowers the size had begun to wait for the read that was waiting for it. Fixed by 105f93f.
+16. **A steward that was cut off sealed all 24 healthy mounts**, in `full-load` at 105f93f. The store went down
+    1.3 s after the cut, so the steward's time for standing aside ran out while nobody could take over. Not fixed.
 
 After 12, a page of two-mount cases asked what else a mount's uncommitted writes can race. They found a commit
 dated before what another mount had built from the old bytes, and a mapped last page whose zeros replaced a
