@@ -18,6 +18,12 @@ mount can then trust two seconds of stillness; a stranger must wait eight.
 every successor did so too, and the survivors of a real disaster would have passed the office round
 for ever. A successor now stands aside only if it hears nobody.
 
+**Standing aside is no use while the store is down.** The history checker cut a steward off at full load, and
+1.4 s later took the store away for ten. The steward's 3.5 s ran out while nobody could take over, so it then sealed all
+24 others. The simulator had excused that, as it does any seal when a cut overlaps another fault. Now, if the renewal that
+ends the wait is slow or the store has set anything back, it stands aside once more. Only once, or the last survivor on a
+slow store would never carry on. An outage that the steward does not notice at all, or a second one, can still do it.
+
 **Counting from the last renewal.** The wait for old validity first ran from a mount's first read
 of the head after the link broke. It now runs from when the steward last spoke of that revision. On
 25 machines at the brief's load, the longest stall after killing the steward went from 4.3 to 3.7 s.

@@ -195,6 +195,8 @@ without "fix for a stuck writer's visitors" lets_its_visitors_read \
     coordination 's/ && !is_in_the_way//'
 without "fix for an unlock that fails" cannot_give_up_a_lock \
     fs 's/self.mount.lapse("it could not give up a lock");//'
+without "fix for an outage while standing aside" stands_aside_again \
+    coordination 's/self.reconsider_after_renewal(sent);//'
 without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
     coordination 's/(rivals \/ 2).min(1)/0/'
 without "fix for a mute steward" hears_but_is_not_heard \

@@ -25,6 +25,8 @@ pub(super) struct Backing {
     confirmed_at: Option<Moment>,
     /// When it called a roll that too few have answered.
     called_at: Option<Moment>,
+    /// How often the store had set it back by then. `None` once it has stood aside a second time.
+    setbacks: Option<u64>,
 }
 
 impl Backing {
@@ -54,7 +56,7 @@ impl Steward {
         let Some(called_at) = self.backing.called_at else { return };
         let waited = self.now - called_at;
         if self.has_support_since(called_at) {
-            self.backing = Backing { confirmed_at: Some(self.now), called_at: None };
+            self.backing = Backing { confirmed_at: Some(self.now), ..Backing::default() };
             if (HICCUP..self.abstention()).contains(&waited) {
                 // When a cut heals, some are heard before the rest.
                 self.renewal.steady_since = self.now;
@@ -65,7 +67,21 @@ impl Steward {
         }
     }
 
+    /// Nobody can replace it while the store is down. So if the renewal that ends its abstention
+    /// shows any sign of that, it stands aside again, though only once.
+    pub(super) fn reconsider_after_renewal(&mut self, sent: Moment) {
+        let Some((called_at, setbacks)) = self.backing.called_at.zip(self.backing.setbacks) else {
+            return;
+        };
+        if self.now - sent > HICCUP || self.setup.store.setbacks() > setbacks {
+            self.call_roll();
+            // A renewal that was sent before it stood aside does not use the second time up.
+            self.backing.setbacks.take_if(|_| sent > called_at);
+        }
+    }
+
     fn call_roll(&mut self) {
+        self.backing.setbacks = Some(self.setup.store.setbacks());
         if self.holds_others_up() {
             tracing::warn!("the steward stands aside, since its own mount is stuck");
         }

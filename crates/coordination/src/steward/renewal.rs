@@ -129,6 +129,7 @@ impl Steward {
         if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;
         }
+        self.reconsider_after_renewal(sent);
         self.committed = *current;
         self.renewal.in_flight = None;
         self.renewal.renewed_at = sent;

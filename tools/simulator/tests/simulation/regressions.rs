@@ -318,3 +318,19 @@ fn a_silent_stewards_lane_is_read_while_it_is_waited_for() {
         assert!(took < one_request, "{transcript}seed {seed}: {took} s");
     }
 }
+
+/// Nobody could have replaced it while it stood aside.
+#[test]
+fn a_steward_that_is_cut_off_stands_aside_again_after_an_outage() {
+    let outages = [(2300, 10_000), (2300, 4000), (3500, 5000)];
+    for (seed, (outage_at, outage_ms)) in (0..8).flat_map(|seed| outages.map(|it| (seed, it))) {
+        let Scenario(plan) = Scenario::new()
+            .with(|plan| plan.mounts = 5)
+            .strike(1000, Steward, Cut(CutKind::Both), 25_000)
+            .strike(outage_at, All, StoreDown(Outage::Silent), outage_ms);
+        let outcome = run(&plan, seed);
+        assert!(outcome.violations.is_empty(), "{:#?}", outcome.violations);
+        // The judge of progress excuses everybody when two faults overlap.
+        assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "seed {seed}, {outage_ms} ms");
+    }
+}
