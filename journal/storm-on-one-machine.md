@@ -19,3 +19,12 @@ request 58 ms at the median and 127 at p99. The worst of 84 cold rounds was 1.05
 
 That is no surprise: below its limit this store serves everybody alike, and the peak uses 1,450 of 3,500 writes a second.
 What the model cannot show is the replayed mounts' own latency, or how they would back off if the limit were reached.
+
+**The real storm on all 32 cores**, with one real busy workspace and nine replayed, and no jobs (105f93f). We expected it to fit,
+since the storm alone had taken 47% of the processors. It took 59%, and missed all the same: mount p99 was 9.7 s, and a sixth of the
+resumes were left out, the first after 11 s. None failed and no mount lapsed, though some waited 40 s.
+
+Counting a lone mount's threads explained the resumes left out. It has 8 or 9 where it had 7, since 2b64cc5 keeps one in reserve for
+when the machine has none to give. That one hands over to a new thread every two seconds, which in a storm is over a thousand a second.
+Both storms that did not fit had this change, and the one that did had neither it nor a replay beside it. We had no time to try them
+apart, so whether the delay is this, the store, or a lock in the kernel is open. The next run should be the storm alone.
