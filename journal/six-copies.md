@@ -40,9 +40,17 @@ six because a bucket's rate of writes is what limits a fleet. We left the compil
 same rule covers an installer's sixteen threads, which do nothing but wait. The gain still rests on a store whose
 requests are slow independently, and the copies still stop where they do not help, or under `--frugal`.
 
+Measured [beside the old code](../docs/benchmarks.md#the-present-code), the unpack went from about 18.8 s to about 17.1,
+for 1,000 more PUTs.
+
 ## A slowdown that was not growth
 
 On five mounts, a workspace's fourth resume had been 1 to 2 s slower than its first, in three runs of three.
 With no other workspace beside it, on a busy machine, six resumes took 29.1, 30.8, 28.9, 29.3, 29.5 and 29.4 s.
 Each phase of the fourth made about as many requests to the store as in the first.
 So it is not history.
+
+Those runs had nine workspaces on one machine, in three groups whose rounds differ in length, so their phases slide
+past each other. When we timed that again, the slow resumes on five mounts were the third in one run and the fourth
+in the other. In the first, `git status` and the tests took a second longer each, and in the second compiling took
+6.8 s instead of 3.5. Going by when each round ended, the workspaces of 25 mounts were compiling at each of those moments.
