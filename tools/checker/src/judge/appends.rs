@@ -46,7 +46,7 @@ fn check_growth(case: &Case, verdict: &mut Verdict, operations: &[&Operation], b
         // A blind read is owed a record only once that is confirmed, even if a `read` has shown it.
         let is_blind = observer.action.is_blind();
         if let Some(last) = last
-            && !is_blind
+            && (!is_blind || last.action.is_blind() || matches!(last.action, Action::Stat(_)))
             && !case.timeline.is_disturbed(begun, observer.end)
         {
             check(size_seen(last) <= size_seen(observer), "a log that shrank", last);
