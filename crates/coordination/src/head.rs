@@ -170,6 +170,7 @@ pub(crate) async fn swap(
     let look = async |asked: Moment| (asked, store.direct().get(Head::KEY, None).await);
     let (mut write_at, mut look_at) = (sent, None);
     let (mut written_at, mut is_overtaken) = (sent, false);
+    let mut has_conflicted = false;
     loop {
         let now = host.now();
         if now >= write_at {
@@ -205,7 +206,8 @@ pub(crate) async fn swap(
                     continue;
                 }
                 // Even a failed condition may have failed against an earlier copy of this very write.
-                Err(_) => {
+                Err(error) => {
+                    has_conflicted |= matches!(error, RequestError::Conflict);
                     let wait = if looks.is_empty() { Duration::ZERO } else { LOOK_AGAIN_AFTER };
                     look_at = Some(host.now() + wait);
                     continue;
@@ -219,6 +221,10 @@ pub(crate) async fn swap(
                     let head_start = RESEND_AFTER.max((host.now() - asked) * OVERTAKEN_FACTOR);
                     if writes.is_full() && asked >= written_at + head_start {
                         (write_at, is_overtaken) = (now, true);
+                    }
+                    // The rival that was in the way has not won either.
+                    if std::mem::take(&mut has_conflicted) {
+                        write_at = now;
                     }
                     look_at = look_at.map(|_| now);
                     continue;

@@ -11,8 +11,9 @@ use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use crate::disk::{Disk, Header, Staged, Stored};
 use crate::gate::Plan;
-use crate::listing::list;
+use crate::listing::{list, list_unordered};
 use crate::multipart::{UPLOADS, Upload};
+use crate::rivals::Rivals;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -24,6 +25,10 @@ struct Conditions {
 }
 
 impl Conditions {
+    fn are_given(&self) -> bool {
+        self.if_match.is_some() || self.if_none_match.is_some()
+    }
+
     fn check(&self, current: Option<&Header>) -> S3Result<()> {
         let matches = |condition: &ETagCondition| {
             current.is_some_and(|header| {
@@ -42,11 +47,12 @@ impl Conditions {
 
 pub(crate) struct Api {
     disk: Arc<Disk>,
+    rivals: Rivals,
 }
 
 impl Api {
     pub(crate) fn new(disk: Disk) -> Self {
-        Self { disk: Arc::new(disk) }
+        Self { disk: Arc::new(disk), rivals: Rivals::default() }
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -70,8 +76,11 @@ impl Api {
         conditions: Conditions,
     ) -> S3Result<Option<ETag>> {
         let stage = move |disk: &Disk| {
-            let digest = pieces.iter().fold(Md5::new(), Md5::chain_update).finalize();
-            let header = Header { e_tag: hex::encode(digest), ..header };
+            let e_tag = match plan.profile.is_directory_bucket() {
+                true => hex::encode(fastrand::u128(..).to_le_bytes()),
+                false => hex::encode(pieces.iter().fold(Md5::new(), Md5::chain_update).finalize()),
+            };
+            let header = Header { e_tag, ..header };
             Ok((disk.stage(&name, &header, pieces.into_iter().map(Ok))?, header.e_tag))
         };
         let (staged, e_tag) = self.on_disk(stage).await?;
@@ -82,6 +91,10 @@ impl Api {
     async fn commit(&self, plan: Plan, staged: Staged, conditions: Conditions) -> S3Result<()> {
         let conditions = if plan.heeds_conditions() { conditions } else { Conditions::default() };
         plan.arrive().await;
+        let may_conflict = plan.profile.has_conflicts() && conditions.are_given();
+        if may_conflict && !self.rivals.occupy(staged.destination(), plan.reply_at) {
+            return Err(s3_error!(ConditionalRequestConflict));
+        }
         self.on_disk(move |disk| disk.commit(&staged, |current| Ok(conditions.check(current)?)))
             .await
     }
@@ -212,8 +225,15 @@ impl S3 for Api {
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
-        Plan::of(&request).arrive().await;
-        self.on_disk(move |disk| Ok(S3Response::new(list(disk, request.input)?))).await
+        let (plan, input) = (Plan::of(&request), request.input);
+        plan.arrive().await;
+        self.on_disk(move |disk| {
+            Ok(S3Response::new(match plan.profile.is_directory_bucket() {
+                true => list_unordered(disk, input)?,
+                false => list(disk, input)?,
+            }))
+        })
+        .await
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {

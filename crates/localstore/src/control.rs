@@ -13,6 +13,7 @@ use crate::ledger::Ledger;
 pub(crate) fn answer(gate: &Gate, method: &Method, path: &str, body: &[u8]) -> Response<Body> {
     let path = percent_decode_str(path).decode_utf8_lossy();
     let path = path.trim_end_matches('/');
+    let profile = gate.settings.borrow().profile;
     match (method, path.split_once('/').unwrap_or((path, ""))) {
         (&Method::GET, ("settings", "")) => success(*gate.settings.borrow()),
         (&Method::POST, ("settings", "")) => {
@@ -27,10 +28,12 @@ pub(crate) fn answer(gate: &Gate, method: &Method, path: &str, body: &[u8]) -> R
             gate.settings.send_replace(gate.initial_settings);
             success(gate.initial_settings)
         }
-        (&Method::GET, ("counters", "")) => success(gate.ledger.lock().total()),
-        (&Method::GET, ("counters", prefix)) => success(gate.ledger.lock().of_prefix(prefix)),
+        (&Method::GET, ("counters", "")) => success(gate.ledger.lock().total(profile)),
+        (&Method::GET, ("counters", prefix)) => {
+            success(gate.ledger.lock().of_prefix(prefix, profile))
+        }
         (&Method::GET, ("prefixes", "")) => {
-            let counters = gate.ledger.lock().by_prefix();
+            let counters = gate.ledger.lock().by_prefix(profile);
             success(counters)
         }
         (&Method::DELETE, ("counters", "")) => {

@@ -66,6 +66,12 @@ pub(crate) struct Staged {
     destination: PathBuf,
 }
 
+impl Staged {
+    pub(crate) fn destination(&self) -> &Path {
+        &self.destination
+    }
+}
+
 impl Drop for Staged {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.temporary);

@@ -15,9 +15,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::{Counters, Ledger};
+use crate::luck::Luck;
 use crate::settings::happens;
 use crate::summary::{Summary, Verb};
-use crate::{Settings, control};
+use crate::{Profile, Settings, control};
 
 /// Bodies are held in memory, so that a write can outlive its connection.
 const BODY_BYTES_MAX: usize = 1 << 30;
@@ -27,6 +28,9 @@ const BODY_BYTES_MAX: usize = 1 << 30;
 pub(crate) struct Plan {
     /// When it takes effect. Until then, the disk can get ready at no cost to the client.
     effect_at: Instant,
+    /// When its reply is due.
+    pub(crate) reply_at: Instant,
+    pub(crate) profile: Profile,
     ignore_conditions: bool,
 }
 
@@ -58,6 +62,7 @@ pub(crate) struct Gate {
     pub(crate) initial_settings: Settings,
     pub(crate) settings: watch::Sender<Settings>,
     pub(crate) ledger: Mutex<Ledger>,
+    pub(crate) luck: Mutex<Luck>,
 }
 
 impl Gate {
@@ -102,29 +107,30 @@ impl Gate {
             bail!("the store is down");
         }
 
-        let latency = settings.latency();
+        let mut luck = self.luck.lock().draw(arrived_at, settings.correlation);
+        let latency = settings.latency(summary.verb, &mut luck);
         let received_at = arrived_at + settings.transfer_time(bytes_in);
         if let Some(rejection) = self.reject(summary, &settings) {
             wait_until(received_at + latency).await;
             return Ok(rejection);
         }
-        let effect_at = received_at + latency / 2;
+        let (effect_at, reply_at) = (received_at + latency / 2, received_at + latency);
         let mut request = request.map(Body::from);
-        let ignore_conditions = settings.ignore_conditions;
-        request.extensions_mut().insert(Plan { effect_at, ignore_conditions });
+        let Settings { profile, ignore_conditions, .. } = settings;
+        request.extensions_mut().insert(Plan { effect_at, reply_at, profile, ignore_conditions });
 
         if self.strikes(summary, summary.verb.is_write(), settings.late_write_rate) {
             wait_until(effect_at).await;
             let service = self.service.clone();
             tokio::spawn(async move {
-                sleep(settings.late_write_ms.sample()).await;
+                sleep(settings.late_write_ms.sample(&mut fastrand::Rng::new())).await;
                 service.call(request).await
             });
             bail!("the write is late");
         }
         let response = self.service.call(request).await.map_err(|error| anyhow!("{error:?}"))?;
         let bytes_out = object_bytes(summary, &response);
-        wait_until(received_at + latency + settings.transfer_time(bytes_out)).await;
+        wait_until(reply_at + settings.transfer_time(bytes_out)).await;
         if self.strikes(summary, summary.verb.is_write(), settings.lost_reply_rate) {
             bail!("the reply is lost");
         }

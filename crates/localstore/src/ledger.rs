@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::Settings;
 use crate::summary::{Summary, Verb};
+use crate::{Profile, Settings};
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(crate) struct Counters {
@@ -22,7 +22,24 @@ pub(crate) struct Counters {
     pub(crate) faults: u64,
 }
 
+/// Counters, and what those requests would have cost.
+#[derive(Serialize)]
+pub(crate) struct Bill {
+    #[serde(flatten)]
+    counters: Counters,
+    dollars: f64,
+}
+
 impl Counters {
+    fn bill(self, profile: Profile) -> Bill {
+        let prices = profile.prices();
+        let dollars = (self.put + self.list) as f64 * prices.per_write_or_list
+            + (self.get + self.head) as f64 * prices.per_read
+            + self.bytes_in as f64 * prices.per_byte_in
+            + self.bytes_out as f64 * prices.per_byte_out;
+        Bill { counters: self, dollars }
+    }
+
     pub(crate) fn requests(&mut self, verb: Verb) -> &mut u64 {
         match verb {
             Verb::Get => &mut self.get,
@@ -85,15 +102,16 @@ impl Ledger {
         change(&mut self.prefixes.entry(request.prefix.clone()).or_default().counters);
     }
 
-    pub(crate) fn total(&self) -> Counters {
-        self.whole.counters
+    pub(crate) fn total(&self, profile: Profile) -> Bill {
+        self.whole.counters.bill(profile)
     }
 
-    pub(crate) fn of_prefix(&self, prefix: &str) -> Counters {
-        self.prefixes.get(prefix).map(|account| account.counters).unwrap_or_default()
+    pub(crate) fn of_prefix(&self, prefix: &str, profile: Profile) -> Bill {
+        self.prefixes.get(prefix).map(|account| account.counters).unwrap_or_default().bill(profile)
     }
 
-    pub(crate) fn by_prefix(&self) -> BTreeMap<String, Counters> {
-        self.prefixes.iter().map(|(prefix, account)| (prefix.clone(), account.counters)).collect()
+    pub(crate) fn by_prefix(&self, profile: Profile) -> BTreeMap<String, Bill> {
+        let accounts = self.prefixes.iter();
+        accounts.map(|(prefix, account)| (prefix.clone(), account.counters.bill(profile))).collect()
     }
 }

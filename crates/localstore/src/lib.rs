@@ -9,10 +9,14 @@ mod disk;
 mod gate;
 mod ledger;
 mod listing;
+mod luck;
 mod multipart;
+mod profile;
+mod rivals;
 mod server;
 mod settings;
 mod summary;
 
+pub use profile::Profile;
 pub use server::{Args, Keys, Server, run};
 pub use settings::{Milliseconds, Settings};

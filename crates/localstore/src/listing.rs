@@ -1,9 +1,12 @@
 //! LIST, as a walk of the directories in key order that enters only those which can matter.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 
+use anyhow::{Result, bail};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use s3s::dto::{CommonPrefix, ETag, ListObjectsV2Input, ListObjectsV2Output, Object};
+use s3s::s3_error;
 
 use crate::disk::{DIRECTORY_SUFFIX, Disk, OBJECT_SUFFIX, file_names};
 
@@ -12,6 +15,53 @@ const ENTRIES_MAX: i32 = 1000;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
 
 pub(crate) fn list(disk: &Disk, input: ListObjectsV2Input) -> io::Result<ListObjectsV2Output> {
+    let entries_max = page_size(&input);
+    list_up_to(disk, input, entries_max)
+}
+
+/// Lists as a directory bucket does: in an order that means nothing, and whole directories only.
+pub(crate) fn list_unordered(
+    disk: &Disk,
+    mut input: ListObjectsV2Input,
+) -> Result<ListObjectsV2Output> {
+    if input.start_after.is_some() {
+        bail!(s3_error!(NotImplemented, "a directory bucket does not support start-after"));
+    }
+    if input.prefix.as_ref().is_some_and(|prefix| !prefix.is_empty() && !prefix.ends_with('/')) {
+        bail!(s3_error!(InvalidRequest, "a prefix in a directory bucket must end in a slash"));
+    }
+    let rank = |object: &Object| {
+        format!("{:016x}", BuildHasherDefault::<DefaultHasher>::new().hash_one(&object.key))
+    };
+    let (reached, entries_max) = (input.continuation_token.take(), page_size(&input));
+    let all = list_up_to(disk, input, i32::MAX)?;
+    let mut objects = all.contents.unwrap_or_default();
+    objects.retain(|object| Some(rank(object)) > reached);
+    objects.sort_by_cached_key(rank);
+    let is_truncated = objects.len() > entries_max as usize;
+    objects.truncate(entries_max as usize);
+    // Directories all come on the first page.
+    let groups = all.common_prefixes.filter(|_| reached.is_none()).unwrap_or_default();
+    Ok(ListObjectsV2Output {
+        max_keys: Some(entries_max),
+        key_count: Some((objects.len() + groups.len()) as i32),
+        is_truncated: Some(is_truncated),
+        next_continuation_token: objects.last().filter(|_| is_truncated).map(rank),
+        contents: Some(objects),
+        common_prefixes: Some(groups),
+        ..all
+    })
+}
+
+fn page_size(input: &ListObjectsV2Input) -> i32 {
+    input.max_keys.unwrap_or(ENTRIES_MAX).clamp(0, ENTRIES_MAX)
+}
+
+fn list_up_to(
+    disk: &Disk,
+    input: ListObjectsV2Input,
+    entries_max: i32,
+) -> io::Result<ListObjectsV2Output> {
     // XML cannot carry every key, so a client may ask for them percent-encoded.
     let is_encoded = input.encoding_type.is_some();
     let encode = |text: String| match is_encoded {
@@ -26,7 +76,7 @@ pub(crate) fn list(disk: &Disk, input: ListObjectsV2Input) -> io::Result<ListObj
         bucket: input.bucket,
         prefix: input.prefix.unwrap_or_default(),
         delimiter: input.delimiter.filter(|delimiter| !delimiter.is_empty()),
-        entries_max: input.max_keys.unwrap_or(ENTRIES_MAX).clamp(0, ENTRIES_MAX),
+        entries_max,
     };
     let last = input.continuation_token.map(decode).or(input.start_after).unwrap_or_default();
     let mut page = Page { last, ..Page::default() };

@@ -114,6 +114,7 @@ impl Server {
             initial_settings: args.settings,
             settings: watch::Sender::new(args.settings),
             ledger: Default::default(),
+            luck: Default::default(),
         };
         Ok(Self { address: listener.local_addr()?, listener, gate: Arc::new(gate) })
     }

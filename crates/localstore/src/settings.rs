@@ -4,15 +4,25 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+
+use crate::Profile;
+use crate::summary::Verb;
 
 /// How the store behaves. All of it can be changed while it runs.
 #[derive(Clone, Copy, Debug, clap::Args, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// How long each request takes
-    #[arg(long, value_name = "MIN-MAX", default_value = "20-80")]
-    pub latency_ms: Milliseconds,
+    /// The kind of store to imitate
+    #[arg(long, value_name = "NAME", default_value = "uniform")]
+    pub profile: Profile,
+    /// How long each request takes, in place of the profile's latencies
+    #[arg(long, value_name = "MIN-MAX")]
+    pub latency_ms: Option<Milliseconds>,
+    /// How alike the latencies of simultaneous requests are, from 0 to 1
+    #[arg(long, value_name = "R", default_value_t = 0.0)]
+    pub correlation: f64,
     /// Megabytes a second that each request moves; 0 is no limit
     #[arg(long, value_name = "N", default_value_t = 100)]
     pub bandwidth_mb: u32,
@@ -62,13 +72,16 @@ pub struct Settings {
 
 impl Settings {
     /// Draws one request's latency.
-    pub(crate) fn latency(&self) -> Duration {
-        let usual = self.latency_ms.sample();
-        if !happens(self.tail_rate) {
+    pub(crate) fn latency(&self, verb: Verb, luck: &mut Rng) -> Duration {
+        let usual = match self.latency_ms {
+            Some(range) => range.sample(luck),
+            None => self.profile.latency(verb, luck),
+        };
+        if luck.f64() >= self.tail_rate {
             return usual;
         }
         // Pareto with shape 1: half of these take over 4 times as long, and a tenth over 20 times.
-        usual.mul_f64((2.0 / fastrand::f64()).min(100.0))
+        usual.mul_f64((2.0 / luck.f64()).min(100.0))
     }
 
     pub(crate) fn transfer_time(&self, bytes: u64) -> Duration {
@@ -90,9 +103,9 @@ pub struct Milliseconds {
 }
 
 impl Milliseconds {
-    pub(crate) fn sample(self) -> Duration {
+    pub(crate) fn sample(self, luck: &mut Rng) -> Duration {
         let [min, max] = [self.min, self.max].map(|ms| u64::from(ms) * 1000);
-        Duration::from_micros(fastrand::u64(min..=max))
+        Duration::from_micros(luck.u64(min..=max))
     }
 }
 

@@ -151,20 +151,17 @@ impl Backend for S3Backend {
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        let directory = self.path(prefix)?;
-        let found = match after {
-            Some(after) => self.client.list_with_offset(Some(&directory), &self.path(after)?),
-            None => self.client.list(Some(&directory)),
-        };
+        // S3 Express can neither start after a key nor list in order. Listing all of a lane costs
+        // little, since its segments are deleted within seconds of being folded.
+        let found = self.client.list(Some(&self.path(prefix)?));
         let found: Vec<_> = found.try_collect().await.map_err(|error| self.classify(error))?;
         let mut listed: Vec<_> = found
             .iter()
             .filter_map(|object| {
                 let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-                Some(Listed { key: key.to_owned(), size: object.size })
+                (Some(key) > after).then(|| Listed { key: key.to_owned(), size: object.size })
             })
             .collect();
-        // S3 Express lists in no order.
         listed.sort_by(|left, right| left.key.cmp(&right.key));
         Ok(listed)
     }

@@ -129,6 +129,10 @@ impl S3Config {
                 builder = builder.with_config(setting, value);
             }
         }
+        // Amazon serves a directory bucket from its zone's own endpoint, and with session keys.
+        if bucket.ends_with("--x-s3") && self.first_of(ENDPOINT).is_none() {
+            builder = builder.with_s3_express(true);
+        }
         if let Some(credentials) = credentials {
             builder = builder.with_credentials(credentials);
         }

@@ -57,6 +57,7 @@ impl Rejection {
         let refused = |why: &str| RequestError::Refused(format!("{why} ({self})"));
         match (self.status.as_u16(), self.code.as_str()) {
             (412, _) => RequestError::ConditionFailed,
+            (409, "ConditionalRequestConflict") => RequestError::Conflict,
             (404, "NoSuchKey") => RequestError::NotFound,
             (429, _) | (_, "SlowDown" | "Throttling" | "RequestLimitExceeded") => {
                 RequestError::Throttled
@@ -73,7 +74,7 @@ impl Rejection {
             }
             (401 | 403, _) => refused("these keys are not allowed to do that"),
             (501, _) => refused("the store lacks a feature that is needed"),
-            // A 409 names no winner, and a 400 or 404 with no code may come from a proxy.
+            // A 400 or 404 with no code may come from a proxy.
             (400 | 405 | 411 | 413, code) if !code.is_empty() => refused("the request is invalid"),
             _ => RequestError::Unknown(self.to_string()),
         }
@@ -120,7 +121,7 @@ mod tests {
     #[test]
     fn passing_troubles_are_not_verdicts() {
         for (status, code) in [
-            (409, "ConditionalRequestConflict"),
+            (409, "OperationAborted"),
             (400, "ExpiredToken"),
             (400, "RequestTimeout"),
             (403, "RequestTimeTooSkewed"),

@@ -48,6 +48,9 @@ pub enum RequestError {
     /// This request changed nothing, though an earlier copy of it may have.
     #[error("the condition did not hold")]
     ConditionFailed,
+    /// Another write to the key was under way. This one changed nothing, and that one may not have.
+    #[error("another write to the key was under way")]
+    Conflict,
     /// Asking again will not help: wrong keys, no permission, no such bucket.
     #[error("{0}")]
     Refused(String),

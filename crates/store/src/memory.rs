@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,12 +16,19 @@ use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version}
 #[derive(Debug, Default)]
 pub struct MemoryBackend {
     objects: Mutex<BTreeMap<String, (Bytes, Version)>>,
+    /// How many writes there have been, if versions are to say nothing about the content.
+    writes: Option<AtomicU64>,
 }
 
 impl MemoryBackend {
     /// An empty store.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// An empty store that gives every write a new version, as S3 Express does.
+    pub fn with_opaque_versions() -> Self {
+        Self { writes: Some(AtomicU64::new(0)), ..Self::default() }
     }
 
     /// Every object as it is now.
@@ -30,13 +38,16 @@ impl MemoryBackend {
 
     /// Writes with no condition, which lets a test damage an object.
     pub fn overwrite(&self, key: &str, body: Bytes) {
-        let version = version_of(&body);
+        let version = self.version_of(&body);
         self.objects.lock().insert(key.to_owned(), (body, version));
     }
-}
 
-fn version_of(body: &[u8]) -> Version {
-    Version(blake3::hash(body).to_hex()[..32].to_owned())
+    fn version_of(&self, body: &[u8]) -> Version {
+        Version(match &self.writes {
+            Some(writes) => writes.fetch_add(1, Ordering::Relaxed).to_string(),
+            None => blake3::hash(body).to_hex()[..32].to_owned(),
+        })
+    }
 }
 
 #[async_trait]
@@ -61,7 +72,7 @@ impl Backend for MemoryBackend {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
-        let version = version_of(&body);
+        let version = self.version_of(&body);
         let mut objects = self.objects.lock();
         match (condition, objects.get(key)) {
             (Condition::Absent, None) => {}

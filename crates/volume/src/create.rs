@@ -9,7 +9,7 @@ use std::path::Path;
 use futures::future::try_join3;
 use tarn_format::{Epoch, Head, HeadError, Stage, StandIn, VolumeId, WriterId};
 use tarn_host::HostRef;
-use tarn_store::{Store, Version};
+use tarn_store::{Object, Store, Version};
 use tarn_upkeep::Destination;
 
 use crate::head::{read_head, swap_head, writer_of};
@@ -63,11 +63,14 @@ pub async fn create(
 /// Replaces what was `found` with a claim, or shares a rival's.
 async fn claim(
     store: &Store,
-    found: Option<Version>,
+    found: Option<Object>,
     next_writer: WriterId,
 ) -> Result<Version, VolumeError> {
     let claim = StandIn { stage: Stage::Creating, next_writer }.encode();
-    swap_head(store, found, claim.clone()).await?;
+    // Where versions are random, writing a rival's claim again would take it away from the rival.
+    if found.as_ref().is_none_or(|found| found.bytes != claim) {
+        swap_head(store, found.map(|found| found.version), claim.clone()).await?;
+    }
     match read_head(store).await? {
         Some(stored) if stored.bytes == claim => Ok(stored.version),
         Some(stored) if Head::decode(&stored.bytes).is_ok() => Err(VolumeError::Exists),
@@ -75,15 +78,15 @@ async fn claim(
     }
 }
 
-/// Checks that no name which the new volume needs is taken. Gives the version of what stands in
-/// for the head, and the first writer's id.
-async fn check_vacant(store: &Store) -> Result<(Option<Version>, WriterId), VolumeError> {
+/// Checks that no name which the new volume needs is taken. Gives what stands in for the head,
+/// and the first writer's id.
+async fn check_vacant(store: &Store) -> Result<(Option<Object>, WriterId), VolumeError> {
     let no_head = async {
         let Some(stored) = read_head(store).await? else { return Ok((None, WriterId(1))) };
         match Head::decode(&stored.bytes) {
             Err(error @ HeadError::StandIn(StandIn { stage, next_writer })) => match stage {
                 Stage::Destroying => Err(error.into()),
-                Stage::Creating | Stage::Destroyed => Ok((Some(stored.version), next_writer)),
+                Stage::Creating | Stage::Destroyed => Ok((Some(stored), next_writer)),
             },
             _ => Err(VolumeError::Exists),
         }

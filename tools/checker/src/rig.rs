@@ -44,6 +44,9 @@ pub(crate) struct Options {
     /// Overrides how often each scenario plays its faults.
     #[arg(long)]
     pub rounds: Option<u32>,
+    /// The kind of store that `tarn store` imitates.
+    #[arg(long, default_value = "uniform", value_parser = ["uniform", "s3", "express"])]
+    pub profile: String,
 }
 
 /// Leaves histories and logs in `evidence`.
@@ -59,7 +62,7 @@ pub(crate) fn play(
     let mut random = Rng::with_seed(options.seed);
     network::build(count)?;
     let container = scenario.contained.then(|| container::build(scratch)).transpose()?;
-    let store = Store::start(&options.tarn, &scratch.join("store"), &evidence.join("store.log"))?;
+    let store = Store::start(options, &scratch.join("store"), &evidence.join("store.log"))?;
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
     volume.run("create", &[])?;
     let surveyor = Machine {

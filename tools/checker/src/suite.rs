@@ -66,6 +66,7 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     rig.args(["--pdeathsig", "KILL", "unshare", "--net", "--mount-proc", "--pid", "--kill-child"]);
     rig.arg(std::env::current_exe()?).args(["rig", scenario.name]).arg(evidence).arg(&scratch);
     rig.arg("--tarn").arg(&options.tarn).arg(format!("--seed={}", options.seed));
+    rig.args(["--profile", &options.profile]);
     rig.args(options.mounts.map(|mounts| format!("--mounts={mounts}")));
     rig.args(options.rounds.map(|rounds| format!("--rounds={rounds}")));
     let status = rig.envs(ENVIRONMENT).stdout(log.try_clone()?).stderr(log).status()?;

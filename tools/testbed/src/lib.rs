@@ -36,7 +36,8 @@ pub struct Testbed {
 impl Testbed {
     /// A quick store that holds an empty [`VOLUME`]. `tarn` is the binary.
     ///
-    /// If `TARN_TEST_SEAWEEDFS` names SeaweedFS's binary, that is the store instead.
+    /// It has the habits of the profile in `TARN_TEST_PROFILE`, if that is set. If
+    /// `TARN_TEST_SEAWEEDFS` names SeaweedFS's binary, that is the store instead.
     pub fn with_volume(tarn: &str) -> Self {
         let testbed = match env::var_os("TARN_TEST_SEAWEEDFS") {
             Some(weed) => Self::on_seaweedfs(tarn, &weed),
@@ -51,6 +52,9 @@ impl Testbed {
         let scratch = TempDir::with_prefix("tarn-test-").unwrap();
         let mut store = Command::new(tarn);
         store.args(["store", "--no-sync", "--listen", "127.0.0.1:0"]).args(flags);
+        if let Ok(profile) = env::var("TARN_TEST_PROFILE") {
+            store.args(["--profile", &profile]);
+        }
         store.arg("--dir").arg(scratch.path().join("store")).envs(KEYS);
         let mut store = store.stdout(Stdio::piped()).spawn().unwrap();
         let mut greeting = String::new();

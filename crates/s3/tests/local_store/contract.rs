@@ -24,6 +24,14 @@ async fn the_local_store_keeps_the_contract() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_profile_keeps_the_contract() {
+    for profile in ["s3", "express"] {
+        let local = LocalStore::start(&format!("--profile {profile}"));
+        check(Arc::new(local.backend("volume"))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the AWS_* variables, and an unused s3://BUCKET/VOLUME in TARN_TEST_VOLUME"]
 async fn an_outside_store_keeps_the_contract() {
     let url = std::env::var("TARN_TEST_VOLUME").unwrap().parse().unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde_json::json;
-use tarn_store::RequestError::{NotFound, Throttled, Unknown};
+use tarn_store::RequestError::{Conflict, NotFound, Throttled, Unknown};
 use tarn_store::{Backend, Condition, Created, ProbeError, Urgency};
 use tokio::time::{sleep, timeout};
 
@@ -13,12 +13,9 @@ use crate::fixture::LocalStore;
 
 #[tokio::test]
 async fn a_failed_write_has_no_verdict_and_is_not_resent() {
-    for (flag, lands) in [
-        ("--error-rate 1", false),
-        ("--conflict-rate 1", false),
-        ("--down", false),
-        ("--lost-reply-rate 1", true),
-    ] {
+    for (flag, lands) in
+        [("--error-rate 1", false), ("--down", false), ("--lost-reply-rate 1", true)]
+    {
         let local = LocalStore::start(flag);
         let backend = local.backend("volume");
         let outcome = backend.put("key", "body".into(), Condition::Absent).await;
@@ -28,6 +25,45 @@ async fn a_failed_write_has_no_verdict_and_is_not_resent() {
         local.set(json!({"error_rate": 0, "down": false})).await;
         assert_eq!(backend.list("", None).await.unwrap().len(), usize::from(lands), "{flag}");
     }
+}
+
+#[tokio::test]
+async fn a_conflict_changes_nothing_and_is_not_resent() {
+    let local = LocalStore::start("--conflict-rate 1");
+    let backend = local.backend("volume");
+    assert!(matches!(backend.put("key", "body".into(), Condition::Absent).await, Err(Conflict)));
+    let counters = local.counters("bucket/volume").await;
+    assert_eq!((&counters["put"], &counters["faults"]), (&json!(1), &json!(1)));
+    assert_eq!(backend.list("", None).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn rivals_for_one_key_conflict_and_that_is_no_sign_of_strain() {
+    let local = LocalStore::start("--profile s3");
+    local.set(json!({"latency_ms": "500"})).await;
+    let store = local.store("volume");
+    let put = |key: String| {
+        let store = &store;
+        async move { store.direct().put(&key, "body".into(), Condition::Absent).await }
+    };
+    // A machine that stalls for the whole of a write lets its rivals arrive after it.
+    for round in 0.. {
+        let outcomes = join_all((0..4).map(|_| put(format!("key-{round}")))).await;
+        assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
+        if outcomes.iter().any(|outcome| matches!(outcome, Err(Conflict))) {
+            break;
+        }
+        assert!(round < 20, "no rival ever met a conflict");
+    }
+    assert_eq!(store.usage().failed, 0);
+}
+
+#[tokio::test]
+async fn a_directory_bucket_gives_the_same_bytes_a_new_version() {
+    let local = LocalStore::start("--profile express");
+    let backend = local.backend("volume");
+    let put = |key| backend.put(key, "same".into(), Condition::Absent);
+    assert_ne!(put("one").await.unwrap(), put("two").await.unwrap());
 }
 
 #[tokio::test]
@@ -77,7 +113,10 @@ async fn requests_and_bytes_are_counted_by_prefix() {
     local.backend("team/two").get("head", None).await.unwrap_err();
     let expected = json!({"get": 1, "head": 0, "put": 1, "list": 1, "delete": 1, "other": 0,
         "bytes_in": 10, "bytes_out": 4, "throttled": 0, "faults": 0});
-    assert_eq!(local.counters("bucket/team/one").await, expected);
+    let mut counters = local.counters("bucket/team/one").await;
+    let dollars = counters.as_object_mut().unwrap().remove("dollars").unwrap();
+    assert_eq!(counters, expected);
+    assert!((dollars.as_f64().unwrap() - 0.000_010_4).abs() < 1e-12);
     assert_eq!(local.counters("").await["get"], 2);
 }
 

@@ -37,7 +37,12 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn empty() -> Self {
-        let (host, backend) = (TokioHost::seeded(1), Arc::new(Meddler::default()));
+        Self::on(MemoryBackend::new())
+    }
+
+    pub(crate) fn on(memory: MemoryBackend) -> Self {
+        let backend = Arc::new(Meddler { memory, ..Meddler::default() });
+        let host = TokioHost::seeded(1);
         Self { store: Store::new(host.clone(), backend.clone()), host, backend }
     }
 

@@ -1,6 +1,7 @@
 //! Whole-volume jobs on a store in memory.
 
 mod copying;
+mod create;
 mod destroy;
 mod fixture;
 mod fsck;

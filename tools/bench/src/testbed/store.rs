@@ -16,21 +16,20 @@ use crate::figures::Column;
 use crate::parallel;
 use crate::process::{Daemon, wait_until};
 
-/// S3 Standard in us-east-1. Deletes are free, and so is transfer within the region.
-const DOLLARS_PER_WRITE_OR_LIST: f64 = 0.005 / 1000.0;
-const DOLLARS_PER_READ: f64 = 0.0004 / 1000.0;
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "The store", about = None)]
 #[group(id = "store")]
 pub(super) struct Options {
     /// Use this S3 endpoint, with the keys in the AWS_* variables, instead of starting a store.
     /// Requests are counted only if it is a `tarn store`.
-    #[arg(long, global = true, conflicts_with_all = ["heavy_tail", "store_flags"])]
+    #[arg(long, global = true, conflicts_with_all = ["profile", "heavy_tail", "store_flags"])]
     endpoint: Option<String>,
     /// An existing bucket. The volumes made in it are named bench-*, and are not deleted.
     #[arg(long, global = true, default_value = "bench")]
     bucket: String,
+    /// The kind of store to imitate, in place of one that takes 20 to 80 ms.
+    #[arg(long, global = true, value_parser = ["s3", "express"])]
+    profile: Option<String>,
     /// Make one request in twenty take 2 to 100 times as long.
     #[arg(long, global = true)]
     heavy_tail: bool,
@@ -118,6 +117,7 @@ fn serve(options: &Options, tarn: &Path, scratch: &Path) -> Result<(String, Opti
     let log = scratch.join("store.log");
     let mut command = Command::new(tarn);
     command.args(["store", "--listen", "127.0.0.1:0", "--dir"]).arg(scratch.join("store"));
+    command.args(options.profile.iter().flat_map(|profile| ["--profile", profile]));
     if options.heavy_tail {
         command.args(["--tail-rate", "0.05"]);
     }
@@ -144,6 +144,8 @@ pub(crate) struct Traffic {
     bytes_in: u64,
     pub(crate) bytes_out: u64,
     pub(crate) throttled: u64,
+    /// At the list prices of the kind of store that was imitated.
+    dollars: f64,
 }
 
 impl Traffic {
@@ -152,8 +154,7 @@ impl Traffic {
     }
 
     pub(crate) fn dollars(self) -> f64 {
-        (self.put + self.list) as f64 * DOLLARS_PER_WRITE_OR_LIST
-            + (self.get + self.head) as f64 * DOLLARS_PER_READ
+        self.dollars
     }
 
     /// Adds a row for each counter, with `prefix` before its name.
@@ -167,7 +168,7 @@ impl Traffic {
         add("cost", "dollars", self.dollars());
     }
 
-    fn combine(self, other: Self, with: fn(u64, u64) -> u64) -> Self {
+    fn combine(self, other: Self, with: fn(u64, u64) -> u64, dollars: f64) -> Self {
         Self {
             get: with(self.get, other.get),
             head: with(self.head, other.head),
@@ -177,6 +178,7 @@ impl Traffic {
             bytes_in: with(self.bytes_in, other.bytes_in),
             bytes_out: with(self.bytes_out, other.bytes_out),
             throttled: with(self.throttled, other.throttled),
+            dollars,
         }
     }
 }
@@ -185,7 +187,7 @@ impl Add for Traffic {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        self.combine(other, u64::add)
+        self.combine(other, u64::add, self.dollars + other.dollars)
     }
 }
 
@@ -193,6 +195,6 @@ impl Sub for Traffic {
     type Output = Self;
 
     fn sub(self, earlier: Self) -> Self {
-        self.combine(earlier, u64::sub)
+        self.combine(earlier, u64::sub, self.dollars - earlier.dollars)
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::Options;
 use super::network::{HUB_ADDRESS, STORE_PORT};
 use crate::process;
 
@@ -32,11 +33,12 @@ pub(super) fn volume_url() -> String {
 pub(super) struct Store(Child);
 
 impl Store {
-    pub(super) fn start(tarn: &Path, directory: &Path, log: &Path) -> Result<Self> {
+    pub(super) fn start(options: &Options, directory: &Path, log: &Path) -> Result<Self> {
         let log = File::create(log)?;
-        let mut command = Command::new(tarn);
+        let mut command = Command::new(&options.tarn);
         // No scenario cuts the power of the store's machine.
         command.args(["store", "--no-sync", "--listen", &format!("{HUB_ADDRESS}:{STORE_PORT}")]);
+        command.args(["--profile", &options.profile]);
         let store =
             Self(command.arg("--dir").arg(directory).stdout(log.try_clone()?).stderr(log).spawn()?);
         curl("_tarn/settings", &["--retry", "5", "--retry-connrefused"])?;
@@ -49,7 +51,7 @@ impl Store {
 
     /// `None` restores the default, here and in `set_limit`.
     pub(super) fn set_latency(&self, milliseconds: Option<&str>) -> Result<()> {
-        self.set("latency_ms", format!("{:?}", milliseconds.unwrap_or("20-80")))
+        self.set("latency_ms", serde_json::json!(milliseconds))
     }
 
     pub(super) fn set_limit(&self, per_second: Option<u32>) -> Result<()> {
