@@ -1,6 +1,7 @@
 //! A store and mounts of one volume, each its own process, for tests. Everything here panics on
 //! failure, and cleans up when dropped.
 
+mod forked;
 mod handicaps;
 mod mount;
 mod seaweedfs;
@@ -14,6 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{array, env, thread};
 
+pub use forked::Forked;
 pub use handicaps::{in_container, unprivileged, without_handles};
 pub use mount::{Mount, Placement};
 pub use rustix::process::Signal;

@@ -1,5 +1,6 @@
 //! What each call guarantees across real mounts, as `docs/semantics.md` states it.
 
+mod access;
 mod directories;
 mod kinds;
 mod locks;
