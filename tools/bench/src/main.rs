@@ -17,6 +17,7 @@ mod resume;
 mod seeded;
 mod testbed;
 mod timeline;
+mod tools;
 mod workspace;
 
 use std::process::ExitCode;
@@ -42,6 +43,8 @@ enum Benchmark {
     Resume(resume::Options),
     /// Single measurements: mounting, cold reads, durable writes, the namespace.
     Micro(micro::Options),
+    /// Real tools on real projects: git, rg, eslint, pytest, cargo and the installers.
+    Tools(tools::Options),
     /// One workspace under a steady load from many writers, with a failure in the middle if asked.
     Busy(busy::Options),
     /// For comparison: writers that all commit by compare-and-swap on one object.
@@ -75,6 +78,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
     match benchmark {
         Benchmark::Resume(options) => Testbed::measure(testbed, |bed| resume::run(bed, &options)),
         Benchmark::Micro(options) => Testbed::measure(testbed, |bed| micro::run(bed, &options)),
+        Benchmark::Tools(options) => Testbed::measure(testbed, |bed| tools::run(bed, &options)),
         Benchmark::Busy(options) => Testbed::measure(testbed, |bed| busy::run(bed, &options)),
         Benchmark::CommitPoint(options) => {
             Testbed::measure(testbed, |bed| commit_point::run(bed, &options))

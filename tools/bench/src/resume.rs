@@ -108,6 +108,9 @@ fn record(testbed: &Testbed, target: Target, mounts: usize, timings: &Timings) {
     record_round(&cold, &timings.cold);
     cold.extend("each mount", "ms", timings.mount_seconds.iter().map(|seconds| seconds * 1e3));
     record_round(&warm, &timings.warm);
+    for (column, seconds) in [&cold, &warm].iter().zip(timings.cpu_seconds.into_iter().flatten()) {
+        column.add("the daemons' processor time", "s", seconds);
+    }
     warm.add("cold over warm", "", total(&timings.cold, "") / total(&timings.warm, ""));
     warm.add("then the pause", "s", timings.pause.seconds);
     if let Some(traffic) = timings.pause.traffic {

@@ -2,6 +2,7 @@
 
 mod juicefs;
 mod mount;
+mod occupation;
 mod raw_put;
 mod store;
 mod volume;
@@ -47,6 +48,9 @@ pub(crate) struct Options {
     /// Where to put the scratch directory: the store's objects, caches and mount points.
     #[arg(long, global = true, default_value = "/var/tmp")]
     scratch: PathBuf,
+    /// Keep every core busy for this share of the time, as a worker's other tenants would.
+    #[arg(long, global = true, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
+    occupy: Option<u8>,
     /// Keep the scratch directory, to look into a failure.
     #[arg(long, global = true)]
     keep: bool,
@@ -109,6 +113,7 @@ impl Testbed {
             false => leftovers::add(Leftover::Directory(path.clone())),
         }
         let load_before = load_average()?;
+        options.occupy.map(occupation::occupy_cores).transpose()?;
         let testbed = Self::start(options, path)?;
         let outcome = benchmark(&testbed);
         if let (Err(_), Ok(log)) = (&outcome, fs::read_to_string(testbed.tarn_log())) {

@@ -24,6 +24,8 @@ pub(super) struct Timings {
     pub(super) warm: Vec<Phase>,
     pub(super) pause: Phase,
     pub(super) mount_seconds: Vec<f64>,
+    /// The processor time of all daemons together, in the cold round and in the warm one.
+    pub(super) cpu_seconds: Option<[f64; 2]>,
 }
 
 /// The wait for the slowest worker, and the traffic of them all.
@@ -60,18 +62,22 @@ impl Session<'_> {
         };
         let cold =
             Vec::from_iter([mounting].into_iter().chain(play(&first).context("cold round")?));
+        let cpu_when_warm = mount.cpu_seconds()?;
         if index == 0 && self.number > 0 {
             let Self { volume, mounts, number, .. } = self;
             let (target, seconds) = (volume.target.name(), total(&cold, ""));
             eprintln!("{target} on {mounts}, resume {number}: cold round, {seconds:.2} s");
         }
         let warm = play(&second).context("warm round")?;
+        let cpu = cpu_when_warm.zip(mount.cpu_seconds()?).map(|(cold, both)| [cold, both - cold]);
 
         clock.time("audit", || second.audit(&root).and_then(|()| first.audit(&root)))?;
         clock.time("tidy", || second.uninstall(&root).and_then(|()| first.uninstall(&root)))?;
         let mount_seconds = clock.meeting.gather(&mount.took.as_secs_f64())?;
+        let cpu_seconds = clock.meeting.gather(&cpu)?.into_iter().flatten();
+        let cpu_seconds = cpu_seconds.reduce(|sum, one| [sum[0] + one[0], sum[1] + one[1]]);
         let ((), pause) = clock.time("pause", || mount.unmount())?;
-        Ok(Timings { cold, warm, pause, mount_seconds })
+        Ok(Timings { cold, warm, pause, mount_seconds, cpu_seconds })
     }
 }
 

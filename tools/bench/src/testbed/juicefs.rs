@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -82,6 +82,9 @@ fn copy_tree(source: &Path, destination: &Path) -> Result<()> {
     }
     parallel::map(&tree.files, 128, |(path, metadata)| {
         let copy = destination.join(path);
+        if metadata.is_symlink() {
+            return Ok(symlink(fs::read_link(source.join(path))?, copy)?);
+        }
         fs::copy(source.join(path), &copy)?;
         Ok(File::open(copy)?.set_modified(metadata.modified()?)?)
     })?;

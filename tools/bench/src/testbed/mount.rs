@@ -1,6 +1,7 @@
 //! One mount: its own process, with an empty cache of its own.
 
 use std::fs;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -18,6 +19,8 @@ pub(crate) struct Mount {
     pub(crate) took: Duration,
     /// The local disk has none.
     pub(crate) daemon: Option<Daemon>,
+    /// Where it serves Prometheus metrics, if it does.
+    metrics: Option<SocketAddr>,
     unmount: Option<Command>,
     /// Holds the mount point and the cache. Kept after a crash only under `--keep`.
     home: Option<PathBuf>,
@@ -28,11 +31,23 @@ impl Testbed {
         match volume.target {
             Target::Disk => Ok(Mount::at(volume.location.clone().into())),
             Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::Baseline => self.mount_tarn(volume),
+            Target::Tarn | Target::Baseline => self.mount_tarn(volume, &[]),
         }
     }
 
-    fn mount_tarn(&self, volume: &Volume) -> Result<Mount> {
+    /// The same, but a mount of Tarn can then tell its [`Mount::kernel_requests`].
+    pub(crate) fn mount_with_metrics(&self, volume: &Volume) -> Result<Mount> {
+        if !matches!(volume.target, Target::Tarn | Target::Baseline) {
+            return self.mount(volume);
+        }
+        // Few other sockets use this loopback address, so the port stays free.
+        let address = TcpListener::bind("127.0.84.1:0")?.local_addr()?;
+        let mut mount = self.mount_tarn(volume, &[format!("--metrics-listen={address}")])?;
+        mount.metrics = Some(address);
+        Ok(mount)
+    }
+
+    fn mount_tarn(&self, volume: &Volume, flags: &[String]) -> Result<Mount> {
         let mut unmount = self.command(volume.target)?;
         unmount.arg("umount");
         self.mount_with(unmount, |root, cache| {
@@ -40,7 +55,7 @@ impl Testbed {
             let mut command = self.command(volume.target)?;
             command.args(["mount", &volume.location]).arg(root);
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
-            command.arg("--log-file").arg(self.tarn_log());
+            command.arg("--log-file").arg(self.tarn_log()).args(flags);
             if volume.target == Target::Tarn {
                 command.args(&self.options.mount_flags);
             }
@@ -71,7 +86,22 @@ impl Testbed {
 
 impl Mount {
     fn at(root: PathBuf) -> Self {
-        Self { root, took: Duration::ZERO, daemon: None, unmount: None, home: None }
+        Self { root, took: Duration::ZERO, daemon: None, metrics: None, unmount: None, home: None }
+    }
+
+    /// The processor time that its daemon has used, if it has one.
+    pub(crate) fn cpu_seconds(&self) -> Result<Option<f64>> {
+        self.daemon.as_ref().map(Daemon::cpu_seconds).transpose()
+    }
+
+    /// How many of the kernel's requests its daemon has answered, if it serves metrics.
+    pub(crate) fn kernel_requests(&self) -> Result<Option<u64>> {
+        let Some(address) = self.metrics else { return Ok(None) };
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let mut reply = agent.get(format!("http://{address}/metrics")).call()?;
+        let metrics = reply.body_mut().read_to_string()?;
+        let counts = metrics.lines().filter(|it| it.starts_with("tarn_operation_seconds_count"));
+        Ok(counts.map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum())
     }
 
     /// Unmounts them all at once.

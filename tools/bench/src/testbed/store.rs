@@ -22,7 +22,8 @@ use crate::process::{Daemon, wait_until};
 pub(super) struct Options {
     /// Use this S3 endpoint, with the keys in the AWS_* variables, instead of starting a store.
     /// Requests are counted only if it is a `tarn store`.
-    #[arg(long, global = true, conflicts_with_all = ["profile", "heavy_tail", "store_flags"])]
+    #[arg(long, global = true)]
+    #[arg(conflicts_with_all = ["profile", "heavy_tail", "instant_store", "store_flags"])]
     endpoint: Option<String>,
     /// An existing bucket. The volumes made in it are named bench-*, and are not deleted.
     #[arg(long, global = true, default_value = "bench")]
@@ -33,7 +34,11 @@ pub(super) struct Options {
     /// Make one request in twenty take 2 to 100 times as long.
     #[arg(long, global = true)]
     heavy_tail: bool,
-    /// An extra argument for `tarn store`, such as --shared-limit. Repeat it for more.
+    /// Have the store add no latency, limit no bandwidth and sync nothing, which leaves the
+    /// filesystem's own time.
+    #[arg(long, global = true)]
+    instant_store: bool,
+    /// An extra argument for `tarn store`, such as --latency-ms=5-10. Repeat it for more.
     #[arg(long = "store-flag", global = true, allow_hyphen_values = true)]
     store_flags: Vec<String>,
 }
@@ -120,6 +125,9 @@ fn serve(options: &Options, tarn: &Path, scratch: &Path) -> Result<(String, Opti
     command.args(options.profile.iter().flat_map(|profile| ["--profile", profile]));
     if options.heavy_tail {
         command.args(["--tail-rate", "0.05"]);
+    }
+    if options.instant_store {
+        command.args(["--latency-ms=0-0", "--bandwidth-mb=0", "--no-sync"]);
     }
     let daemon = Daemon::spawn(command.args(&options.store_flags).stdout(fs::File::create(&log)?))
         .context("build Tarn with `cargo build --release`, or give --tarn PATH")?;

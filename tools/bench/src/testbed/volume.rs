@@ -18,6 +18,16 @@ pub(crate) struct Volume {
     pub(super) location: String,
 }
 
+impl Volume {
+    /// Frees the space of a volume on the local disk. Others go with the store.
+    pub(crate) fn discard(self) -> Result<()> {
+        if self.target == Target::Disk {
+            std::fs::remove_dir_all(&self.location)?;
+        }
+        Ok(())
+    }
+}
+
 impl Testbed {
     /// Makes a volume that holds a copy of `source`, with its modes and modification times.
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {

@@ -1,0 +1,254 @@
+//! What each row of the table runs, and the answer by which it is checked.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::project::{self, Project, Projects};
+use crate::parallel;
+use crate::process::output;
+use crate::seeded::{EMPTY_CHECKSUM, Seeded, checksum};
+use crate::workspace::{git, walk};
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(super) enum Row {
+    /// `git status` in Django
+    GitStatus,
+    /// `rg` over Django
+    Rg,
+    /// eslint on the source of Express
+    Eslint,
+    /// pytest on the tests of numpy.matrixlib
+    Pytest,
+    /// `import pandas`
+    ImportPandas,
+    /// `cargo build` of ripgrep, with nothing to do
+    CargoBuild,
+    /// 50 MB read in 512-byte pieces
+    SmallReads,
+    /// 10,000 stats of a file that is six names deep
+    Stat,
+    /// `find` over 60,000 files, with a stat of each
+    Walk,
+    /// The first ever read of 2,000 of those files, one at a time
+    Scattered,
+    /// `git clone` of Django, from the local disk
+    GitClone,
+    /// `pip install numpy pandas pytest`, from wheels on the local disk
+    PipInstall,
+    /// `npm ci`, from a cache on the local disk
+    NpmCi,
+}
+
+pub(super) struct Plan {
+    pub(super) project: Project,
+    /// A project that the tool reads from the local disk.
+    pub(super) also_needs: Option<Project>,
+    pub(super) usage: Usage,
+    /// Untimed work on a new volume, that makes it like a project in use.
+    pub(super) settle: Option<fn(&Path) -> Result<()>>,
+    work: Work,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Usage {
+    /// The tool was also run before the volume was paused.
+    Habit,
+    /// Each run has a new volume, so that no earlier one foretells its reads.
+    FirstRead,
+    /// Each run has a new volume, and its answer is the tree that it leaves.
+    Install,
+}
+
+enum Work {
+    Script(&'static str),
+    /// A script that changes nothing.
+    Query(&'static str),
+    /// System calls of our own, which change nothing and return a checksum.
+    Calls(fn(&Path) -> Result<u64>),
+}
+
+impl Row {
+    /// The rows that take seconds rather than minutes.
+    pub(super) fn quick() -> Vec<Self> {
+        let all = Self::value_variants().iter().copied();
+        all.filter(|row| row.plan().usage != Usage::Install).collect()
+    }
+
+    pub(super) fn plan(self) -> Plan {
+        use Work::{Calls, Query, Script};
+        let habit = |project, work| Plan {
+            project,
+            work,
+            usage: Usage::Habit,
+            also_needs: None,
+            settle: None,
+        };
+        let install =
+            |project, script| Plan { usage: Usage::Install, ..habit(project, Script(script)) };
+        match self {
+            Self::GitStatus => Plan {
+                settle: Some(refresh_git_index),
+                ..habit(Project::Django, Script("git status --porcelain"))
+            },
+            Self::Rg => habit(Project::Django, Query("rg --no-config --count 'def get_\\w+' .")),
+            Self::Eslint => habit(Project::Npm, Script("node_modules/.bin/eslint src")),
+            Self::Pytest => habit(
+                Project::Python,
+                Script(
+                    ".venv/bin/python -m pytest --quiet --disable-warnings --noconftest \
+                     --pyargs numpy.matrixlib",
+                ),
+            ),
+            Self::ImportPandas => habit(
+                Project::Python,
+                Script(".venv/bin/python -c 'import pandas; print(pandas.Series([1, 2]).sum())'"),
+            ),
+            Self::CargoBuild => habit(Project::Cargo, Script("cargo build --frozen 2>&1")),
+            Self::SmallReads => habit(Project::TwoFiles, Calls(read_in_small_pieces)),
+            Self::Stat => habit(Project::TwoFiles, Calls(stat_deep_file)),
+            Self::Walk => habit(Project::ManyFiles, Query("find . -type f -printf '%p %s\\n'")),
+            Self::Scattered => {
+                Plan { usage: Usage::FirstRead, ..habit(Project::ManyFiles, Calls(read_scattered)) }
+            }
+            Self::GitClone => Plan {
+                also_needs: Some(Project::Django),
+                ..install(Project::Empty, "git clone --quiet --no-hardlinks $PROJECTS/django")
+            },
+            Self::PipInstall => install(
+                Project::PythonBare,
+                ".venv/bin/python -m pip install --quiet --no-index $PROJECTS/downloads/wheels/*.whl",
+            ),
+            Self::NpmCi => {
+                install(Project::NpmBare, "npm ci --offline --ignore-scripts --no-audit --no-fund")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no row is hidden").get_name())
+    }
+}
+
+impl Plan {
+    pub(super) fn leaves_no_trace(&self) -> bool {
+        !matches!(self.work, Work::Script(_))
+    }
+
+    pub(super) fn perform(
+        &self,
+        root: &Path,
+        projects: &Projects,
+        wrapper: &[String],
+    ) -> Result<Answer> {
+        Ok(Answer(match self.work {
+            Work::Script(script) | Work::Query(script) => {
+                let printed = output(&mut projects.shell(script, root, wrapper))?;
+                printed.replace(&*root.to_string_lossy(), "")
+            }
+            Work::Calls(calls) => format!("checksum {:x}", calls(root)?),
+        }))
+    }
+}
+
+/// Lines that must be the same on every filesystem, apart from their order and any timings.
+pub(super) struct Answer(String);
+
+impl Answer {
+    /// The name, mode and contents of every file that an installer wrote.
+    pub(super) fn of_tree(root: &Path) -> Result<Self> {
+        let describe = |(path, metadata): &(std::path::PathBuf, fs::Metadata)| {
+            let (name, path) = (path.to_string_lossy(), root.join(path));
+            let contents = match metadata.is_symlink() {
+                true => fs::read_link(path)?.into_os_string().into_encoded_bytes(),
+                false => fs::read(path)?,
+            };
+            // These hold times, inode numbers or the path of the mount.
+            let varies = [".pyc", "/RECORD", ".venv/bin/", ".git/index", ".git/logs/"];
+            let sum = match varies.iter().any(|part| name.contains(part)) {
+                true => u64::from(contents.is_empty()),
+                false => checksum(EMPTY_CHECKSUM, &contents),
+            };
+            Ok(format!("{name} {:o} {sum:x}", metadata.mode()))
+        };
+        Ok(Self(parallel::map(&walk(root)?.files, 64, describe)?.join("\n")))
+    }
+
+    pub(super) fn first_difference(&self, expected: &Self) -> Option<String> {
+        let (ours, theirs) = (self.lines(), expected.lines());
+        let at = (0..ours.len().max(theirs.len())).find(|&at| ours.get(at) != theirs.get(at))?;
+        Some(format!("{:?}, where the local disk has {:?}", ours.get(at), theirs.get(at)))
+    }
+
+    fn lines(&self) -> Vec<&str> {
+        let mut lines: Vec<_> = self.0.lines().map(without_timing).collect();
+        lines.sort_unstable();
+        lines
+    }
+}
+
+/// Both pytest and cargo end with a line like "240 passed in 1.3s".
+fn without_timing(line: &str) -> &str {
+    match line.rsplit_once(" in ") {
+        Some((start, end)) if end.starts_with(|first: char| first.is_ascii_digit()) => start,
+        _ => line,
+    }
+}
+
+/// Lets git note the new inode numbers of a copied checkout.
+fn refresh_git_index(root: &Path) -> Result<()> {
+    // Git is about to read these one by one, which would take minutes at a request each.
+    let tracked = git(root, &["ls-files", "-z"])?;
+    let tracked: Vec<_> = tracked.split_terminator('\0').collect();
+    parallel::map(&tracked, 64, |path| Ok(fs::read(root.join(path)).is_ok()))?;
+    git(root, &["update-index", "-q", "--refresh"]).map(drop)
+}
+
+fn read_in_small_pieces(root: &Path) -> Result<u64> {
+    let mut file = File::open(root.join(project::LARGE_FILE))?;
+    let (mut piece, mut sum) = ([0; 512], EMPTY_CHECKSUM);
+    loop {
+        match file.read(&mut piece)? {
+            0 => return Ok(sum),
+            length => sum = checksum(sum, &piece[..length]),
+        }
+    }
+}
+
+fn stat_deep_file(root: &Path) -> Result<u64> {
+    let path = root.join(project::DEEP_FILE);
+    (0..10_000).map(|_| Ok(fs::metadata(&path)?.len())).sum()
+}
+
+fn read_scattered(root: &Path) -> Result<u64> {
+    const READS: usize = 2000;
+    let mut random = Seeded::new(0, "scattered");
+    let mut unread = Vec::from_iter(0..project::MANY_FILES);
+    (0..READS).try_fold(EMPTY_CHECKSUM, |sum, _| {
+        let index = unread.swap_remove(random.below(unread.len()));
+        Ok(checksum(sum, &fs::read(root.join(project::small_file(index)))?))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_may_differ_only_in_order_and_timings() {
+        let differ = |one: &str, other: &str| {
+            Answer(one.into()).first_difference(&Answer(other.into())).is_some()
+        };
+        assert!(!differ("a\n3 passed in 1.2s", "3 passed in 0.4s\na"));
+        assert!(differ("3 passed in 1.2s", "2 passed in 1.2s"));
+        assert!(differ("a", "a\nb"));
+        assert!(differ("error in a.js", "error in b.js"));
+    }
+}
