@@ -14,6 +14,9 @@ use crate::{TARN, mount_with_shim};
 
 /// The thread that drops them goes on to a page whose request nobody will read. It cannot be killed,
 /// and keeps the connection open, so even closing a file there waits for good.
+///
+/// Newer kernels let that thread be killed. The test therefore also traces it, which holds it at its
+/// exit with its descriptors still open, so that every kernel is left in the same state.
 #[test]
 fn whoever_may_abort_it_can_end_it_without_the_right_to_unmount() {
     let testbed = Testbed::with_volume(TARN);
@@ -56,13 +59,41 @@ fn whoever_may_abort_it_can_end_it_without_the_right_to_unmount() {
     here.signal(Signal::STOP);
     wait_until("the rest have stopped", || count("RSD").1 == 0);
     fetch_page(60 << 20);
+    let dropping = HeldAtExit::thread_named("notification", &threads);
     let sentinel = fs::read_to_string(format!("{threads}/{}/children", here.pid())).unwrap();
     kill_process(Pid::from_raw(sentinel.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
     here.signal(Signal::KILL);
-    wait_until("only the drop is left", || matches!(count("RSDT"), (1.., 0)));
+    wait_until("only the drop is left", || matches!(count("RSDTt"), (1.., 0)));
 
     writeln!(orders).unwrap();
-    wait_until("it has ended", || count("RSD") == (0, 0));
+    assert!(file.metadata().is_err(), "this call waits until the connection has ended");
+    dropping.release();
+    wait_until("it has ended", || count("RSDt") == (0, 0));
     let _ = writeln!(orders);
     assert!(owner.wait().unwrap().success(), "`tarn umount` did not end it");
+}
+
+/// A thread of another process that cannot finish exiting, even after SIGKILL.
+struct HeldAtExit(libc::pid_t);
+
+impl HeldAtExit {
+    fn thread_named(name: &str, threads: &str) -> Self {
+        let has_name = |thread: &fs::DirEntry| {
+            fs::read_to_string(thread.path().join("comm")).is_ok_and(|it| it.trim() == name)
+        };
+        let thread = fs::read_dir(threads).unwrap().flatten().find(has_name).unwrap();
+        let id: libc::pid_t = thread.file_name().to_str().unwrap().parse().unwrap();
+        let options = libc::PTRACE_O_TRACEEXIT as usize;
+        // SAFETY: this request reads and writes no memory.
+        assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, id, 0usize, options) }, 0);
+        Self(id)
+    }
+
+    fn release(self) {
+        // SAFETY: neither call is given any memory.
+        unsafe {
+            libc::waitpid(self.0, std::ptr::null_mut(), libc::__WALL);
+            libc::ptrace(libc::PTRACE_DETACH, self.0, 0usize, 0usize);
+        }
+    }
 }
