@@ -12,6 +12,7 @@ mod mount_point;
 mod observer;
 mod output;
 mod pid_file;
+mod ports;
 mod progress;
 mod runtime;
 mod volume;

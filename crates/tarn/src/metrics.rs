@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::failure::Failure;
 use crate::observer::{Observer, Sample};
+use crate::ports::bind_when_free;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Anybody may connect, and must not be able to use up the daemon's descriptors.
@@ -33,7 +34,7 @@ const SCRAPES_MAX: usize = 16;
 const SCRAPE_DEADLINE: Duration = Duration::from_secs(5);
 
 pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, Failure> {
-    let listener = TcpListener::bind(address).await.map_err(|error| {
+    let listener = bind_when_free(|| TcpListener::bind(address)).await.map_err(|error| {
         Failure::from(error).during(address).hint("Choose another --metrics-listen.")
     })?;
     tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);

@@ -13,6 +13,7 @@ use tarn_store::Store;
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::failure::Failure;
+use crate::ports::bind_when_free;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
 
@@ -64,8 +65,9 @@ impl Volume {
         NetworkArgs { listen, advertise }: &NetworkArgs,
         disk_cache: Option<(PathBuf, u64)>,
     ) -> Result<Setup, Failure> {
-        let bound = TlsNetwork::bind(self.url, *listen, advertise.clone(), &self.endpoint).await;
-        let network = bound.map_err(|error| {
+        let bind =
+            || TlsNetwork::bind(self.url.clone(), *listen, advertise.clone(), &self.endpoint);
+        let network = bind_when_free(bind).await.map_err(|error| {
             Failure::new(format!("there is no port for other mounts to connect to: {error}"))
                 .hint("--listen needs an address of this machine, and a port that is free or 0.")
         })?;

@@ -2,6 +2,7 @@
 
 mod idle;
 mod installing;
+mod restarting;
 mod secrets;
 mod status;
 mod top;
