@@ -88,3 +88,5 @@ These were read, and tried with their rules removed only where that is said.
 | The test for zeros in a growing last page allowed them at 2 sizes of 100, after it failed once in 300 runs (6382fda) | **Looser, and refused.** The old test was wrong, since it accused a race inside the kernel. But that race can only show beyond the size that the kernel had when the call began, so the test now allows none at all within that size. It passed 797 runs of 797, and failed 12 of 12 with the fix removed. |
 | The checker's rewrite first makes a file that is absent (11735c2) | **Looser by one case that no filesystem promises.** `O_TRUNC` does nothing in the open that makes a file, so a rival's bytes may stay, as on a local disk. No rule of the judge changed, the same open follows, and two mounts still race to create. What is no longer tried there is a creating open that then writes. |
 | The checker's new rule that a log never shrinks on one mount leaves out a `sendfile` with no `fstat` (17fc9c6) | **Looser**, and read by two others. It had accused that call of lacking a record that a `read` had shown but whose close had not returned, which nothing promises. Confirmed records, tears and moved bytes are still judged. At first it dropped more than it had to. The comparison with an earlier `stat`, or with another such call, has since been put back. |
+| `killed_dropping.rs` holds the dropping thread at its exit with `ptrace` | **Awaits a second look.** The test assumed that a thread which is dropping pages cannot be killed. On Linux 7.3 it can (`invalidate_inode_pages2_range_killable`), so the daemon ended by itself, and the test passed only if its poll happened to catch that thread exiting. With the thread held, the test fails when `tarn umount` does not abort the connection. |
+| `an_export_that_starts_again_...` opens the first copy in the staging directory | **Awaits a second look.** A file no longer has its name until the export ends. The assertions are unchanged. |

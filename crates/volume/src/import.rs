@@ -1,10 +1,8 @@
 //! Packing a local tree: files are read and compressed in parallel, and packed in inode order.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,8 +14,7 @@ use tarn_format::{
 use tarn_index::RunWriter;
 use tarn_upkeep::{Destination, Output};
 
-use crate::error::At;
-use crate::source::{Content, Node, Source, changed};
+use crate::source::{Content, Cursor, Node, Origins, Source, changed};
 use crate::{OnProgress, Progress, VolumeError};
 
 /// With packs of 8 MiB and jobs of up to 2 MiB, these keep file bytes in memory under 200 MiB.
@@ -31,7 +28,6 @@ const FILE_COST_BYTES: u64 = 16 << 10;
 struct Piece {
     ino: Ino,
     id: ChunkId,
-    path: PathBuf,
     /// The file's change time when the tree was walked.
     changed: Time,
     range: Range<u64>,
@@ -52,8 +48,9 @@ pub(crate) async fn import(
     let pieces = cut(source);
     let mut output = Output::new(destination, UPLOADS_MAX);
     let mut places = Vec::with_capacity(pieces.len());
-    let mut encoded = stream::iter(jobs(&pieces))
-        .map(|job| tokio::task::spawn_blocking(move || encode(volume, &job)))
+    let jobs = source.files.clone().map(|(origins, root)| jobs(&pieces, origins, root));
+    let mut encoded = stream::iter(jobs.into_iter().flatten())
+        .map(|job| tokio::task::spawn_blocking(move || job?.encode(volume)))
         .buffered(JOBS_MAX)
         .boxed();
     while let Some(frames) = encoded.next().await {
@@ -89,50 +86,60 @@ impl Piece {
 fn cut(source: &Source) -> Vec<Piece> {
     let mut pieces = Vec::new();
     for (ino, node) in source.numbered() {
-        let Content::File(path, data) = &node.content else { continue };
+        let Content::File(data) = &node.content else { continue };
         for range in data {
             for start in range.clone().step_by(CHUNK_BYTES_MAX) {
                 let id = ChunkId { writer: WriterId(0), number: pieces.len() as u64 + 1 };
                 let range = start..range.end.min(start + CHUNK_BYTES_MAX as u64);
-                pieces.push(Piece {
-                    ino,
-                    id,
-                    path: path.clone(),
-                    changed: node.attributes.changed,
-                    range,
-                });
+                pieces.push(Piece { ino, id, changed: node.attributes.changed, range });
             }
         }
     }
     pieces
 }
 
-fn jobs(pieces: &[Piece]) -> impl Iterator<Item = Vec<Piece>> + Send {
-    let mut pieces = pieces.iter();
+/// Pieces for one thread to read and compress.
+struct Job {
+    pieces: Vec<Piece>,
+    origins: Arc<Origins>,
+    /// It starts at the first piece's directory, so that no job walks down from the root.
+    cursor: Cursor,
+}
+
+fn jobs(
+    pieces: &[Piece],
+    origins: Arc<Origins>,
+    mut cursor: Cursor,
+) -> impl Iterator<Item = Result<Job, VolumeError>> + Send {
+    let mut remaining = pieces.iter();
     std::iter::from_fn(move || {
-        let (mut job, mut bytes) = (Vec::new(), 0);
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
         while bytes < CHUNK_BYTES_MAX as u64
-            && let Some(piece) = pieces.next()
+            && let Some(piece) = remaining.next()
         {
             bytes += piece.length().max(FILE_COST_BYTES);
-            job.push(piece.clone());
+            pieces.push(piece.clone());
         }
-        (!job.is_empty()).then_some(job)
+        let arrived = cursor.approach(&origins, pieces.first()?.ino);
+        Some(arrived.map(|()| Job { pieces, origins: origins.clone(), cursor: cursor.clone() }))
     })
 }
 
-fn encode(volume: VolumeId, job: &[Piece]) -> Result<Vec<Bytes>, VolumeError> {
-    let encode_piece = |piece: &Piece| {
-        let mut content = vec![0; piece.length() as usize];
-        let file = File::open(&piece.path).at(&piece.path)?;
-        let read = file.read_exact_at(&mut content, piece.range.start);
-        if changed(&file.metadata().at(&piece.path)?) != piece.changed {
-            return Err(VolumeError::SourceChanged(piece.path.clone()));
-        }
-        read.at(&piece.path)?;
-        Ok(frame::encode(Identity::Chunk(volume, piece.id), &content))
-    };
-    job.iter().map(encode_piece).collect()
+impl Job {
+    fn encode(mut self, volume: VolumeId) -> Result<Vec<Bytes>, VolumeError> {
+        let encode_piece = |piece: &Piece| {
+            let local = |error| VolumeError::Local(self.origins.path(piece.ino), error);
+            let mut content = vec![0; piece.length() as usize];
+            let file = self.cursor.open(&self.origins, piece.ino)?;
+            let read = file.read_exact_at(&mut content, piece.range.start);
+            if changed(&file.metadata().map_err(local)?) != piece.changed {
+                return Err(VolumeError::SourceChanged(self.origins.path(piece.ino)));
+            }
+            read.map_err(local)?;
+            Ok(frame::encode(Identity::Chunk(volume, piece.id), &content))
+        };
+        self.pieces.iter().map(encode_piece).collect()
+    }
 }
 
 fn write_inode(writer: &mut RunWriter, ino: Ino, node: &Node, chunks: &[(&Piece, Place)]) {

@@ -1,6 +1,7 @@
 //! Jobs on a whole volume that need no mount: create, check, export and destroy.
 
 mod create;
+mod descriptor;
 mod destroy;
 mod error;
 mod export;

@@ -3,25 +3,34 @@
 //! A directory is followed by its files and then by each of its subtrees. So any subtree is one
 //! range of keys, to lease or to fetch, and a directory's files are neighbours in the packs.
 
+mod cursor;
+
 use std::collections::BTreeMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
-use rustix::fs::{FileType, SeekFrom, seek};
+use rustix::fs::{FileType, SeekFrom, readlinkat, seek};
 use rustix::io::Errno;
 use tarn_format::{Attributes, Entry, Ino, Kind, Time};
 
+pub(crate) use self::cursor::{Cursor, Origins};
+use self::cursor::{LocalIdentity, identity};
+use crate::descriptor::path_of;
 use crate::error::At;
 use crate::{Owner, VolumeError};
 
 /// Every inode of a tree. The first is the root, inode 1.
 pub(crate) struct Source {
     pub(crate) nodes: Vec<Node>,
+    /// The way to the files' bytes, unless the tree is an empty one that exists only in memory.
+    pub(crate) files: Option<(Arc<Origins>, Cursor)>,
 }
 
 pub(crate) struct Node {
@@ -32,8 +41,8 @@ pub(crate) struct Node {
 }
 
 pub(crate) enum Content {
-    /// Where to read a file, and the parts of it that are not holes.
-    File(PathBuf, Vec<Range<u64>>),
+    /// The parts of a file that are not holes.
+    File(Vec<Range<u64>>),
     Directory(BTreeMap<Vec<u8>, Entry>),
     Symlink(Vec<u8>),
     Special,
@@ -58,17 +67,13 @@ impl Source {
             version: 0,
         };
         let content = Content::Directory(BTreeMap::new());
-        Self { nodes: vec![Node { attributes, xattrs: Vec::new(), content }] }
+        Self { nodes: vec![Node { attributes, xattrs: Vec::new(), content }], files: None }
     }
 
     /// The tree at `root`.
     pub(crate) async fn walk(root: &Path) -> Result<Self, VolumeError> {
-        let root = fs::canonicalize(root).at(root)?;
-        let walk = tokio::task::spawn_blocking(move || {
-            let mut walk = Walk::default();
-            walk.directory(&root, &fs::metadata(&root).at(&root)?, Ino::ROOT)?;
-            Ok(Self { nodes: walk.nodes })
-        });
+        let root = root.to_owned();
+        let walk = tokio::task::spawn_blocking(move || Walk::of(&root));
         walk.await.expect("the walk does not panic")
     }
 
@@ -78,62 +83,59 @@ impl Source {
     }
 }
 
-#[derive(Default)]
 struct Walk {
     nodes: Vec<Node>,
-    /// The inodes with several names, by their local device and number.
-    shared: BTreeMap<(u64, u64), Ino>,
+    origins: Origins,
+    /// The inodes with several names.
+    shared: BTreeMap<LocalIdentity, Ino>,
+    /// The names that are yet to be visited, each with its directory. The last is next.
+    pending: Vec<(Ino, OsString)>,
 }
 
 impl Walk {
-    fn directory(
-        &mut self,
-        path: &Path,
-        metadata: &Metadata,
-        parent: Ino,
-    ) -> Result<Entry, VolumeError> {
-        let entry = self.push(Node::read(path, metadata).at(path)?);
-        let mut children: Vec<(OsString, Metadata)> = Vec::new();
-        for child in fs::read_dir(path).at(path)? {
-            let child = child.at(path)?;
-            children.push((child.file_name(), child.metadata().at(&child.path())?));
+    fn of(root: &Path) -> Result<Source, VolumeError> {
+        let origins = Origins::new(root.to_owned());
+        let mut walk =
+            Self { nodes: Vec::new(), origins, shared: BTreeMap::new(), pending: Vec::new() };
+        // The final `.` makes anything but a directory an error.
+        let opened = File::open(root.join(".")).at(root)?;
+        walk.visit(Ino::ROOT, OsStr::new(""), &opened).at(root)?;
+        let start = Cursor::at_root(opened);
+        let mut cursor = start.clone();
+        while let Some((parent, name)) = walk.pending.pop() {
+            let inode = cursor.pin(&walk.origins, parent, &name)?;
+            let entry = walk.visit(parent, &name, &inode);
+            let entry = entry.map_err(|error| {
+                VolumeError::Local(walk.origins.path(parent).join(&name), error)
+            })?;
+            let parent = walk.node(parent);
+            parent.attributes.links += u32::from(entry.kind == Kind::Directory);
+            if let Content::Directory(entries) = &mut parent.content {
+                entries.insert(name.into_vec(), entry);
+            }
         }
-        children.sort_by(|(a, of_a), (b, of_b)| (of_a.is_dir(), a).cmp(&(of_b.is_dir(), b)));
-
-        let (mut entries, mut links) = (BTreeMap::new(), 2);
-        for (name, metadata) in children {
-            let child = if metadata.is_dir() {
-                links += 1;
-                self.directory(&path.join(&name), &metadata, entry.ino)?
-            } else {
-                self.leaf(&path.join(&name), &metadata)?
-            };
-            entries.insert(name.into_vec(), child);
-        }
-        let node = self.node(entry.ino);
-        (node.attributes.links, node.attributes.parent) = (links, parent);
-        node.content = Content::Directory(entries);
-        Ok(entry)
+        Ok(Source { nodes: walk.nodes, files: Some((Arc::new(walk.origins), start)) })
     }
 
-    fn leaf(&mut self, path: &Path, metadata: &Metadata) -> Result<Entry, VolumeError> {
-        let identity = (metadata.dev(), metadata.ino());
-        if let Some(&ino) = self.shared.get(&identity) {
+    /// Learns everything through `inode`, so it all describes one inode, whatever is renamed.
+    fn visit(&mut self, parent: Ino, name: &OsStr, inode: &File) -> io::Result<Entry> {
+        let metadata = inode.metadata()?;
+        if let Some(&ino) = self.shared.get(&identity(&metadata)) {
             let attributes = &mut self.node(ino).attributes;
             attributes.links += 1;
             return Ok(Entry { ino, kind: attributes.kind });
         }
-        let entry = self.push(Node::read(path, metadata).at(path)?);
-        if metadata.nlink() > 1 {
-            self.shared.insert(identity, entry.ino);
-        }
-        Ok(entry)
-    }
-
-    fn push(&mut self, node: Node) -> Entry {
+        let (ino, mut node) = (Ino(self.nodes.len() as u64 + 1), Node::read(inode, &metadata)?);
         let kind = node.attributes.kind;
+        if kind == Kind::Directory {
+            (node.attributes.links, node.attributes.parent) = (2, parent);
+            self.pending.extend(children(inode)?.into_iter().rev().map(|name| (ino, name)));
+        } else if metadata.nlink() > 1 {
+            self.shared.insert(identity(&metadata), ino);
+        }
         self.nodes.push(node);
-        Entry { ino: Ino(self.nodes.len() as u64), kind }
+        self.origins.push(parent, name, &metadata);
+        Ok(Entry { ino, kind })
     }
 
     fn node(&mut self, ino: Ino) -> &mut Node {
@@ -141,18 +143,30 @@ impl Walk {
     }
 }
 
+/// The names in a directory, with those of its subdirectories last.
+fn children(directory: &File) -> io::Result<Vec<OsString>> {
+    let mut children = Vec::new();
+    for child in fs::read_dir(path_of(directory.as_fd()))? {
+        let child = child?;
+        children.push((child.file_type()?.is_dir(), child.file_name()));
+    }
+    children.sort();
+    Ok(children.into_iter().map(|(_, name)| name).collect())
+}
+
 impl Node {
     /// An inode with one link, and no entries yet if it is a directory.
-    fn read(path: &Path, metadata: &Metadata) -> io::Result<Self> {
+    fn read(inode: &File, metadata: &Metadata) -> io::Result<Self> {
+        let path = &path_of(inode.as_fd());
         let kind = kind_of(metadata)?;
         let (content, size, allocated) = match kind {
             Kind::File => {
                 let data = data_ranges(path, metadata)?;
                 let allocated = data.iter().map(|range| range.end - range.start).sum();
-                (Content::File(path.to_owned(), data), metadata.len(), allocated)
+                (Content::File(data), metadata.len(), allocated)
             }
             Kind::Symlink => {
-                let target = fs::read_link(path)?.into_os_string().into_vec();
+                let target = readlinkat(inode, "", Vec::new())?.into_bytes();
                 let size = target.len() as u64;
                 (Content::Symlink(target), size, 0)
             }
@@ -220,13 +234,13 @@ fn data_ranges(path: &Path, metadata: &Metadata) -> io::Result<Vec<Range<u64>>> 
 }
 
 fn read_xattrs(path: &Path) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let names = match xattr::list(path) {
+    let names = match xattr::list_deref(path) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => return Ok(Vec::new()),
         names => names?,
     };
     let mut xattrs = Vec::new();
     for name in names {
-        xattrs.extend(xattr::get(path, &name)?.map(|value| (name.into_vec(), value)));
+        xattrs.extend(xattr::get_deref(path, &name)?.map(|value| (name.into_vec(), value)));
     }
     xattrs.sort();
     Ok(xattrs)

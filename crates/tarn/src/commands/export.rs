@@ -22,6 +22,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    // A file over the caller's size limit is then an error like any other, and not the end.
+    // SAFETY: ignoring a signal runs no code.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     runtime::on_every_core(export(&args))
         .map_err(|failure| failure.during(format!("cannot export {}", args.url)))
 }
@@ -31,8 +34,8 @@ async fn export(Args { url, dir }: &Args) -> Result<(), Failure> {
     let (bar, show) = progress::bar();
     let exported = tarn_volume::export(host, store, dir, &show).await;
     bar.finish_and_clear();
-    let Exported { progress, mut problems, lost } = exported?;
-    if problems.is_empty() {
+    let Exported { progress, mut problems, lost, refused, unfinished } = exported?;
+    if problems.is_empty() && refused.is_empty() && unfinished.is_empty() {
         let (inodes, bytes) = (HumanCount(progress.inodes), HumanBytes(progress.bytes_done));
         eprintln!("Exported {url}: {inodes} inodes, {bytes}.");
         return Ok(());
@@ -40,5 +43,15 @@ async fn export(Args { url, dir }: &Args) -> Result<(), Failure> {
     problems.dedup();
     output::print(problems.iter().map(|problem| format!("Problem: {problem}")))?;
     output::print(lost.iter().map(|path| format!("Left out: {}", path.display())))?;
-    Err(Failure::new("it is damaged").hint(format!("What could be read is in {}.", dir.display())))
+    for (heading, paths) in [("Left out", refused), ("Lacks some attributes", unfinished)] {
+        let line = |(path, error): (PathBuf, _)| format!("{heading}: {}: {error}", path.display());
+        output::print(paths.into_iter().map(line))?;
+    }
+    Err(match problems.is_empty() {
+        true => Failure::new(format!("{} could not take all of it", dir.display())).hint(
+            "The rest is there. Export again to a filesystem with more room or higher limits.",
+        ),
+        false => Failure::new("it is damaged")
+            .hint(format!("What could be read is in {}.", dir.display())),
+    })
 }

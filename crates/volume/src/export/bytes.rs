@@ -1,16 +1,18 @@
 //! Filling the files of an export, many at a time.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use tarn_chunks::ReadError;
 use tarn_format::Extent;
 use tokio::sync::Semaphore;
 
-use super::{Exported, Placed};
-use crate::error::At;
+use super::Exported;
+use super::staging::Staging;
+use super::tree::{Node, Tree};
 use crate::inode::Inode;
 use crate::snapshot::Snapshot;
 use crate::{OnProgress, Problem, Progress, VolumeError};
@@ -21,43 +23,64 @@ const CHUNKS_AT_ONCE: usize = 64;
 /// Writes the files' bytes in inode order, which is the order of the packs.
 pub(super) async fn fill(
     snapshot: &Snapshot,
-    placed: &[Placed<'_>],
+    tree: &Tree<'_>,
+    staging: &mut Staging,
     exported: &mut Exported,
     on_progress: OnProgress<'_>,
 ) -> Result<(), VolumeError> {
-    let (filled, mut files): (Vec<_>, Vec<_>) =
-        placed.iter().filter(|it| it.inode.is_file()).partition(|file| file.is_filled);
+    staging.keep_current(tree);
+    let files = tree.nodes.iter().filter(|node| node.inode.is_file());
+    let (filled, mut files): (Vec<_>, Vec<_>) = files.partition(|file| staging.is_filled(file));
     files.sort_by_key(|file| file.inode.ino);
-    let bytes = |files: &[&Placed<'_>]| -> u64 {
+    let bytes = |files: &[&Node<'_>]| -> u64 {
         let extents = files.iter().flat_map(|file| &file.inode.extents);
         extents.map(|(_, extent)| u64::from(extent.length)).sum()
     };
     let bytes_total = bytes(&filled) + bytes(&files);
     let copier = Copier {
         snapshot,
+        staging,
         on_progress,
-        start: Progress { inodes: placed.len() as u64, bytes_done: 0, bytes_total },
+        start: Progress { inodes: tree.nodes.len() as u64, bytes_done: 0, bytes_total },
         bytes_done: AtomicU64::new(bytes(&filled)),
         chunks_in_memory: Semaphore::new(CHUNKS_AT_ONCE),
     };
-    let copy = |position: usize| {
-        let Placed { inode, paths, .. } = files[position];
-        copier.file(inode, &paths[0]).map(move |outcome| (paths, outcome))
-    };
-    let mut outcomes = stream::iter(0..files.len()).map(copy).buffered(FILES_AT_ONCE);
-    while let Some((paths, outcome)) = outcomes.next().await {
-        if let Some(problem) = outcome? {
-            paths.iter().try_for_each(|path| fs::remove_file(path).at(path))?;
-            exported.problems.push(problem);
-            exported.lost.extend_from_slice(paths);
+    let copies = stream::iter(0..files.len()).map(|position| copier.file(files[position]));
+    let outcomes: Vec<_> = copies.buffered(FILES_AT_ONCE).try_collect().await?;
+    exported.progress = copier.advance(0);
+    for (file, outcome) in files.into_iter().zip(outcomes) {
+        match outcome {
+            Outcome::Filled => staging.note_filled(file),
+            Outcome::Lost(problem) => {
+                exported.problems.push(problem);
+                exported.lost.extend(tree.paths(file));
+            }
+            Outcome::Refused(error) => exported.refuse(tree, file, &error),
         }
     }
-    exported.progress = copier.advance(0);
     Ok(())
+}
+
+/// How the copy of a file ended, unless the store failed, which ends the export.
+enum Outcome {
+    Filled,
+    Lost(Problem),
+    Refused(io::Error),
+}
+
+#[derive(Debug, thiserror::Error)]
+enum CopyError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("has a broken extent at {0}")]
+    BrokenExtent(u64),
+    #[error(transparent)]
+    Write(#[from] io::Error),
 }
 
 struct Copier<'a> {
     snapshot: &'a Snapshot,
+    staging: &'a Staging,
     on_progress: OnProgress<'a>,
     start: Progress,
     bytes_done: AtomicU64,
@@ -65,18 +88,23 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Copies one file, or says what is wrong with it.
-    async fn file(&self, inode: &Inode, path: &Path) -> Result<Option<Problem>, VolumeError> {
-        let file = File::options().write(true).open(path).at(path)?;
-        let copy = |(end, extent)| self.extent(inode, end, extent, &file, path);
-        let mut copies =
-            stream::iter(inode.extents.clone()).map(copy).buffer_unordered(CHUNKS_AT_ONCE);
-        while let Some(outcome) = copies.next().await {
-            if let Some(problem) = outcome? {
-                return Ok(Some(problem));
+    async fn file(&self, node: &Node<'_>) -> Result<Outcome, VolumeError> {
+        let Err(error) = self.extents(node).await else { return Ok(Outcome::Filled) };
+        self.staging.discard(node.inode.ino);
+        Ok(match error {
+            CopyError::Read(error) => Outcome::Lost(Problem::of(error)?),
+            CopyError::Write(error) => Outcome::Refused(error),
+            CopyError::BrokenExtent(_) => {
+                Outcome::Lost(Problem::Inode(node.inode.ino, error.to_string()))
             }
-        }
-        Ok(None)
+        })
+    }
+
+    async fn extents(&self, node: &Node<'_>) -> Result<(), CopyError> {
+        let file = self.staging.start_file(node)?;
+        let copy = |(end, extent)| self.extent(node.inode, end, extent, &file);
+        let copies = stream::iter(node.inode.extents.clone()).map(copy);
+        copies.buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
     }
 
     async fn extent(
@@ -85,25 +113,15 @@ impl Copier<'_> {
         end: u64,
         Extent { length, chunk, skip }: Extent,
         file: &File,
-        path: &Path,
-    ) -> Result<Option<Problem>, VolumeError> {
-        let broken =
-            || Ok(Some(Problem::Inode(inode.ino, format!("has a broken extent at {end}"))));
-        let Some((&place, start)) = inode.chunks.get(&chunk).zip(end.checked_sub(length.into()))
-        else {
-            return broken();
-        };
+    ) -> Result<(), CopyError> {
+        let located = inode.chunks.get(&chunk).zip(end.checked_sub(length.into()));
+        let (&place, start) = located.ok_or(CopyError::BrokenExtent(end))?;
         let _permit = self.chunks_in_memory.acquire().await;
-        let content = match self.snapshot.chunk(chunk, place).await {
-            Ok(content) => content,
-            Err(error) => return Problem::of(error).map(Some),
-        };
-        let Some(bytes) = content.get(skip as usize..skip as usize + length as usize) else {
-            return broken();
-        };
-        file.write_all_at(bytes, start).at(path)?;
+        let content = self.snapshot.chunk(chunk, place).await?;
+        let bytes = content.get(skip as usize..skip as usize + length as usize);
+        file.write_all_at(bytes.ok_or(CopyError::BrokenExtent(end))?, start)?;
         self.advance(length.into());
-        Ok(None)
+        Ok(())
     }
 
     fn advance(&self, bytes: u64) -> Progress {

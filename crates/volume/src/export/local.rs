@@ -1,29 +1,29 @@
 //! The local system calls of an export. None follows a symbolic link that came from the volume.
 
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, lchown, symlink};
-use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, mknodat, utimensat};
-use tarn_format::{Attributes, Kind, Tally, Time};
+use rustix::fs::{
+    AtFlags, CWD, FileType, Gid, Mode, Timespec, Timestamps, Uid, chmod, chownat, mkdirat, mknodat,
+    symlinkat, utimensat,
+};
+use tarn_format::{Kind, Tally, Time};
 
-use crate::inode::Inode;
+use super::tree::Node;
+use crate::descriptor::path_of;
 
-/// Makes an empty inode that only we can use. Says whether that was allowed.
-pub(super) fn make(path: &Path, inode: &Inode, attributes: &Attributes) -> io::Result<bool> {
-    let special = |kind| mknodat(CWD, path, kind, Mode::RUSR, attributes.device.into());
-    match attributes.kind {
-        Kind::Directory => DirBuilder::new().mode(0o700).create(path)?,
-        Kind::File => {
-            let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            file.set_len(attributes.size)?;
-        }
+/// Makes an empty inode that only we can use, named by its number. Says whether that was allowed.
+pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<bool> {
+    let (name, device) = (node.inode.ino.to_string(), node.attributes.device.into());
+    let special = |kind| mknodat(directory, &name, kind, Mode::RUSR, device);
+    match node.attributes.kind {
+        Kind::Directory => mkdirat(directory, &name, Mode::RWXU)?,
         Kind::Symlink => {
-            symlink(OsStr::from_bytes(inode.target.as_deref().unwrap_or_default()), path)?
+            symlinkat(node.inode.target.as_deref().unwrap_or_default(), directory, &name)?
         }
+        Kind::File => special(FileType::RegularFile)?,
         Kind::Fifo => special(FileType::Fifo)?,
         Kind::Socket => special(FileType::Socket)?,
         Kind::CharacterDevice => return if_allowed(special(FileType::CharacterDevice)),
@@ -33,16 +33,18 @@ pub(super) fn make(path: &Path, inode: &Inode, attributes: &Attributes) -> io::R
 }
 
 /// Sets the owner, extended attributes, mode and times, in the order in which none undoes another.
-pub(super) fn finish(path: &Path, inode: &Inode) -> io::Result<()> {
-    let Some(attributes) = inode.linked() else { return Ok(()) };
-    let owned = if_allowed(lchown(path, Some(attributes.uid), Some(attributes.gid)))?;
+pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
+    let (Node { inode, attributes, .. }, path) = (node, path_of(copy));
+    let uid = Uid::from_raw_unchecked(attributes.uid);
+    let gid = Gid::from_raw_unchecked(attributes.gid);
+    let owned = if_allowed(chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH))?;
     for (name, value) in &inode.xattrs {
-        if_allowed(xattr::set(path, OsStr::from_bytes(name), value))?;
+        if_allowed(xattr::set_deref(&path, OsStr::from_bytes(name), value))?;
     }
     if attributes.kind != Kind::Symlink {
         // Somebody else's set-user-id program must not become ours.
         let mode = attributes.mode & if owned { 0o7777 } else { 0o1777 };
-        if_allowed(fs::set_permissions(path, Permissions::from_mode(mode.into())))?;
+        if_allowed(chmod(&path, Mode::from_raw_mode(mode.into())))?;
     }
     let modified =
         Tally::modified_time(&inode.tallies, attributes.version).unwrap_or(attributes.modified);
@@ -50,16 +52,7 @@ pub(super) fn finish(path: &Path, inode: &Inode) -> io::Result<()> {
         last_access: timespec(attributes.accessed),
         last_modification: timespec(modified),
     };
-    if_allowed(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)).map(drop)
-}
-
-/// Removes a file or a tree, if it is there.
-pub(super) fn remove(path: &Path) -> io::Result<()> {
-    match fs::symlink_metadata(path) {
-        Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(path),
-        Ok(_) => fs::remove_file(path),
-        Err(_) => Ok(()),
-    }
+    if_allowed(utimensat(CWD, &path, &times, AtFlags::empty())).map(drop)
 }
 
 fn if_allowed(outcome: Result<(), impl Into<io::Error>>) -> io::Result<bool> {

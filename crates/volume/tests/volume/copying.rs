@@ -137,3 +137,36 @@ async fn a_file_that_changes_during_an_import_is_not_copied_torn() {
     assert!(matches!(created, Err(VolumeError::SourceChanged(_))));
     assert_eq!(fixture.get(Head::KEY), "creating 1");
 }
+
+#[tokio::test]
+async fn a_link_that_replaces_a_directory_does_not_lead_an_import_out_of_its_tree() {
+    let (fixture, scratch) = (Fixture::empty(), TempDir::new().unwrap());
+    let at = |name: &str| scratch.path().join(name);
+    fs::create_dir_all(at("tree/directory")).unwrap();
+    fs::create_dir(at("private")).unwrap();
+    // The clock for these times is coarse, so an attacker can match it.
+    let changed = |name| fs::metadata(at(name)).map(|it| (it.ctime(), it.ctime_nsec())).ok();
+    let files = [("tree/directory/file", "public"), ("private/file", "secret")];
+    while changed(files[0].0).is_none_or(|time| Some(time) != changed(files[1].0)) {
+        files.iter().for_each(|(name, _)| _ = fs::remove_file(at(name)));
+        files.iter().for_each(|(name, text)| fs::write(at(name), text).unwrap());
+    }
+    let swap = |_| {
+        if fs::rename(at("tree/directory"), at("moved")).is_ok() {
+            symlink(at("private"), at("tree/directory")).unwrap();
+        }
+    };
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    let created = tarn_volume::create(host, store, Some(&at("tree")), OWNER, &swap).await;
+    assert!(matches!(created, Err(VolumeError::SourceChanged(_))), "{created:?}");
+}
+
+#[tokio::test]
+async fn a_file_has_no_name_in_an_export_until_it_is_whole() {
+    let (fixture, target) = (Fixture::sample().await, TempDir::new().unwrap());
+    let file = target.path().join("file");
+    let check = |_| assert!(!file.exists(), "an export that is killed now would leave it");
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    tarn_volume::export(host, store, target.path(), &check).await.unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), "imported");
+}

@@ -11,7 +11,7 @@ use tarn_upkeep::Upkeep;
 use tarn_volume::{Depth, export};
 use tempfile::TempDir;
 
-use crate::fixture::Fixture;
+use crate::fixture::{FILE, Fixture};
 
 /// The content of `/file`, in a volume that must be sound.
 async fn content(fixture: &Fixture) -> String {
@@ -141,7 +141,9 @@ async fn an_export_that_starts_again_keeps_just_the_files_that_are_still_right()
 
         let (target, first_copy) = (TempDir::new().unwrap(), OnceLock::new());
         let path = target.path().join("file");
-        let hold = |_| _ = first_copy.get_or_init(|| File::open(&path).unwrap());
+        let staging = || fs::read_dir(target.path()).unwrap().next().unwrap().unwrap().path();
+        let open_staged = || File::open(staging().join(FILE.to_string())).unwrap();
+        let hold = |_| _ = first_copy.get_or_init(open_staged);
         let exported = export(fixture.host.clone(), fixture.store.clone(), target.path(), &hold);
         assert_eq!(exported.await.unwrap().progress.bytes_done, 16);
         let expected = if is_overwritten { "changed " } else { "synced  " };
