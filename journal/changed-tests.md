@@ -90,3 +90,10 @@ These were read, and tried with their rules removed only where that is said.
 | The checker's new rule that a log never shrinks on one mount leaves out a `sendfile` with no `fstat` (17fc9c6) | **Looser**, and read by two others. It had accused that call of lacking a record that a `read` had shown but whose close had not returned, which nothing promises. Confirmed records, tears and moved bytes are still judged. At first it dropped more than it had to. The comparison with an earlier `stat`, or with another such call, has since been put back. |
 | `killed_dropping.rs` holds the dropping thread at its exit with `ptrace` | **Awaits a second look.** The test assumed that a thread which is dropping pages cannot be killed. On Linux 7.3 it can (`invalidate_inode_pages2_range_killable`), so the daemon ended by itself, and the test passed only if its poll happened to catch that thread exiting. With the thread held, the test fails when `tarn umount` does not abort the connection. |
 | `an_export_that_starts_again_...` opens the first copy in the staging directory | **Awaits a second look.** A file no longer has its name until the export ends. The assertions are unchanged. |
+
+## When a sealed mount began to be waited for
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's audit waits for a lease before it collects, if the head lists a sealed mount | **Not yet checked.** Orphans are now kept for that long on purpose. What must be left afterwards is unchanged. |
+| `a_half_swept_orphan_never_reads_as_zeros` pauses its reader for longer than the lease | **Not yet checked.** A shorter pause no longer gets the file swept, which a new test on real mounts requires. |

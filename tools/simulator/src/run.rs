@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tarn_format::ObjectId;
+use tarn_fs::Timing;
 use tarn_volume::{Depth, Report};
 use tokio::time::{sleep, timeout};
 
@@ -136,6 +137,10 @@ pub(crate) async fn audit(world: &Arc<World>) {
     // A write that lands after the collection is left for the next one.
     if late + repeated > 0.0 || world.plan.strikes.iter().any(Strike::delays_writes) {
         sleep(LATENESS_MAX).await;
+    }
+    // Orphans are kept for a sealed mount until its lease has run out.
+    if world.head().await.members.len() > 1 {
+        sleep(Timing::LEASE + CALMING).await;
     }
     let _ = client.call(Call::CollectGarbage).await;
     survey(&client).await;

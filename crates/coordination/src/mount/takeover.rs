@@ -130,12 +130,13 @@ impl Trouble {
 pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Option<Succession> {
     let sighting = trouble.sighting.as_ref()?;
     let head = &sighting.current.head;
-    let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
     let age = sighting.age(state.now);
-    let awaits_successor = state.epoch > head.epoch;
     if age > Timing::LEASE {
         return Some(Succession::Abandonment);
-    } else if steward.address == own_address && !awaits_successor {
+    }
+    let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
+    let awaits_successor = state.epoch > head.epoch;
+    if steward.address == own_address && !awaits_successor {
         // It was this mount, or one that died and left it the port.
         return Some(if state.lease_until.is_none() {
             Succession::Crash

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tarn_format::{Garbage, WriterId};
 use tarn_host::{Moment, Task};
-use tarn_upkeep::{Revision, Survey, Swept, Upkeep, UpkeepError};
+use tarn_upkeep::{Revision, Survey, Swept, UpkeepError};
 
 use self::collection::Collection;
 use self::sweeping::Sweep;
@@ -110,9 +110,7 @@ impl Steward {
             return;
         }
         self.chores.checked_at = self.now;
-        if !self.chores.is_working()
-            && self.now >= self.chores.next_sweep_at
-            && Upkeep::sweep_is_due(&self.manifest)
+        if !self.chores.is_working() && self.now >= self.chores.next_sweep_at && self.sweep_is_due()
         {
             self.start_sweep();
         }

@@ -73,11 +73,16 @@ impl Steward {
                 self.summon(writer, HICCUP);
             }
             Summoned::Gone if peer.accounted_for => {
-                peer.grace = REFUSED_GRACE;
+                (peer.grace, peer.is_gone) = (REFUSED_GRACE, true);
                 self.summon(writer, HICCUP);
             }
-            Summoned::Refused if !peer.is_presumed_dead => peer.grace = REFUSED_GRACE,
-            Summoned::Refused | Summoned::Gone => self.evict(writer, "it is gone"),
+            Summoned::Refused if !peer.is_presumed_dead => {
+                (peer.grace, peer.is_gone) = (REFUSED_GRACE, true);
+            }
+            Summoned::Refused | Summoned::Gone => {
+                peer.is_gone = true;
+                self.evict(writer, "it is gone");
+            }
         }
     }
 

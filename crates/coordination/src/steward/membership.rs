@@ -6,6 +6,7 @@ use tarn_format::{LaneEnd, WriterId};
 
 use super::peer::{Peer, Standing};
 use super::{End, Steward};
+use crate::Timing;
 use crate::message::{Roster, ToMount};
 
 impl Steward {
@@ -26,7 +27,7 @@ impl Steward {
         peer.send(&ToMount::Goodbye);
         peer.record.end = Some(LaneEnd { last_slot, sealed: false });
         self.renewal.head_has_changed = true;
-        self.end_membership(writer);
+        self.end_membership(writer, Standing::Ended);
     }
 
     pub(super) fn advance_membership(&mut self) -> Result<(), End> {
@@ -49,7 +50,11 @@ impl Steward {
             match peer.standing {
                 Standing::Joined if is_recorded && self.recovery.is_none() => self.welcome(writer),
                 Standing::Sealed if is_recorded && self.now >= peer.valid_until => {
-                    self.end_membership(writer)
+                    let next = if peer.is_gone { Standing::Ended } else { Standing::Suspended };
+                    self.end_membership(writer, next)
+                }
+                Standing::Suspended if self.waited(peer.heard_at) > Timing::LEASE => {
+                    self.peer(writer).standing = Standing::Ended
                 }
                 // Until the head lists it, its id may yet go to another mount: no seal may be made.
                 _ if !is_recorded || Some(writer) == self.host_writer => {}
@@ -62,7 +67,7 @@ impl Steward {
     }
 
     pub(super) fn roster(&self) -> Roster {
-        let counted = self.peers.values().filter(|peer| peer.standing != Standing::Ended);
+        let counted = self.peers.values().filter(|peer| !peer.holds_nothing());
         Roster {
             steward: self.host_writer.unwrap_or_default(),
             members: counted
@@ -73,13 +78,10 @@ impl Steward {
     }
 
     /// Frees all that `writer` held.
-    fn end_membership(&mut self, writer: WriterId) {
+    fn end_membership(&mut self, writer: WriterId, standing: Standing) {
         let peer = self.peer(writer);
-        *peer = Peer {
-            standing: Standing::Ended,
-            accounted_for: true,
-            ..Peer::new(peer.record.clone(), peer.heard_at)
-        };
+        *peer =
+            Peer { standing, accounted_for: true, ..Peer::new(peer.record.clone(), peer.heard_at) };
         let seat = peer.record.seat;
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);

@@ -316,7 +316,7 @@ impl Steward {
 
     /// How long nothing can become due by time alone. Coarse, since `advance` is cheap.
     fn nap(&self) -> Duration {
-        let unsettled = |peer: &Peer| !matches!(peer.standing, Standing::Present | Standing::Ended);
+        let unsettled = |peer: &Peer| peer.standing != Standing::Present && !peer.holds_nothing();
         if self.rounds.has_pending() {
             rounds::SPACING
         } else if self.retirement.is_some()

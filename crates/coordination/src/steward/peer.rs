@@ -41,6 +41,8 @@ pub(super) struct Peer {
     pub(super) grace: Duration,
     /// Whether a closed port is proof enough that it is gone.
     pub(super) is_presumed_dead: bool,
+    /// Whether its process is thought to have ended, so that nothing need be kept for it.
+    pub(super) is_gone: bool,
     /// Why it only reads.
     pub(super) lapse: Option<String>,
     /// False if it has said that it is a visitor.
@@ -65,6 +67,8 @@ pub(super) enum Standing {
     Sealing,
     /// Its leases and locks move once the head says so and its validity has run out.
     Sealed,
+    /// It holds nothing. But its lease has not run out, so it may come back with files open.
+    Suspended,
     /// It holds nothing, and stays listed only until its lane is folded.
     Ended,
 }
@@ -113,6 +117,7 @@ impl Peer {
             demands: BTreeMap::new(),
             grace: Timing::VALIDITY,
             is_presumed_dead: false,
+            is_gone: false,
             lapse: None,
             may_store: true,
             candidacy: Candidacy::default(),
@@ -129,6 +134,16 @@ impl Peer {
     /// Whether it may still write.
     pub(super) fn is_live(&self) -> bool {
         matches!(self.standing, Standing::Absent | Standing::Joined | Standing::Present)
+    }
+
+    /// Whether its leases and its locks have been freed.
+    pub(super) fn holds_nothing(&self) -> bool {
+        matches!(self.standing, Standing::Suspended | Standing::Ended)
+    }
+
+    /// Whether it may have files open, and cannot be asked which.
+    pub(super) fn is_out_of_touch(&self) -> bool {
+        matches!(self.standing, Standing::Sealing | Standing::Sealed | Standing::Suspended)
     }
 
     pub(super) fn is_in_use(&self) -> bool {

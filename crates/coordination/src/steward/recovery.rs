@@ -45,7 +45,7 @@ impl Steward {
         let succession = self.succession;
         let Head { members, .. } = self.committed.head.clone();
         for member in members {
-            let (writer, has_ended) = (member.writer, member.end.is_some());
+            let (writer, end) = (member.writer, member.end);
             self.ledger.admit(&member);
             let mut peer = Peer::new(member, self.now);
             peer.valid_until = self.inherited_validity;
@@ -57,13 +57,16 @@ impl Steward {
             peer.is_presumed_dead =
                 is_predecessor || matches!(succession, Succession::Crash | Succession::Desertion);
             self.peers.insert(writer, peer);
-            if has_ended {
-                self.peer(writer).standing = Standing::Ended;
+            if let Some(end) = end {
+                let may_return = end.sealed && succession != Succession::Abandonment;
+                self.peer(writer).standing =
+                    if may_return { Standing::Suspended } else { Standing::Ended };
                 self.peer(writer).valid_until = Moment::default();
                 self.read_lane(writer, Duration::ZERO);
             } else if Some(writer) != self.host_writer
                 && matches!(succession, Succession::Abandonment)
             {
+                self.peer(writer).is_gone = true;
                 self.evict(writer, "its lease ran out long ago");
             } else if is_predecessor {
                 self.survey_lane(writer);

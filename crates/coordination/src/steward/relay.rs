@@ -128,8 +128,7 @@ impl Steward {
 
     /// A lone mount asks once, and then pays nothing for the protocol.
     fn be_generous_if_alone(&self, claims: &mut [Claim]) {
-        if self.may_write()
-            && self.peers.values().filter(|peer| peer.standing != Standing::Ended).count() == 1
+        if self.may_write() && self.peers.values().filter(|peer| !peer.holds_nothing()).count() == 1
         {
             for claim in claims {
                 claim.mode = Mode::Exclusive;

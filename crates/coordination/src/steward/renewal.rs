@@ -68,7 +68,7 @@ impl Steward {
                 peer.is_in_use()
                     || peer.is_silent(self.now)
                     || !peer.demands.is_empty()
-                    || peer.standing == Standing::Sealing
+                    || peer.is_out_of_touch()
             })
     }
 

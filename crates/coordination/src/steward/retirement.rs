@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tarn_format::{Head, ObjectId, Place};
 use tarn_host::{Moment, Task};
-use tarn_upkeep::Upkeep;
 
 use super::peer::{Peer, Standing};
 use super::{End, Event, Steward};
@@ -59,9 +58,9 @@ impl Steward {
 
     /// The mounts besides its own that have not ended.
     pub(super) fn others(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.values().filter(|peer| {
-            Some(peer.record.writer) != self.host_writer && peer.standing != Standing::Ended
-        })
+        self.peers
+            .values()
+            .filter(|peer| Some(peer.record.writer) != self.host_writer && !peer.holds_nothing())
     }
 
     pub(super) fn handle_hint_saved(&mut self, hint: Option<Place>) {
@@ -109,7 +108,7 @@ impl Steward {
             // Everything is durable, so this costs only a slower resume.
             return self.say_goodbye();
         }
-        if must_fold || (!self.retirement().has_swept && Upkeep::sweep_is_due(&self.manifest)) {
+        if must_fold || (!self.retirement().has_swept && self.sweep_is_due()) {
             match self.chores.index_is_settled() {
                 true if must_fold => self.start_fold(),
                 true => {
@@ -123,7 +122,10 @@ impl Steward {
         }
         let Hint::Saved(hint) = self.retirement().hint else { return Ok(()) };
         // The next steward will not wait, so nobody may have validity left.
-        if self.now >= self.strays_until && self.peers.len() == 1 && !self.renewal.is_in_flight() {
+        let suspended = self.peers.values().filter(|peer| peer.standing == Standing::Suspended);
+        let members: Vec<_> = suspended.map(|peer| peer.record.clone()).collect();
+        let are_all_dismissed = self.peers.len() == 1 + members.len();
+        if self.now >= self.strays_until && are_all_dismissed && !self.renewal.is_in_flight() {
             if let Some(replaced) = hint.and_then(|hint| self.manifest.hint.replace(hint)) {
                 let revision = self.record_in_time();
                 self.garbage.add(
@@ -132,7 +134,7 @@ impl Steward {
                 );
             }
             self.retirement().is_closing = true;
-            self.swap(Head { steward: None, members: Vec::new(), ..self.next_head() });
+            self.swap(Head { steward: None, members, ..self.next_head() });
         }
         Ok(())
     }

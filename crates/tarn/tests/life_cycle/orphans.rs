@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Read;
 
 use fastrand::Rng;
-use tarn_testbed::{Mount, Testbed, wait_until};
+use tarn_testbed::{Mount, Signal, Testbed, wait_until};
 
 use crate::{MIB, noise, testbed};
 
@@ -56,4 +56,34 @@ fn an_orphans_space_and_unsynced_uploads_return_after_every_mount_crashes() {
     [remover, holder].into_iter().for_each(Mount::crash);
     let _cold = testbed.mount();
     assert_space_returns(&testbed);
+}
+
+/// A mount that has been sealed cannot say what it has open, but its lease has not run out.
+#[test]
+fn an_open_file_outlives_a_collection_while_its_mount_is_stopped() {
+    for steward_leaves in [false, true] {
+        let testbed = testbed();
+        let [replacer, holder] = testbed.mounts();
+        let scratch = testbed.scratch();
+        fs::write(scratch.join("old"), noise(&mut Rng::with_seed(0), MIB)).unwrap();
+        fs::copy(scratch.join("old"), replacer.join("file")).unwrap();
+        // Another process holds the file, since this one's children would wait to close a copy.
+        let mut reader = holder.spawn(&format!(
+            "exec 3<file; cd {scratch:?}; touch opened
+             until [ -e collected ]; do sleep 0.05; done; cmp old - <&3 2>&1; echo done"
+        ));
+        wait_until("the file is open", || scratch.join("opened").exists());
+        replacer.run("echo new >draft; mv draft file; sync .");
+
+        holder.signal(Signal::STOP);
+        testbed.collect_garbage();
+        assert!(replacer.log().contains("sealing a mount's lane"));
+        if steward_leaves {
+            replacer.unmount();
+            testbed.collect_garbage();
+        }
+        holder.signal(Signal::CONT);
+        fs::write(scratch.join("collected"), "").unwrap();
+        assert_eq!(reader.line().as_deref().map(str::trim), Some("done"));
+    }
 }

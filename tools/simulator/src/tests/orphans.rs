@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, RenameMode};
+use tarn_fs::{Errno, RenameMode, Timing};
 use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
@@ -35,7 +35,7 @@ fn a_newcomer_is_not_sealed_over_an_orphan_poll_that_it_never_got() {
     }
 }
 
-/// A mount that was sealed is not asked which orphans it has open, and so may find one half swept.
+/// A mount whose lease has run out is not asked which orphans it has open, and so may find one half swept.
 #[test]
 fn a_half_swept_orphan_never_reads_as_zeros() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
@@ -47,6 +47,7 @@ fn a_half_swept_orphan_never_reads_as_zeros() {
         let file = reader.open(ino, false).await.unwrap();
         chronicle::record(reader.process.id, Fact::Harmed);
         reader.process.pause();
+        sleep(Timing::LEASE + Duration::from_secs(10)).await;
         writer.call(Call::Unlink(name)).await.unwrap();
         workload::sync(&writer).await.unwrap();
         // Not yet durable when the collection folds, so it outlives the sweep.

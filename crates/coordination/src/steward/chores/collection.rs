@@ -1,7 +1,6 @@
 //! `tarn gc`: folding, sweeping and deleting on demand, with an answer at the end.
 
 use tarn_format::WriterId;
-use tarn_upkeep::Upkeep;
 
 use crate::message::ToMount;
 use crate::steward::Steward;
@@ -20,6 +19,7 @@ pub(super) struct Collection {
 impl Steward {
     /// Takes a collection on demand one step on: fold, sweep, delete. True if it started a pass.
     pub(super) fn advance_collection(&mut self) -> bool {
+        let sweep_is_due = self.sweep_is_due();
         let chores = &mut self.chores;
         if chores.collection.is_none() && !chores.collectors.is_empty() {
             let collectors = std::mem::take(&mut chores.collectors);
@@ -30,8 +30,7 @@ impl Steward {
         let Some(collection) = chores.collection.as_mut().filter(|_| !is_sweeping) else {
             return false;
         };
-        let sweeps_again =
-            collection.sweeps < SWEEPS_PER_COLLECTION_MAX && Upkeep::sweep_is_due(&self.manifest);
+        let sweeps_again = collection.sweeps < SWEEPS_PER_COLLECTION_MAX && sweep_is_due;
         if let Some(revision) = collection.last_revision {
             if self.garbage.is_deleted_through(revision) {
                 self.end_collection(true);

@@ -50,7 +50,9 @@ impl Steward {
         };
         self.now - since >= UNFOLDED_AGE_MAX
             || self.peers.values().any(|peer| {
-                peer.standing == Standing::Ended && peer.record.end.is_some_and(|end| end.sealed)
+                peer.holds_nothing()
+                    && peer.record.end.is_some_and(|end| end.sealed)
+                    && self.ledger.mark(peer.record.writer) != Mark::folded(&peer.record)
             })
             || self.unfolded_slots() >= UNFOLDED_SLOTS_MAX
             || self.must_fold_before_handover()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tarn_format::{Ino, WriterId};
 use tarn_host::Task;
-use tarn_upkeep::{Survey, Swept};
+use tarn_upkeep::{Survey, Swept, Upkeep};
 
 use super::Finished;
 use crate::message::ToMount;
@@ -53,6 +53,16 @@ impl Steward {
         }
     }
 
+    /// Whether a mount that cannot be asked may have any of the orphans open.
+    pub(super) fn must_spare_orphans(&self) -> bool {
+        self.peers.values().any(|peer| peer.is_out_of_touch() && !peer.is_gone)
+    }
+
+    /// A sweep that had to spare every orphan would leave the next one due at once.
+    pub(in crate::steward) fn sweep_is_due(&self) -> bool {
+        Upkeep::sweep_is_due(&self.manifest) && !self.must_spare_orphans()
+    }
+
     pub(super) fn finish_poll(&mut self) {
         let is_awaited = |peer: &Peer| {
             peer.standing == Standing::Joined || peer.demands.contains_key(&Demand::Orphans)
@@ -62,9 +72,12 @@ impl Steward {
         {
             return;
         }
-        if let Sweep::Polling { survey, condemned } =
+        if let Sweep::Polling { survey, mut condemned } =
             std::mem::replace(&mut self.chores.sweep, Sweep::Idle)
         {
+            if self.must_spare_orphans() {
+                condemned.clear();
+            }
             let upkeep = self.upkeep.clone();
             let sweep = async move {
                 Event::Chore(Finished::Sweep(upkeep.sweep(*survey, &condemned).await.map(Box::new)))
