@@ -71,6 +71,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
+| [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and never through an old descriptor. |
 
 ## How we know

@@ -98,7 +98,7 @@ without "a lease runs out" a_long_pause \
 without "a sealed lock holder lapses" locks_survive \
     coordination 's/ || self.in_use.has_stakes()//'
 without "a directory move reads its new ancestors" random_plans \
-    fs 's/while ancestor != Ino::ROOT/while ancestor != Ino::ROOT \&\& seen.is_empty()/'
+    fs 's/while ancestor != Ino::ROOT/while ancestor != Ino::ROOT \&\& depth == 0/'
 without "authority counts from the swap" authority_counts_from \
     coordination 's/self.renewal.renewed_at = sent;/self.renewal.renewed_at = self.now;/'
 without "validity stays within authority" authority_counts_from \
@@ -166,7 +166,7 @@ without "fix for the last swap" a_dead_stewards_last_swap \
 without "fix for stray errors" stray_store_errors \
     coordination 's/(state.now - sighting.first_seen).max(age)/(state.now - still_since)/'
 without "fix for half-swept orphans" a_half_swept_orphan \
-    fs 's/require(present == allocated, libc::ESTALE)/Ok(())/'
+    fs 's/present == page.allocated/present <= page.allocated/'
 without "fix for the second wait" the_only_survivor \
     coordination 's/ && !stood_aside//'
 without "fix for the wrong successor" wait_at_a_paused_successor \

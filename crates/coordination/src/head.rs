@@ -155,6 +155,9 @@ pub(crate) async fn swap(
     next.revision += 1;
     next.nonce = host.random();
     let body = next.encode();
+    if let Err(error) = Head::decode(&body) {
+        return Swap::Refused(format!("the new head was not sent, since {error}"));
+    }
     // Any attempt may be the one that lands, so only the first one's time is safe to count from.
     let sent = host.now();
     let (expected, body) = (&version, &body);

@@ -44,8 +44,10 @@ pub enum Identity {
 pub struct Damaged(pub &'static str);
 
 /// Wraps `content`, compressing it if that saves a sixteenth.
+///
+/// No reader accepts more than [`CONTENT_BYTES_MAX`]. Whoever writes metadata, whose size is not
+/// fixed, therefore decodes the result before anything comes to depend on it.
 pub fn encode(identity: Identity, content: &[u8]) -> Bytes {
-    assert!(content.len() <= CONTENT_BYTES_MAX, "a frame this large could not be read back");
     let compressed = compress(content).filter(|bytes| bytes.len() < content.len() / 16 * 15);
     let (codec, body) = compressed.as_deref().map_or((PLAIN, content), |bytes| (ZSTD, bytes));
     let mut frame = Vec::with_capacity(1 + body.len() + CHECKSUM_BYTES);
@@ -69,6 +71,7 @@ pub fn decode(identity: Identity, frame: &Bytes) -> Result<Bytes, Damaged> {
     verify(identity, frame)?;
     let body = frame.slice(1..frame.len() - CHECKSUM_BYTES);
     match frame[0] {
+        PLAIN if body.len() > CONTENT_BYTES_MAX => Err(Damaged("it is too large")),
         PLAIN => Ok(body),
         ZSTD => decompress(&body).ok_or(Damaged("it does not decompress")),
         _ => Err(Damaged("its codec is unknown")),

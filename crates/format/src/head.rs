@@ -113,7 +113,8 @@ pub struct Totals {
     pub new_packs: u64,
     /// Lanes sealed since the last sweep, each of which may have left packs behind.
     pub sealed_lanes: u64,
-    /// Packs that the last sweep would have emptied, had it not done enough already.
+    /// Packs that the last sweep would have emptied, had it not done enough already. It is at least
+    /// one if that sweep left any other work for the next.
     pub postponed_packs: u64,
 }
 

@@ -17,8 +17,6 @@ use crate::{Errno, Filesystem, Handle, Result};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
-/// A commit lists this many stretches in about a tenth of a second, with the mount locked.
-const PIECES_HIGH: usize = 1 << 16;
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(25);
 
@@ -29,15 +27,6 @@ impl Filesystem {
         let open = self.open.handle(handle)?;
         // A reader's close must not publish what somebody else is still writing.
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
-    }
-
-    /// Commits the file's staged writes if they are so scattered that many more would not fit in one
-    /// commit. The caller sees to it that no `write()` call is half-way through.
-    pub async fn commit_if_crowded(&self, handle: Handle) -> Result<()> {
-        let file = self.open.handle(handle)?.file.clone();
-        let is_crowded = file.staged.lock().positioned.count() >= PIECES_HIGH;
-        // Boxed, or every write's future would be as large as a commit's.
-        if is_crowded { Box::pin(self.commit_file(&file)).await } else { Ok(()) }
     }
 
     /// Commits the file's staged writes if that gives appends their place. The caller sees to it that
@@ -113,8 +102,10 @@ impl Filesystem {
         let committed = self.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
-            write_record(transaction, file.ino, &staged, &prepared, (self.host.random(), now))?;
+            let stamp = (self.host.random(), now);
+            let size = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
             transaction.confirm()?;
+            file.largest_size.fetch_max(size, Ordering::Relaxed);
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.
             Ok(std::mem::replace(&mut *staged, Staged::new(life)))

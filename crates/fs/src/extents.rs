@@ -8,7 +8,9 @@ use tarn_coordination::Transaction;
 use tarn_format::{Extent, Ino, Key, Part};
 
 use crate::Result;
+use crate::crowding::REPLACED_FRAGMENTS_MAX;
 use crate::errno::require;
+use crate::limits::FRAGMENTS_PER_PAGE;
 
 /// An extent, and where it starts in its file.
 #[derive(Clone, Copy, Debug)]
@@ -63,24 +65,9 @@ pub(crate) fn find(
         if page.len() < stride {
             break;
         }
-        stride *= 4;
+        stride = (stride * 4).min(FRAGMENTS_PER_PAGE);
     }
     Ok(found)
-}
-
-/// A sweep removes an orphan's keys as it found them, so a later change to its attributes outlives
-/// its extents. A mount that the sweep did not wait for must not take what is gone for a hole.
-pub(crate) fn require_unswept(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    allocated: u64,
-) -> Result<()> {
-    let mut present = 0;
-    for Located { extent, .. } in find(transaction, ino, 0..u64::MAX, usize::MAX)? {
-        require(transaction.has_chunk(ino, extent.chunk)?, libc::ESTALE)?;
-        present += u64::from(extent.length);
-    }
-    require(present == allocated, libc::ESTALE)
 }
 
 /// Removes whatever the extents hold in `ranges`, and returns how many bytes that was.
@@ -92,8 +79,11 @@ pub(crate) fn clear(
 ) -> Result<u64> {
     let mut touched = BTreeMap::new();
     for range in ranges.iter() {
-        let found = find(transaction, ino, range.start..range.end.min(size), usize::MAX)?;
+        // The first that it finds may be the last of the range before.
+        let limit = REPLACED_FRAGMENTS_MAX + 2 - touched.len();
+        let found = find(transaction, ino, range.start..range.end.min(size), limit)?;
         touched.extend(found.into_iter().map(|located| (located.start, located)));
+        require(touched.len() <= REPLACED_FRAGMENTS_MAX, libc::EFBIG)?;
     }
     let mut cleared = 0;
     for located in touched.into_values() {

@@ -4,9 +4,9 @@ use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Tally, Time};
 
 use crate::errno::require;
+use crate::limits::NAME_BYTES_MAX;
 use crate::{Errno, Result};
 
-const NAME_BYTES_MAX: usize = 255;
 /// Roughly what an inode's own keys take in the index.
 const INODE_BYTES: u64 = 128;
 

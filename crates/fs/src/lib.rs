@@ -6,16 +6,19 @@
 //! Names and attributes change in one transaction each (`names`, `rename`, `attributes`, `xattr`,
 //! `locks`). Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
-//! lays the staged bytes over the committed ones.
+//! lays the staged bytes over the committed ones. `limits` and `crowding` bound the work of a call.
 
 mod attributes;
 mod commit;
+mod crowding;
 mod errno;
 mod extents;
 mod inode;
+mod limits;
 mod locks;
 mod names;
 mod open;
+mod orphans;
 mod pieces;
 mod read;
 mod rename;

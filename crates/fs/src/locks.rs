@@ -122,8 +122,12 @@ impl Filesystem {
         let committed = self.commit_inode(ino).await;
         let unlocked = self.mount.transact(|transaction| {
             let mut locks = Locks::load(transaction, ino, request)?;
-            locks.remove_requested();
-            self.store_locks(transaction, ino, locks)
+            // Unlocking the middle of a range makes two locks of one. The caller is told if there
+            // is no room for that, and keeps the lock.
+            match locks.within_limit(Locks::remove_requested) {
+                Ok(()) => self.store_locks(transaction, ino, locks).map(Ok),
+                refusal => Ok(refusal),
+            }
         });
         let unlocked = unlocked.await;
         if unlocked.is_err() && self.require_writer(life).is_ok() {
@@ -133,7 +137,7 @@ impl Filesystem {
         if self.require_writer(life).is_err() {
             self.locks.0.lock().remove(&(ino, request.owner));
         }
-        committed.and(unlocked)
+        committed.and(unlocked.flatten())
     }
 
     /// Takes the lock, or returns what is in the way, and what to wait for before trying again.
@@ -148,7 +152,7 @@ impl Filesystem {
             let has_overtaken = manners.overtakes.is_some_and(|waiter| locks.dequeue(&waiter));
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
-                locks.add_requested();
+                locks.within_limit(Locks::add_requested)?;
                 return self.store_locks(transaction, ino, locks).map(|()| None);
             };
             if (manners.queues && locks.enqueue()) | has_overtaken {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 
 use crate::errno::require;
+use crate::limits::require_room_in_index;
 use crate::{Errno, Filesystem, Result, Stat, inode};
 
 /// What a directory claims as its size. Some programs distrust zero.
@@ -78,6 +79,7 @@ impl Filesystem {
         self.change(|transaction, now| {
             let directory = inode::load_directory(transaction, parent)?;
             require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
+            require_room_in_index(transaction)?;
             let ino = transaction.new_ino().ok_or(Errno(libc::ENOSPC))?;
             let is_directory = node.kind == Kind::Directory;
             let set_gid = directory.mode & libc::S_ISGID as u16;
@@ -118,6 +120,7 @@ impl Filesystem {
             require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
             require(attributes.kind != Kind::Directory, libc::EPERM)?;
             require(attributes.links > 0, libc::ENOENT)?;
+            require_room_in_index(transaction)?;
             attributes.links = attributes.links.checked_add(1).ok_or(Errno(libc::EMLINK))?;
             attributes.changed = now;
             inode::store(transaction, ino, &attributes);

@@ -10,9 +10,10 @@ use tarn_format::{Ino, Kind};
 
 use crate::attributes::require_file;
 use crate::errno::require;
+use crate::limits::HANDLES_MAX;
 use crate::staged::Staged;
 use crate::streams::Stream;
-use crate::{Errno, Filesystem, Result, Stat, extents, inode};
+use crate::{Errno, Filesystem, Result, Stat};
 
 /// An open file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +37,9 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises with each commit.
     pub(crate) round: AtomicU64,
+    /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
+    /// unless another mount has made the file longer.
+    pub(crate) largest_size: AtomicU64,
 }
 
 pub(crate) struct OpenHandle {
@@ -74,10 +78,6 @@ impl Filesystem {
         let in_use = self.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
         let opened = self.inspect(|transaction| {
             let stat = self.stat_in(transaction, ino)?;
-            if stat.attributes.links == 0 {
-                let allocated = inode::load(transaction, ino)?.allocated;
-                extents::require_unswept(transaction, ino, allocated)?;
-            }
             if !writes {
                 return Ok((stat, transaction.life(), None));
             }
@@ -86,6 +86,9 @@ impl Filesystem {
             Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
         let (mut stat, life, stake) = opened.await?;
+        if stat.attributes.links == 0 {
+            Box::pin(self.require_unswept(ino)).await?;
+        }
         let handle = self.open.insert(&stat, life, stake, in_use)?;
         if mode.truncate {
             self.truncate(handle, 0).await.inspect_err(|_| self.open.remove(handle))?;
@@ -131,6 +134,7 @@ impl OpenFiles {
         in_use: InUse,
     ) -> Result<Handle> {
         let (ino, mut tables) = (stat.ino, self.0.lock());
+        require(tables.handles.len() < HANDLES_MAX, libc::ENFILE)?;
         if stake.is_some() {
             tables.prepare_to_write(ino, life)?;
         }
@@ -140,10 +144,12 @@ impl OpenFiles {
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
+                largest_size: AtomicU64::new(0),
             })
         };
         let (file, handles) = tables.files.entry(ino).or_insert_with(|| (new_file(), 0));
         *handles += 1;
+        file.largest_size.fetch_max(stat.attributes.size, Ordering::Relaxed);
         let open = OpenHandle {
             file: file.clone(),
             is_directory: stat.attributes.kind == Kind::Directory,

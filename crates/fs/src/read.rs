@@ -1,8 +1,10 @@
 //! Reading a file: its committed extents, under this mount's staged writes.
 //!
 //! One transaction decides where every byte comes from. The bytes are then fetched with no lease
-//! held, which is safe because chunks never change.
+//! held, which is safe because chunks never change. A read that meets more than a page of fragments
+//! takes a transaction for each page.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -11,15 +13,20 @@ use futures::future::try_join_all;
 use tarn_chunks::ReadError;
 use tarn_coordination::{ChunkSource, Transaction};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
+use tokio::task::coop::consume_budget;
+use tokio::task::yield_now;
 
 use crate::errno::require;
 use crate::extents::{self, Located};
+use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::open::OpenHandle;
 use crate::pieces::Piece;
 use crate::spill::SpilledBytes;
 use crate::{Errno, Filesystem, Handle, Result, inode};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
+/// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
+const CHUNKS_HELD_MAX: usize = 4;
 
 /// What a read found.
 pub struct Excerpt {
@@ -36,6 +43,8 @@ struct Plan {
     fills: Vec<(u64, Fill)>,
     /// Whether the read meets an extent that is not the whole file.
     is_fragmented: bool,
+    /// Whether `range` ends early because the page of fragments is full.
+    has_more: bool,
     is_floating: bool,
 }
 
@@ -50,10 +59,32 @@ impl Filesystem {
     pub async fn read(&self, handle: Handle, offset: u64, length: u32) -> Result<Excerpt> {
         let open = self.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
-        let mut ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
+        let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
+        let (first, mut has_more) = self.read_page(&open, range.clone(), ahead).await?;
+        if !has_more {
+            return Ok(first);
+        }
+        let (mut bytes, mut is_floating) = (Vec::from(first.bytes), first.is_floating);
+        while has_more {
+            yield_now().await;
+            let rest = offset + bytes.len() as u64..range.end;
+            let (page, is_cut) = Box::pin(self.read_page(&open, rest, None)).await?;
+            bytes.extend_from_slice(&page.bytes);
+            (has_more, is_floating) = (is_cut, is_floating || page.is_floating);
+        }
+        Ok(Excerpt { bytes: bytes.into(), is_floating })
+    }
+
+    /// As much of `range` as one page of fragments holds, and whether there is more.
+    async fn read_page(
+        &self,
+        open: &OpenHandle,
+        range: Range<u64>,
+        mut ahead: Option<Range<u64>>,
+    ) -> Result<(Excerpt, bool)> {
         loop {
             let planned = self.inspect(|transaction| {
-                let plan = self.plan(transaction, &open, range.clone())?;
+                let plan = self.plan(transaction, open, range.clone())?;
                 let upcoming = ahead
                     .clone()
                     .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))
@@ -66,9 +97,14 @@ impl Filesystem {
                 .flatten()
                 .for_each(|(chunk, place)| self.mount.reader().prefetch(chunk, place));
             ahead = None;
-            let is_floating = plan.is_floating;
+            let Some(plan) = plan else {
+                let generation = Box::pin(self.require_unswept(open.file.ino)).await?;
+                *open.whole_in.lock() = Some(generation);
+                continue;
+            };
+            let Plan { is_floating, has_more, .. } = plan;
             match self.assemble(plan).await {
-                Ok(bytes) => return Ok(Excerpt { bytes, is_floating }),
+                Ok(bytes) => return Ok((Excerpt { bytes, is_floating }, has_more)),
                 Err(Failure::Read(error)) => self.mount.recover_from(&error, generation).await?,
                 Err(Failure::Chunk(chunk, damage)) => {
                     tracing::error!("{chunk:?} of inode {} is damaged: {damage}", open.file.ino);
@@ -81,36 +117,35 @@ impl Filesystem {
     /// The first offset from `offset` that is in a hole (or, if not `hole`, in data).
     pub async fn seek(&self, handle: Handle, offset: u64, hole: bool) -> Result<u64> {
         let file = self.open.handle(handle)?.file.clone();
-        self.inspect(|transaction| {
-            let size = self.stat_in(transaction, file.ino)?.attributes.size;
-            require(offset < size, libc::ENXIO)?;
-            if !file.staged.lock().is_empty() {
-                // Calling it all data is always a true answer.
-                return Ok(if hole { size } else { offset });
+        let mut start = offset;
+        loop {
+            let sought = self.inspect(|transaction| {
+                let size = self.stat_in(transaction, file.ino)?.attributes.size;
+                require(offset < size, libc::ENXIO)?;
+                if !file.staged.lock().is_empty() {
+                    // Calling it all data is always a true answer.
+                    return Ok(Break(if hole { size } else { offset }));
+                }
+                match hole {
+                    true => seek_hole(transaction, file.ino, start.min(size)..size),
+                    false => seek_data(transaction, file.ino, offset..size).map(Break),
+                }
+            });
+            match sought.await? {
+                Break(found) => return Ok(found),
+                Continue(reached) => start = reached,
             }
-            let extents = extents::find(
-                transaction,
-                file.ino,
-                offset..size,
-                if hole { usize::MAX } else { 1 },
-            )?;
-            if hole {
-                Ok(extents.iter().fold(offset, |reached, next| {
-                    if next.start <= reached { next.range().end } else { reached }
-                }))
-            } else {
-                extents.first().map(|first| first.start.max(offset)).ok_or(Errno(libc::ENXIO))
-            }
-        })
-        .await
+            yield_now().await;
+        }
     }
 
+    /// `None` if the file is an orphan, and must first be found whole in the present index.
     fn plan(
         &self,
         transaction: &mut Transaction<'_>,
         open: &OpenHandle,
         range: Range<u64>,
-    ) -> Result<Plan> {
+    ) -> Result<Option<Plan>> {
         let ino = open.file.ino;
         let attributes = inode::load(transaction, ino)?;
         let committed_size = attributes.size;
@@ -127,22 +162,25 @@ impl Filesystem {
         if transaction.confirm().is_ok() {
             *read_unsaved = (!staged.is_empty() || !transaction.is_saved(ino)).then_some(lapses);
         }
-        let range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
-        let committed = range.start..range.end.min(staged.kept(committed_size));
+        let mut range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
+        let mut committed = range.start..range.end.min(staged.kept(committed_size));
+        let mut page = extents::find(transaction, ino, committed.clone(), FRAGMENTS_PER_PAGE + 1)?;
+        let beyond = page.split_off(page.len().min(FRAGMENTS_PER_PAGE));
+        if let Some(next) = beyond.first() {
+            (range.end, committed.end) = (next.start, next.start);
+        }
         let (mut fills, mut found, mut is_fragmented) = (Vec::new(), 0, false);
-        for located in extents::find(transaction, ino, committed.clone(), usize::MAX)? {
+        for located in page {
             is_fragmented |= located.range() != (0..committed_size);
             let Located { start, extent } = located.clip(&committed);
             found += u64::from(extent.length);
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
-        if attributes.links == 0 && committed.start + found < committed.end {
-            let (generation, mut whole_in) = (transaction.generation(), open.whole_in.lock());
-            if *whole_in != Some(generation) {
-                extents::require_unswept(transaction, ino, attributes.allocated)?;
-                transaction.confirm()?;
-                *whole_in = Some(generation);
-            }
+        if attributes.links == 0
+            && committed.start + found < committed.end
+            && *open.whole_in.lock() != Some(transaction.generation())
+        {
+            return Ok(None);
         }
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let (from, to) = (start.max(range.start), (start + piece.length()).min(range.end));
@@ -150,16 +188,19 @@ impl Filesystem {
         }
         let is_floating = staged.has_floating_appends()
             && range.end > range.start.max(staged.appends_start(committed_size));
-        Ok(Plan { range, fills, is_fragmented, is_floating })
+        Ok(Some(Plan { range, fills, is_fragmented, has_more: !beyond.is_empty(), is_floating }))
     }
 
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
         let Plan { range, fills, is_fragmented, .. } = plan;
+        let copies = fills.len() > CHUNKS_HELD_MAX;
         let fetch = async |(start, fill)| {
-            Ok::<_, Failure>((
-                (start - range.start) as usize,
-                self.fetch(fill, is_fragmented).await?,
-            ))
+            let mut part = self.fetch(fill, is_fragmented).await?;
+            if copies {
+                part = Bytes::copy_from_slice(&part);
+                consume_budget().await;
+            }
+            Ok::<_, Failure>(((start - range.start) as usize, part))
         };
         let parts = try_join_all(fills.into_iter().map(fetch)).await?;
         let length = (range.end - range.start) as usize;
@@ -224,6 +265,28 @@ impl Fill {
             }
         }
     }
+}
+
+fn seek_data(transaction: &mut Transaction<'_>, ino: Ino, range: Range<u64>) -> Result<u64> {
+    let found = extents::find(transaction, ino, range.clone(), 1)?;
+    found.first().map(|first| first.start.max(range.start)).ok_or(Errno(libc::ENXIO))
+}
+
+/// The first hole in `range`, or else how far one page of fragments reaches without any.
+fn seek_hole(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    range: Range<u64>,
+) -> Result<ControlFlow<u64, u64>> {
+    let (mut reached, page) =
+        (range.start, extents::find(transaction, ino, range, FRAGMENTS_PER_PAGE)?);
+    for located in &page {
+        if located.start > reached {
+            return Ok(Break(reached));
+        }
+        reached = located.range().end;
+    }
+    Ok(if page.len() < FRAGMENTS_PER_PAGE { Break(reached) } else { Continue(reached) })
 }
 
 fn stored_chunks(

@@ -1,11 +1,10 @@
 //! Renames. Each is one transaction, whichever directories and whoever's leases it spans.
 
-use std::collections::BTreeSet;
-
 use tarn_coordination::Transaction;
 use tarn_format::{Entry, Ino, Key, Kind, Time};
 
 use crate::errno::require;
+use crate::limits::ANCESTORS_MAX;
 use crate::{Errno, Filesystem, Result, inode};
 
 /// What a rename does about a name that is taken.
@@ -101,11 +100,12 @@ fn relocate(transaction: &mut Transaction<'_>, entry: Entry, parent: Ino, now: T
 /// Fails if `directory` is within `subtree`. Reading its ancestors leases them, so no other mount
 /// can move one meanwhile, and two moves that are each legal cannot together make a loop.
 fn require_outside(transaction: &mut Transaction<'_>, directory: Ino, subtree: Ino) -> Result<()> {
-    let (mut ancestor, mut seen) = (directory, BTreeSet::new());
+    let (mut ancestor, mut depth) = (directory, 0);
     while ancestor != Ino::ROOT {
         require(ancestor != subtree, libc::EINVAL)?;
-        // Only a view that lacks leases can hold a loop, and then this attempt is thrown away.
-        require(seen.insert(ancestor), libc::EIO)?;
+        // This also ends a loop, which a view that lacks leases can hold. That attempt is thrown away.
+        require(depth < ANCESTORS_MAX, libc::ELOOP)?;
+        depth += 1;
         ancestor = inode::load_directory(transaction, ancestor)?.parent;
     }
     Ok(())

@@ -3,6 +3,7 @@
 //! That bounds memory, and leaves little for close to wait for. Nothing refers to these packs
 //! until the commit, so a crash leaves the file as it was.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -31,13 +32,26 @@ const FILE_MEMORY_MAX: usize = 8 << 20;
 /// Once all files together have this much, each spills much sooner.
 const TOTAL_MEMORY_HIGH: usize = 48 << 20;
 const SPILL_BYTES_MIN: usize = 64 << 10;
+/// With this much, a write also spills the largest files, however small and whoever has them open.
+const TOTAL_MEMORY_MAX: usize = 96 << 20;
+/// Files spill sooner, too, once this much is waiting for its turn to be uploaded.
+const WAITING_BYTES_HIGH: usize = 128 << 20;
 
 pub(crate) struct Spiller {
     host: HostRef,
     store: Store,
     reader: Reader,
     uploads: Arc<Semaphore>,
-    memory_bytes: Arc<AtomicUsize>,
+    usage: Arc<Usage>,
+}
+
+/// What the staged writes of all files hold.
+#[derive(Default)]
+struct Usage {
+    bytes: AtomicUsize,
+    stretches: AtomicUsize,
+    /// Bytes that have been spilled, and whose uploads have yet to start.
+    waiting_bytes: AtomicUsize,
 }
 
 /// A chunk that has been given to a pack.
@@ -61,20 +75,40 @@ pub(crate) struct Upload {
 
 /// One file's part of the total in memory.
 pub(crate) struct MemoryShare {
-    total: Arc<AtomicUsize>,
+    total: Arc<Usage>,
     bytes: usize,
+    stretches: usize,
 }
 
 impl Filesystem {
     /// Spills `file` if it holds too much. The caller has its turn.
     pub(crate) async fn bound_memory(&self, file: &OpenFile) -> Result<()> {
         let bytes = self.spiller.account(&mut file.staged.lock());
-        let is_tight = self.spiller.memory_bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_HIGH;
+        let total = self.spiller.usage.bytes.load(Ordering::Relaxed);
+        let is_tight = total > TOTAL_MEMORY_HIGH
+            || self.spiller.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_HIGH;
         if bytes >= if is_tight { SPILL_BYTES_MIN } else { FILE_MEMORY_MAX } {
             self.spill(file).await
+        } else if total > TOTAL_MEMORY_MAX {
+            Box::pin(self.spill_largest(file)).await
         } else {
             Ok(())
         }
+    }
+
+    /// Spills the files that hold the most, which frees at least as much as `own` holds. The caller
+    /// has the turn of that one. Any other whose turn is taken is passed over.
+    async fn spill_largest(&self, own: &OpenFile) -> Result<()> {
+        let mut files = self.open.files();
+        files.sort_by_cached_key(|file| Reverse(file.staged.lock().memory_bytes()));
+        let turns = files.iter().filter_map(|file| match file.ino == own.ino {
+            true => Some((file, None)),
+            false => Some((file, Some(file.turn.try_lock().ok()?))),
+        });
+        for (file, _turn) in turns.take(UPLOADS_AT_ONCE) {
+            self.spill(file).await?;
+        }
+        Ok(())
     }
 
     /// Starts uploading all that `file` has in memory. The caller has its turn.
@@ -112,12 +146,14 @@ impl Filesystem {
             staged.appended.spill(&mut add_chunk);
             self.spiller.account(&mut staged);
         }
+        self.spiller.usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         for (pack, chunks) in names.into_iter().zip(packs).filter(|(_, chunks)| !chunks.is_empty())
         {
             let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
             let upload = self.spiller.start(pack, chunks, is_streaming).await;
             file.staged.lock().uploads.push(upload);
         }
+        self.spiller.usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
         Ok(())
     }
 }
@@ -129,15 +165,22 @@ impl Spiller {
             store,
             reader,
             uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
-            memory_bytes: Arc::default(),
+            usage: Arc::default(),
         }
     }
 
-    /// Brings the total up to date with `staged`, and returns its part.
+    /// How many stretches all files together have staged.
+    pub(crate) fn stretches(&self) -> usize {
+        self.usage.stretches.load(Ordering::Relaxed)
+    }
+
+    /// Brings the totals up to date with `staged`, and returns its bytes.
     fn account(&self, staged: &mut Staged) -> usize {
-        let bytes = staged.memory_bytes();
-        self.memory_bytes.fetch_add(bytes, Ordering::Relaxed);
-        staged.memory_share = Some(MemoryShare { total: self.memory_bytes.clone(), bytes });
+        let (bytes, stretches) = (staged.memory_bytes(), staged.stretches());
+        staged.memory_share = None;
+        self.usage.bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.usage.stretches.fetch_add(stretches, Ordering::Relaxed);
+        staged.memory_share = Some(MemoryShare { total: self.usage.clone(), bytes, stretches });
         bytes
     }
 
@@ -204,6 +247,7 @@ impl Spilled {
 
 impl Drop for MemoryShare {
     fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.total.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.total.stretches.fetch_sub(self.stretches, Ordering::Relaxed);
     }
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use crate::crowding::Replaced;
 use crate::pieces::{Piece, Pieces};
 use crate::spill::{MemoryShare, Upload};
 
@@ -28,6 +29,7 @@ pub(crate) struct Staged {
     times: Option<Times>,
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
+    pub(crate) replaced: Replaced,
     pub(crate) memory_share: Option<MemoryShare>,
 }
 
@@ -45,6 +47,18 @@ pub(crate) enum Edit<'a> {
     Truncate(u64),
     Grow(u64),
     Punch(Range<u64>),
+}
+
+impl Edit<'_> {
+    /// The part of the file whose old bytes it does away with.
+    pub(crate) fn replaces(&self) -> Range<u64> {
+        match self {
+            Self::Write(offset, data) => *offset..offset + data.len() as u64,
+            Self::Truncate(size) => *size..u64::MAX,
+            Self::Grow(_) => 0..0,
+            Self::Punch(range) => range.clone(),
+        }
+    }
 }
 
 impl Staged {

@@ -3,10 +3,9 @@
 use bytes::Bytes;
 
 use crate::errno::require;
+use crate::limits::FILE_BYTES_MAX;
 use crate::staged::Edit;
 use crate::{Filesystem, Handle, Result, inode};
-
-pub(crate) const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 
 /// Where a write goes.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +29,7 @@ impl Filesystem {
                 let open = self.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
                 self.require_writer(open.life)?;
+                self.admit_edit(&open.file, 0..0).await?;
                 open.file.staged.lock().append(&data, self.host.wall_clock_ns());
                 open.note_write();
                 self.bound_memory(&open.file).await
@@ -60,6 +60,7 @@ impl Filesystem {
         let file = &open.file;
         let _turn = file.turn.lock().await;
         self.require_writer(open.life)?;
+        self.admit_edit(file, edit.replaces()).await?;
         if matches!(edit, Edit::Punch(_)) || file.staged.lock().has_appends() {
             let committed_size =
                 self.inspect(|transaction| inode::load(transaction, file.ino)).await?.size;

@@ -1,10 +1,17 @@
 //! Extended attributes.
 
 use bytes::Bytes;
+use tarn_coordination::Transaction;
 use tarn_format::{Ino, Key, Part};
 
 use crate::errno::require;
+use crate::limits::{
+    XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
+};
 use crate::{Errno, Filesystem, Result, inode};
+
+/// An import may have brought more than `XATTRS_MAX`, but no list that the kernel takes has this many.
+const LISTED_MAX: usize = XATTR_LIST_BYTES_MAX / b"user.x\0".len() + 1;
 
 /// What setting an extended attribute expects to find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,12 +34,9 @@ impl Filesystem {
     /// The names of all of an inode's extended attributes.
     pub async fn list_xattrs(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
         let range = Key::family(ino, Part::Xattr(b""));
-        let found = self.inspect(|transaction| Ok(transaction.scan(&range, usize::MAX)?)).await?;
-        let name = |(key, _): &(Key, Bytes)| match key.part()? {
-            Part::Xattr(name) => Some(name.to_vec()),
-            _ => None,
-        };
-        Ok(found.iter().filter_map(name).collect())
+        let found = self.inspect(|transaction| Ok(transaction.scan(&range, LISTED_MAX)?)).await?;
+        require(found.len() < LISTED_MAX, libc::E2BIG)?;
+        Ok(found.iter().map(|(key, _)| name_in(key).to_vec()).collect())
     }
 
     /// Sets an extended attribute.
@@ -64,6 +68,9 @@ impl Filesystem {
             let exists = transaction.get_bytes(&key)?.is_some();
             require(mode != XattrMode::Create || !exists, libc::EEXIST)?;
             require(mode != XattrMode::Replace || exists, libc::ENODATA)?;
+            if let Some(value) = &value {
+                require_room(transaction, &key, value)?;
+            }
             attributes.changed = now;
             inode::store(transaction, ino, &attributes);
             transaction.put_bytes(key.clone(), value.clone());
@@ -71,4 +78,22 @@ impl Filesystem {
         })
         .await
     }
+}
+
+/// Fails if giving `key` this `value` would take its inode's extended attributes over a limit.
+fn require_room(transaction: &mut Transaction<'_>, key: &Key, value: &Bytes) -> Result<()> {
+    require_room_in_index(transaction)?;
+    let mut all = transaction.scan(&Key::family(key.ino(), Part::Xattr(b"")), XATTRS_MAX + 1)?;
+    all.retain(|(other, _)| other != key);
+    all.push((key.clone(), value.clone()));
+    let list_bytes: usize = all.iter().map(|(key, _)| name_in(key).len() + 1).sum();
+    let value_bytes: usize = all.iter().map(|(_, value)| value.len()).sum();
+    let fits = all.len() <= XATTRS_MAX
+        && list_bytes <= XATTR_LIST_BYTES_MAX
+        && value_bytes <= XATTR_VALUES_BYTES_MAX;
+    require(fits, libc::ENOSPC)
+}
+
+fn name_in(key: &Key) -> &[u8] {
+    if let Some(Part::Xattr(name)) = key.part() { name } else { b"" }
 }

@@ -89,10 +89,22 @@ impl WriteCalls {
         Ok(turn)
     }
 
-    /// Runs `between` if it is known right now that no call is half-way through.
+    /// Ends the call that may be under way with the pieces that it has written, unless somebody
+    /// has the turn.
+    pub(crate) fn cut(&self) {
+        if let Ok(mut turn) = self.0.try_lock()
+            && let Progress::After(piece) = *turn
+        {
+            *turn = Progress::CutAfter(piece);
+        }
+    }
+
+    /// Runs `between` if it is known right now that no call will go on from where it has got to.
     pub(crate) async fn if_idle(&self, between: impl Future<Output = Result<()>>) -> Result<()> {
         match self.0.try_lock() {
-            Ok(turn) if matches!(*turn, Progress::BetweenCalls) => between.await,
+            Ok(turn) if matches!(*turn, Progress::BetweenCalls | Progress::CutAfter(_)) => {
+                between.await
+            }
             _ => Ok(()),
         }
     }

@@ -42,8 +42,15 @@ impl BlockBuilder {
     }
 
     pub(crate) fn finish(&self) -> Vec<u8> {
-        let columns = (&self.lengths, &self.suffixes, &self.values);
-        postcard::to_stdvec(&columns).expect("a block serialises")
+        // Serde would copy a `Vec<u8>` one byte at a time. A string is its length, then its bytes.
+        let append = |block: Vec<u8>, column: &Vec<u8>| {
+            let mut block = postcard::to_extend(&column.len(), block)?;
+            block.extend_from_slice(column);
+            Ok(block)
+        };
+        postcard::to_stdvec(&self.lengths)
+            .and_then(|block| [&self.suffixes, &self.values].into_iter().try_fold(block, append))
+            .expect("a block serialises")
     }
 }
 

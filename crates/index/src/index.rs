@@ -14,6 +14,9 @@ use crate::stored_bytes;
 const CACHE_BYTES: usize = 8 << 20;
 /// A run up to this size is decoded whole by `warm`.
 const SMALL_RUN_BYTES: u64 = 64 << 10;
+/// Runs that compress very well look small, so `warm` also counts runs and blocks.
+const WARMED_RUNS_MAX: usize = 16;
+const WARMED_BLOCKS_MAX: usize = 64;
 /// How much of the start of a larger one it fetches.
 const OPENING_BYTES: u64 = 1 << 20;
 
@@ -75,12 +78,17 @@ impl Index {
         self.runs.iter().rev().map(|open| open.run.clone()).collect()
     }
 
+    /// How many runs it has.
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
     /// Loads what any lookup will need first: the tables of contents, the small runs, and the
     /// root directory's place in the others. A failure is left for the lookup that meets it.
     pub async fn warm(&self) {
         let warm_run = async |open: &Arc<OpenRun>| {
             let miss = if stored_bytes(&open.run) <= SMALL_RUN_BYTES {
-                Miss { range: Key::everything(), blocks_per_run: usize::MAX }
+                Miss { range: Key::everything(), blocks_per_run: WARMED_BLOCKS_MAX }
             } else {
                 let root = Key::all_of(Ino::ROOT);
                 if open.table().is_none() && open.overlaps(&root) {
@@ -94,7 +102,7 @@ impl Index {
                 tracing::debug!(%error, "could not warm the index");
             }
         };
-        join_all(self.runs.iter().map(warm_run)).await;
+        join_all(self.runs.iter().take(WARMED_RUNS_MAX).map(warm_run)).await;
     }
 
     /// The value of `key`.

@@ -6,11 +6,13 @@
 mod block;
 mod cache;
 mod index;
+mod level;
 mod merge;
 mod run;
 mod scan;
 mod writer;
 
 pub use index::{Index, Loaded, Miss};
+pub use level::levels;
 pub use merge::Merge;
 pub use writer::{RunWriter, stored_bytes};

@@ -1,4 +1,4 @@
-//! Reading a whole stack of runs once, in key order, with a few blocks of each in memory.
+//! Reading a whole stack of runs once, in key order, with a few blocks of each level in memory.
 
 use std::collections::{BTreeMap, btree_map};
 use std::iter::Peekable;
@@ -12,9 +12,12 @@ use tarn_format::{Change, Key, Run};
 use tarn_store::Urgency;
 
 use crate::block::Block;
+use crate::levels;
 use crate::run::Contents;
 
 const BLOCKS_AHEAD: usize = 8;
+
+type Blocks = BoxStream<'static, Result<Block, ReadError>>;
 
 /// Every key of some runs and of the changes on top of them, each with its newest value.
 pub struct Merge {
@@ -30,7 +33,8 @@ impl Merge {
         runs: &[Run],
         changes: BTreeMap<Key, Option<Bytes>>,
     ) -> Result<Self, ReadError> {
-        let sources = try_join_all(runs.iter().rev().map(|run| Source::open(reader, run))).await?;
+        let open = |level| Source::open(reader, level);
+        let sources = try_join_all(levels(runs).rev().map(open).collect::<Vec<_>>()).await?;
         Ok(Self { changes: changes.into_iter().peekable(), sources })
     }
 
@@ -59,23 +63,19 @@ impl Merge {
     }
 }
 
-/// A position in one run.
+/// A position in one level.
 struct Source {
-    /// Nothing once the run is used up.
+    /// Nothing once the level is used up.
     block: Option<Block>,
     position: usize,
-    rest: BoxStream<'static, Result<Block, ReadError>>,
+    rest: Blocks,
 }
 
 impl Source {
-    async fn open(reader: &Reader, run: &Run) -> Result<Self, ReadError> {
-        let contents = Arc::new(Contents::read(reader, run, Urgency::Background).await?);
-        let (reader, numbers) = (reader.clone(), 0..contents.len());
-        let fetch = move |number| {
-            let (reader, contents) = (reader.clone(), contents.clone());
-            async move { contents.block(&reader, number, Urgency::Background).await }
-        };
-        let mut rest = stream::iter(numbers).map(fetch).buffered(BLOCKS_AHEAD).boxed();
+    async fn open(reader: &Reader, level: &[Run]) -> Result<Self, ReadError> {
+        let reader = reader.clone();
+        let runs = stream::iter(level.to_vec()).then(move |run| blocks(reader.clone(), run));
+        let mut rest = runs.try_flatten().boxed();
         Ok(Self { block: rest.try_next().await?, position: 0, rest })
     }
 
@@ -97,4 +97,14 @@ impl Source {
         }
         Ok(())
     }
+}
+
+async fn blocks(reader: Reader, run: Run) -> Result<Blocks, ReadError> {
+    let contents = Arc::new(Contents::read(&reader, &run, Urgency::Background).await?);
+    let numbers = 0..contents.len();
+    let fetch = move |number| {
+        let (reader, contents) = (reader.clone(), contents.clone());
+        async move { contents.block(&reader, number, Urgency::Background).await }
+    };
+    Ok(stream::iter(numbers).map(fetch).buffered(BLOCKS_AHEAD).boxed())
 }

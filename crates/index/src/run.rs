@@ -22,11 +22,15 @@ impl Contents {
         run: &Run,
         urgency: Urgency,
     ) -> Result<Self, ReadError> {
-        let object = run.contents.object;
         let last_keys = read_block(reader, run.contents, urgency).await?;
+        Self::new(run, last_keys).map_err(|damage| ReadError::Damaged(run.contents.object, damage))
+    }
+
+    /// The table of `run`, whose last block is `last_keys`.
+    pub(crate) fn new(run: &Run, last_keys: Block) -> Result<Self, Damaged> {
         let offsets = offsets(&last_keys).filter(|all| all.last() == Some(&run.contents.offset));
-        let wrong = ReadError::Damaged(object, Damaged("its table of contents does not add up"));
-        Ok(Self { object, last_keys, offsets: offsets.ok_or(wrong)? })
+        let offsets = offsets.ok_or(Damaged("its table of contents does not add up"))?;
+        Ok(Self { object: run.contents.object, last_keys, offsets })
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -43,22 +47,29 @@ impl Contents {
         self.seek(range.start.as_bytes())..self.len().min(self.seek(range.end.as_bytes()) + 1)
     }
 
-    /// Fetches a block, and checks that it holds the keys that this table says it does.
+    /// Fetches and checks a block.
     pub(crate) async fn block(
         &self,
         reader: &Reader,
         number: usize,
         urgency: Urgency,
     ) -> Result<Block, ReadError> {
+        let block = read_block(reader, self.place(number), urgency).await?;
+        self.check(number, block).map_err(|damage| ReadError::Damaged(self.object, damage))
+    }
+
+    pub(crate) fn place(&self, number: usize) -> Place {
         let offset = self.offsets[number];
-        let length = (self.offsets[number + 1] - offset) as u32;
-        let place = Place { object: self.object, offset, length };
-        let block = read_block(reader, place, urgency).await?;
+        Place { object: self.object, offset, length: (self.offsets[number + 1] - offset) as u32 }
+    }
+
+    /// Passes `block` if it holds the keys that this table lists for block `number`.
+    pub(crate) fn check(&self, number: usize, block: Block) -> Result<Block, Damaged> {
         let starts_right = number == 0 || block.key(0) > self.last_keys.key(number - 1);
         if starts_right && block.key(block.len() - 1) == self.last_keys.key(number) {
             Ok(block)
         } else {
-            Err(ReadError::Damaged(self.object, Damaged("a block is not the one listed")))
+            Err(Damaged("a block is not the one listed"))
         }
     }
 }

@@ -42,7 +42,7 @@ fn store(layers: &[Layer]) -> (Reader, Vec<Run>) {
         let object = ObjectId::Run { epoch: Epoch(1), number };
         let mut writer = RunWriter::new(VOLUME, object);
         layer.iter().for_each(|(key, value)| writer.push(key, value.as_deref()));
-        let (run, body) = writer.finish().unwrap();
+        let (run, body) = writer.finish().unwrap().unwrap();
         backend.overwrite(&object.to_string(), body);
         run
     };

@@ -54,7 +54,7 @@ fn the_golden_run_reads_as_it_always_has() {
     if env::var_os("TARN_BLESS").is_some() {
         let mut writer = RunWriter::new(VOLUME, OBJECT);
         changes.iter().for_each(|(key, value)| writer.push(key, value.as_deref()));
-        let (run, body) = writer.finish().unwrap();
+        let (run, body) = writer.finish().unwrap().unwrap();
         fs::write(path, [&run.contents.offset.to_le_bytes()[..], &body].concat()).unwrap();
     }
     let file = Bytes::from(fs::read(path).unwrap());

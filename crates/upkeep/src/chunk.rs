@@ -49,8 +49,10 @@ impl LiveChunk {
             kept.resize(kept.len().max(part.end), 0);
             kept[part.clone()].copy_from_slice(bytes);
         }
-        // Caches tell the two apart by their length.
+        // Caches tell the two apart by their length. The old one will be deleted, so the new one is
+        // read back first.
         let hollowed = frame::encode(identity, &kept);
-        Ok(if hollowed.len() < stored.len() { hollowed } else { stored })
+        let is_sound = || frame::decode(identity, &hollowed).is_ok_and(|content| content == kept);
+        Ok(if hollowed.len() < stored.len() && is_sound() { hollowed } else { stored })
     }
 }

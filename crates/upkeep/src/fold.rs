@@ -58,12 +58,11 @@ impl Upkeep {
             policy::runs_to_keep(&manifest.runs, frozen_runs, changes.iter().map(size).sum());
         let merged = manifest.runs.split_off(kept);
         let mut merge = Merge::open(&self.reader, &merged, changes).await?;
-        let mut writer = output.start_run();
         while let Some((key, value)) = merge.next_change().await? {
-            writer.push(&key, value.as_deref());
+            output.push_entry(&key, value.as_deref()).await?;
             consume_budget().await;
         }
-        manifest.runs.extend(output.flush(writer).await?);
+        manifest.runs.extend(output.flush().await?);
         output.keep();
         Ok(Revision { manifest, garbage: merged.iter().map(|run| run.contents.object).collect() })
     }

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Epoch, Key, Manifest, ObjectId};
+use tarn_format::{Damaged, Epoch, Key, Manifest, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::{Store, StoreError};
 
@@ -45,6 +45,9 @@ pub enum UpkeepError {
     /// A name that should have been fresh is in use.
     #[error("object {0} exists already")]
     NameTaken(ObjectId),
+    /// What the pass wrote would be refused by its readers. This is a bug in Tarn.
+    #[error("object {0} could not be read back, and was not stored: {1}")]
+    Unreadable(ObjectId, Damaged),
     /// The index holds a value that is not of its key's type.
     #[error("the value of {0:?} does not decode")]
     Value(Key),

@@ -1,11 +1,15 @@
 //! Reading the index with an eye to what is dead. A chunk is live if one of its extents remains.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Value};
+use tarn_format::{Attributes, CHUNK_BYTES_MAX, ChunkId, Extent, Ino, Key, ObjectId, Part, Value};
 
 use crate::UpkeepError;
 use crate::chunk::{LiveChunk, Used};
+
+/// How many extents of one file are kept in mind, at about 80 bytes each.
+const EXTENTS_MAX: usize = 1 << 19;
 
 /// What one key means to a sweep.
 pub(crate) enum Fact {
@@ -25,6 +29,11 @@ pub(crate) struct Liveness {
     ino: Ino,
     linked: bool,
     used_chunks: BTreeMap<ChunkId, Used>,
+    /// How many extents `used_chunks` has taken in and not let go.
+    extents: usize,
+    /// In a file with too many extents, the chunks from this one on are presumed to be wholly live.
+    /// That can only waste space, and it spares the newest chunks, of which the fewest are dead.
+    horizon: Option<ChunkId>,
 }
 
 impl Liveness {
@@ -37,10 +46,14 @@ impl Liveness {
             Some(Part::Extent(_)) => {
                 let Extent { length, chunk, skip } = decode(key, value)?;
                 let part = skip as usize..skip as usize + length as usize;
-                self.used_chunks.entry(chunk).or_default().push(part);
+                self.note_use(chunk, part);
             }
             Some(Part::Chunk(id)) => {
-                let Some(used) = self.used_chunks.remove(&id) else { return Ok(Fact::DeadChunk) };
+                let used = match self.used_chunks.remove(&id) {
+                    Some(used) => used,
+                    None if self.is_beyond_horizon(id) => Used::from_elem(0..CHUNK_BYTES_MAX, 1),
+                    None => return Ok(Fact::DeadChunk),
+                };
                 let place = decode(key, value)?;
                 return Ok(Fact::LiveChunk(LiveChunk { ino: self.ino, id, place, used }));
             }
@@ -54,8 +67,52 @@ impl Liveness {
     pub(crate) fn in_orphan(&self) -> bool {
         !self.linked && self.ino != Ino(0)
     }
+
+    fn note_use(&mut self, chunk: ChunkId, part: Range<usize>) {
+        if self.is_beyond_horizon(chunk) {
+            return;
+        }
+        self.used_chunks.entry(chunk).or_default().push(part);
+        self.extents += 1;
+        if self.extents > EXTENTS_MAX
+            && let Some((newest, used)) = self.used_chunks.pop_last()
+        {
+            (self.horizon, self.extents) = (Some(newest), self.extents - used.len());
+        }
+    }
+
+    fn is_beyond_horizon(&self, chunk: ChunkId) -> bool {
+        self.horizon.is_some_and(|horizon| chunk >= horizon)
+    }
 }
 
 pub(crate) fn decode<T: Value>(key: &Key, value: &[u8]) -> Result<T, UpkeepError> {
     T::decode(value).map_err(|_| UpkeepError::Value(key.clone()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tarn_format::{Place, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_file_with_too_many_extents_keeps_every_chunk_in_use_within_bounded_memory() {
+        let (ino, count) = (Ino(2), EXTENTS_MAX as u64 + 1000);
+        let id = |number| ChunkId { writer: WriterId(1), number };
+        let mut liveness = Liveness::default();
+        // The even chunks are in use, in an order that has nothing to do with their numbers.
+        for position in 0..count {
+            let extent = Extent { length: 1, chunk: id(position * 7919 % count * 2), skip: 0 };
+            liveness.read(&Key::new(ino, Part::Extent(position + 1)), &extent.encode()).unwrap();
+        }
+        assert_eq!(liveness.used_chunks.len(), EXTENTS_MAX);
+        let object = ObjectId::Pack { writer: WriterId(1), number: 1 };
+        let place = Place { object, offset: 0, length: 10 }.encode();
+        for number in 0..2 * count {
+            let fact = liveness.read(&Key::new(ino, Part::Chunk(id(number))), &place).unwrap();
+            let is_dead = number % 2 == 1 && number < 2 * EXTENTS_MAX as u64;
+            assert_eq!(matches!(fact, Fact::DeadChunk), is_dead, "chunk {number}");
+        }
+    }
 }

@@ -18,6 +18,10 @@ use tarn_store::{Created, Store, Urgency};
 use crate::UpkeepError;
 use crate::policy::PACK_BYTES;
 
+/// Each pass is given this many numbers for its runs. Those it leaves unused are the gap that tells
+/// its [level](tarn_index::levels) from the next.
+const RUN_NUMBERS_PER_PASS: u64 = 1 << 16;
+
 /// Where one epoch's objects go.
 pub struct Destination {
     host: HostRef,
@@ -58,7 +62,7 @@ impl Destination {
     }
 }
 
-/// What one pass writes: frames, then `close_packs`, then a run, then `flush`, then `keep`.
+/// What one pass writes: frames, then `close_packs`, then entries, then `flush`, then `keep`.
 ///
 /// If it is dropped before `keep`, its objects are abandoned and a later sweep collects them.
 pub struct Output {
@@ -68,13 +72,25 @@ pub struct Output {
     named: Vec<ObjectId>,
     open_pack: Option<PackBuilder>,
     packs: Vec<(ObjectId, u64)>,
+    first_run: u64,
+    open_run: Option<(ObjectId, RunWriter)>,
+    runs: Vec<Run>,
 }
 
 impl Output {
-    /// Starts a pass that holds at most `uploads_max` packs in memory while they are sent.
+    /// Starts a pass that holds at most `uploads_max` objects in memory while they are sent.
     pub fn new(destination: &Arc<Destination>, uploads_max: usize) -> Self {
-        let (uploads, named, open_pack, packs) = Default::default();
-        Self { destination: destination.clone(), uploads_max, uploads, named, open_pack, packs }
+        Self {
+            destination: destination.clone(),
+            uploads_max,
+            uploads: VecDeque::new(),
+            named: Vec::new(),
+            open_pack: None,
+            packs: Vec::new(),
+            first_run: destination.next_run.fetch_add(RUN_NUMBERS_PER_PASS, Ordering::Relaxed),
+            open_run: None,
+            runs: Vec::new(),
+        }
     }
 
     /// Adds a chunk's frame to a pack, and says where it will be.
@@ -104,23 +120,27 @@ impl Output {
         self.packs.iter().map(|(_, size)| size).sum()
     }
 
-    /// A writer for a run with a fresh name.
-    pub fn start_run(&mut self) -> RunWriter {
-        let number = self.destination.next_run.fetch_add(1, Ordering::Relaxed);
-        let object = ObjectId::Run { epoch: self.destination.epoch, number };
-        self.named.push(object);
-        RunWriter::new(self.destination.volume, object)
+    /// Adds a value to the new runs, or a tombstone for `None`. Keys must come in rising order.
+    pub async fn push_entry(&mut self, key: &Key, value: Option<&[u8]>) -> Result<(), UpkeepError> {
+        let (_, writer) = self.open_run.get_or_insert_with(|| {
+            let number = self.first_run + self.runs.len() as u64;
+            let object = ObjectId::Run { epoch: self.destination.epoch, number };
+            self.named.push(object);
+            (object, RunWriter::new(self.destination.volume, object))
+        });
+        writer.push(key, value);
+        if writer.is_full() {
+            self.close_run().await?;
+        }
+        Ok(())
     }
 
-    /// Stores the run, unless it is empty, and waits until everything is in the store.
-    pub async fn flush(&mut self, writer: RunWriter) -> Result<Option<Run>, UpkeepError> {
-        assert!(self.open_pack.is_none(), "the run was written without its pack table");
-        let finished = writer.finish();
-        if let Some((run, body)) = &finished {
-            self.upload(run.contents.object, body.clone());
-        }
+    /// Waits until everything is in the store, and gives the new runs in the order of their keys.
+    pub async fn flush(&mut self) -> Result<Vec<Run>, UpkeepError> {
+        assert!(self.open_pack.is_none(), "the runs were written without their pack table");
+        self.close_run().await?;
         self.wait_until_uploading(0).await?;
-        Ok(finished.map(|(run, _)| run))
+        Ok(self.runs.clone())
     }
 
     /// Hands the objects over to a manifest that may be committed.
@@ -132,6 +152,18 @@ impl Output {
         if let Some((object, body)) = self.open_pack.take().map(PackBuilder::finish) {
             self.wait_until_uploading(self.uploads_max - 1).await?;
             self.packs.push((object, body.len() as u64));
+            self.upload(object, body);
+        }
+        Ok(())
+    }
+
+    async fn close_run(&mut self) -> Result<(), UpkeepError> {
+        let Some((object, writer)) = self.open_run.take() else { return Ok(()) };
+        let finished = writer.finish().map_err(|why| UpkeepError::Unreadable(object, why))?;
+        if let Some((run, body)) = finished {
+            // One more than packs may have, so that a pass's last run goes out beside them.
+            self.wait_until_uploading(self.uploads_max).await?;
+            self.runs.push(run);
             self.upload(object, body);
         }
         Ok(())

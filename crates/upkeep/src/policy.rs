@@ -1,17 +1,24 @@
 //! When upkeep does how much. Nothing here can cost data, only time and space.
 
 use tarn_format::{Manifest, ObjectId, Run};
-use tarn_index::stored_bytes;
+use tarn_index::{levels, stored_bytes};
 
 /// A pack is closed once it holds this much.
 pub(crate) const PACK_BYTES: u64 = 8 << 20;
 /// How many packs a mount's upkeep sends at once.
 pub(crate) const UPLOADS_MAX: usize = 3;
 
-/// A run this small is always merged into the next.
-const RUN_BYTES_MIN: u64 = 16 << 10;
-/// Each run is at least this many times as large as all those above it.
-const RUN_RATIO: u64 = 4;
+/// A level this small is always merged into the next.
+const LEVEL_BYTES_MIN: u64 = 16 << 10;
+/// Each level is at least this many times as large as all those above it.
+const LEVEL_RATIO: u64 = 4;
+/// Folds leave levels of several runs alone, so those pile up. A sweep is due beyond this many.
+const LEVELS_MAX: usize = 12;
+
+/// One sweep removes at most this many orphans, since a message to every mount names them all.
+pub(crate) const ORPHANS_MAX: usize = 1 << 18;
+/// It gives up at most this many packs, and as many leaked objects, since the head names them all.
+pub(crate) const GARBAGE_OBJECTS_MAX: usize = 1 << 14;
 
 /// Packs smaller than this are gathered into larger ones.
 const PACK_BYTES_MIN: u64 = PACK_BYTES / 4;
@@ -28,13 +35,15 @@ const UPPER_RUNS_BYTES_MIN: u64 = 512 << 10;
 
 /// How many of `runs` stay as they are when changes of `raw_bytes` are folded in.
 ///
-/// The oldest run is left to sweeps, so that no fold costs as much as the volume is large.
+/// The oldest level is left to sweeps, and so is any that has outgrown one run. No fold therefore
+/// costs as much as the volume is large, which matters because writers may be waiting for it.
 pub(crate) fn runs_to_keep(runs: &[Run], frozen_runs: usize, raw_bytes: u64) -> usize {
     const TYPICAL_COMPRESSION: u64 = 4;
     let (mut kept, mut merged_bytes) = (runs.len(), raw_bytes / TYPICAL_COMPRESSION);
-    while kept > frozen_runs.max(1) {
-        let bytes = stored_bytes(&runs[kept - 1]);
-        if bytes > RUN_BYTES_MIN.max(RUN_RATIO * merged_bytes) {
+    for level in levels(runs).rev() {
+        let [run] = level else { break };
+        let bytes = stored_bytes(run);
+        if kept <= frozen_runs.max(1) || bytes > LEVEL_BYTES_MIN.max(LEVEL_RATIO * merged_bytes) {
             break;
         }
         merged_bytes += bytes;
@@ -45,13 +54,14 @@ pub(crate) fn runs_to_keep(runs: &[Run], frozen_runs: usize, raw_bytes: u64) -> 
 
 /// A sweep costs as much as the index is large, so each threshold grows with the volume.
 pub(crate) fn sweep_is_due(Manifest { runs, totals, .. }: &Manifest) -> bool {
-    let base_bytes = runs.first().map_or(0, stored_bytes);
-    let upper_bytes: u64 = runs.iter().skip(1).map(stored_bytes).sum();
+    let mut sizes = levels(runs).map(|level| level.iter().map(stored_bytes).sum::<u64>());
+    let (base_bytes, upper_bytes) = (sizes.next().unwrap_or(0), sizes.sum::<u64>());
     let packs_expected = totals.inodes / 1000 + totals.stored_bytes / PACK_BYTES / 4;
     // A sweep leaves at most 1.5 times the live bytes. A sixth of that is a further 0.3 or so.
     totals.freed_bytes >= FREED_BYTES_MIN.max(totals.stored_bytes / 6)
         || totals.new_packs >= NEW_PACKS_MIN + packs_expected
         || upper_bytes >= UPPER_RUNS_BYTES_MIN.max(base_bytes / 2)
+        || levels(runs).count() > LEVELS_MAX
         || totals.sealed_lanes > 0
         || totals.postponed_packs > 0
 }
@@ -69,9 +79,9 @@ impl Occupancy {
         self.chunks += 1;
     }
 
-    pub(crate) fn remove(&mut self, chunk_bytes: u64) {
-        self.bytes -= chunk_bytes;
-        self.chunks -= 1;
+    pub(crate) fn remove(&mut self, share: Self) {
+        self.bytes -= share.bytes;
+        self.chunks -= share.chunks;
     }
 }
 

@@ -7,9 +7,10 @@ use futures::future::try_join;
 use tarn_format::{Head, Ino, ObjectId};
 use tarn_index::Merge;
 
+use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness};
 use crate::moving::Changes;
-use crate::policy::Occupancy;
+use crate::policy::{ORPHANS_MAX, Occupancy};
 use crate::{Upkeep, UpkeepError, find_leaks};
 
 /// What the first pass of a sweep found.
@@ -19,8 +20,10 @@ pub struct Survey {
     pub(crate) packs: BTreeMap<ObjectId, u64>,
     /// What is live in each object that holds a chunk, counting orphans as live.
     pub(crate) occupancy: BTreeMap<ObjectId, Occupancy>,
-    /// Each orphan, with the object and the live bytes of each of its chunks.
-    pub(crate) orphans: BTreeMap<Ino, Vec<(ObjectId, u64)>>,
+    /// Each orphan, with what it has in each object.
+    pub(crate) orphans: BTreeMap<Ino, Vec<(ObjectId, Occupancy)>>,
+    /// Whether there are more orphans than one sweep deals with. The others count as linked.
+    pub(crate) has_more_orphans: bool,
     pub(crate) leaks: Vec<ObjectId>,
 }
 
@@ -37,24 +40,21 @@ impl Upkeep {
     }
 
     async fn read_index(&self, head: &Head) -> Result<Survey, UpkeepError> {
-        let (packs, occupancy, orphans, leaks) = Default::default();
-        let mut survey = Survey { head: head.clone(), packs, occupancy, orphans, leaks };
+        let (packs, occupancy, orphans, has_more_orphans, leaks) = Default::default();
+        let mut survey =
+            Survey { head: head.clone(), packs, occupancy, orphans, has_more_orphans, leaks };
         let mut merge = Merge::open(&self.reader, &head.manifest.runs, Changes::new()).await?;
         let mut liveness = Liveness::default();
         while let Some((key, value)) = merge.next_live().await? {
             let fact = liveness.read(&key, &value)?;
-            let orphan = liveness.in_orphan().then(|| survey.orphans.entry(key.ino()).or_default());
+            if liveness.in_orphan() {
+                survey.note_orphan(key.ino());
+            }
             match fact {
                 Fact::Pack(object, size) => {
                     survey.packs.insert(object, size);
                 }
-                Fact::LiveChunk(chunk) => {
-                    let (object, bytes) = (chunk.place.object, chunk.live_bytes());
-                    survey.occupancy.entry(object).or_default().add(bytes);
-                    if let Some(chunks) = orphan {
-                        chunks.push((object, bytes));
-                    }
-                }
+                Fact::LiveChunk(chunk) => survey.note_chunk(&chunk),
                 Fact::DeadChunk | Fact::Other => {}
             }
         }
@@ -72,13 +72,31 @@ impl Survey {
     /// them is ignored.
     pub(crate) fn condemn(&mut self, condemned: &BTreeSet<Ino>) -> BTreeSet<Ino> {
         let mut dropped = BTreeSet::new();
-        for (ino, chunks) in self.orphans.extract_if(.., |ino, _| condemned.contains(ino)) {
+        for (ino, shares) in self.orphans.extract_if(.., |ino, _| condemned.contains(ino)) {
             dropped.insert(ino);
-            for (object, bytes) in chunks {
-                self.occupancy.entry(object).and_modify(|live| live.remove(bytes));
+            for (object, share) in shares {
+                self.occupancy.entry(object).and_modify(|live| live.remove(share));
             }
         }
         self.occupancy.retain(|_, live| live.chunks > 0);
         dropped
+    }
+
+    fn note_orphan(&mut self, ino: Ino) {
+        if self.orphans.len() < ORPHANS_MAX {
+            self.orphans.entry(ino).or_default();
+        }
+        self.has_more_orphans |= !self.orphans.contains_key(&ino);
+    }
+
+    fn note_chunk(&mut self, chunk: &LiveChunk) {
+        let (object, bytes) = (chunk.place.object, chunk.live_bytes());
+        self.occupancy.entry(object).or_default().add(bytes);
+        let Some(shares) = self.orphans.get_mut(&chunk.ino) else { return };
+        // A file's chunks come in the order in which they were written, and so pack by pack.
+        match shares.last_mut() {
+            Some((last, share)) if *last == object => share.add(bytes),
+            _ => shares.push((object, Occupancy { bytes, chunks: 1 })),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! The second pass of a sweep: half-dead packs are emptied, and the index becomes one run.
+//! The second pass of a sweep: half-dead packs are emptied, and the index becomes one level.
 //!
 //! Nothing that a mount may hold a lease on changes its meaning. Dead keys go, and live chunks
 //! get new places.
@@ -7,25 +7,25 @@ use std::collections::BTreeSet;
 
 use tarn_chunks::ReadError;
 use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Run, Totals};
-use tarn_index::{Merge, RunWriter};
+use tarn_index::Merge;
 
 use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness, decode};
 use crate::moving::{self, Changes};
-use crate::policy::{self, LivePack, UPLOADS_MAX};
+use crate::policy::{self, GARBAGE_OBJECTS_MAX, LivePack, UPLOADS_MAX};
 use crate::{Output, Revision, Survey, Upkeep, UpkeepError};
 
 /// What the second pass of a sweep wrote.
 pub struct Swept {
     surveyed: Manifest,
-    run: Option<Run>,
+    runs: Vec<Run>,
     totals: Totals,
     garbage: Vec<ObjectId>,
     output: Output,
 }
 
 impl Upkeep {
-    /// Rewrites the surveyed runs as one, without the `condemned` orphans, and repacks.
+    /// Rewrites the surveyed runs as one level, without the `condemned` orphans, and repacks.
     pub async fn sweep(
         &self,
         mut survey: Survey,
@@ -34,8 +34,16 @@ impl Upkeep {
         let condemned = survey.condemn(condemned);
         let (emptied, postponed_packs) = policy::packs_to_empty(self.movable_packs(&survey));
         let emptied = BTreeSet::from_iter(emptied);
-        let (kept, dropped): (Vec<_>, Vec<_>) = (survey.packs.iter())
+        let (mut kept, mut dropped): (Vec<_>, Vec<_>) = (survey.packs.iter())
             .partition(|(pack, _)| survey.occupancy.contains_key(pack) && !emptied.contains(pack));
+        // A pack that stays in the table with nothing live in it is dropped by the next sweep.
+        let surplus = dropped.split_off(dropped.len().min(GARBAGE_OBJECTS_MAX));
+        let has_more = !surplus.is_empty()
+            || survey.leaks.len() > GARBAGE_OBJECTS_MAX
+            || (survey.has_more_orphans && !condemned.is_empty());
+        let postponed_packs = postponed_packs.max(has_more.into());
+        kept.extend(surplus);
+        survey.leaks.truncate(GARBAGE_OBJECTS_MAX);
 
         let mut changes: Changes =
             dropped.iter().map(|(pack, _)| (Key::pack(**pack), None)).collect();
@@ -47,9 +55,8 @@ impl Upkeep {
             moving::pack(fetched, &mut output, &mut changes).await?;
         }
         changes.extend(output.close_packs().await?);
-        let mut writer = output.start_run();
-        let inodes = self.rewrite(&survey.head, changes, &condemned, &mut writer).await?;
-        let run = output.flush(writer).await?;
+        let inodes = self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
+        let runs = output.flush().await?;
 
         let spared = survey.orphans.values().flatten();
         let totals = Totals {
@@ -57,14 +64,14 @@ impl Upkeep {
             live_bytes: survey.occupancy.values().map(|live| live.bytes).sum(),
             stored_bytes: kept.iter().map(|(_, size)| **size).sum::<u64>() + output.packed_bytes(),
             // Closing an orphan writes nothing, so nothing else would bring a sweep back for them.
-            freed_bytes: spared.map(|(_, bytes)| bytes).sum(),
+            freed_bytes: spared.map(|(_, live)| live.bytes).sum(),
             postponed_packs,
             ..Totals::default()
         };
-        let runs = survey.head.manifest.runs.iter().map(|run| run.contents.object);
+        let replaced = survey.head.manifest.runs.iter().map(|run| run.contents.object);
         let garbage =
-            runs.chain(dropped.iter().map(|(pack, _)| **pack)).chain(survey.leaks).collect();
-        Ok(Swept { surveyed: survey.head.manifest, run, totals, garbage, output })
+            replaced.chain(dropped.iter().map(|(pack, _)| **pack)).chain(survey.leaks).collect();
+        Ok(Swept { surveyed: survey.head.manifest, runs, totals, garbage, output })
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {
@@ -109,7 +116,7 @@ impl Upkeep {
         head: &Head,
         changes: Changes,
         condemned: &BTreeSet<Ino>,
-        writer: &mut RunWriter,
+        output: &mut Output,
     ) -> Result<u64, UpkeepError> {
         let mut merge = Merge::open(&self.reader, &head.manifest.runs, changes).await?;
         let (mut liveness, mut inodes) = (Liveness::default(), 0);
@@ -120,7 +127,7 @@ impl Upkeep {
                     && are_void(head, &decode::<Vec<_>>(&key, &value)?);
             if !dead {
                 inodes += u64::from(key.part() == Some(Part::Attributes));
-                writer.push(&key, Some(&value));
+                output.push_entry(&key, Some(&value)).await?;
             }
         }
         Ok(inodes)
@@ -138,7 +145,7 @@ impl Swept {
     pub fn apply(self, current: &Manifest) -> Revision {
         let folded_since = current.runs.strip_prefix(&self.surveyed.runs[..]);
         let folded_since = folded_since.expect("folds leave the surveyed runs alone");
-        let runs = self.run.into_iter().chain(folded_since.iter().cloned()).collect();
+        let runs = self.runs.into_iter().chain(folded_since.iter().cloned()).collect();
 
         let since = |count: fn(&Totals) -> u64| {
             count(&self.totals)

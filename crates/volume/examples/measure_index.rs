@@ -74,7 +74,7 @@ impl Volume {
                 writer.push(&shifted(key, copy * inodes_per_copy), Some(value));
             }
         }
-        let (run, body) = writer.finish().unwrap();
+        let (run, body) = writer.finish().unwrap().unwrap();
         backend.overwrite(&object.to_string(), body);
         volume.head.manifest.runs = vec![run];
         volume.head.manifest.totals.inodes *= copies;

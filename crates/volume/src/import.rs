@@ -11,7 +11,6 @@ use tarn_format::{
     CHUNK_BYTES_MAX, ChunkId, Extent, Identity, Ino, Key, Manifest, Part, Place, Time, Totals,
     Value, VolumeId, WriterId, frame,
 };
-use tarn_index::RunWriter;
 use tarn_upkeep::{Destination, Output};
 
 use crate::source::{Content, Cursor, Node, Origins, Source, changed};
@@ -61,16 +60,17 @@ pub(crate) async fn import(
         on_progress(progress);
     }
 
-    let mut writer = output.start_run();
     for (key, size) in BTreeMap::from_iter(output.close_packs().await?) {
-        writer.push(&key, size.as_deref());
+        output.push_entry(&key, size.as_deref()).await?;
     }
     let mut chunks = pieces.iter().zip(places).peekable();
     for (ino, node) in source.numbered() {
         let own = std::iter::from_fn(|| chunks.next_if(|(piece, _)| piece.ino == ino));
-        write_inode(&mut writer, ino, node, &own.collect::<Vec<_>>());
+        for (key, value) in entries_of(ino, node, &own.collect::<Vec<_>>()) {
+            output.push_entry(&key, Some(&value)).await?;
+        }
     }
-    let runs = output.flush(writer).await?.into_iter().collect();
+    let runs = output.flush().await?;
     let bytes = output.packed_bytes();
     output.keep();
     let totals = Totals { inodes, live_bytes: bytes, stored_bytes: bytes, ..Totals::default() };
@@ -142,8 +142,10 @@ impl Job {
     }
 }
 
-fn write_inode(writer: &mut RunWriter, ino: Ino, node: &Node, chunks: &[(&Piece, Place)]) {
-    let mut put = |part: Part<'_>, value: &[u8]| writer.push(&Key::new(ino, part), Some(value));
+/// An inode's keys and values, in order.
+fn entries_of(ino: Ino, node: &Node, chunks: &[(&Piece, Place)]) -> Vec<(Key, Vec<u8>)> {
+    let mut all = Vec::new();
+    let mut put = |part: Part<'_>, value: &[u8]| all.push((Key::new(ino, part), value.to_vec()));
     put(Part::Attributes, &node.attributes.encode());
     for (name, value) in &node.xattrs {
         put(Part::Xattr(name), value);
@@ -162,4 +164,5 @@ fn write_inode(writer: &mut RunWriter, ino: Ino, node: &Node, chunks: &[(&Piece,
         }
         Content::File(..) | Content::Special => {}
     }
+    all
 }

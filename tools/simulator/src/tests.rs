@@ -1,5 +1,6 @@
 //! Tests that script each call themselves.
 
+mod backlog;
 mod commits;
 mod handovers;
 mod joins;

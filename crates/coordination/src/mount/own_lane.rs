@@ -110,6 +110,11 @@ impl Shared {
     ) {
         let object = ObjectId::Segment { writer, slot };
         let (body, batches) = segment::encode(self.reader.volume(), object, settled_slot, &batches);
+        if let Err(why) = segment::decode(self.reader.volume(), object, &body) {
+            // In the lane it would stop every later mount from recovering the volume.
+            let reason = format!("{object} could not be read back: {why}");
+            return self.with_state(|state| self.lapse(state, &reason));
+        }
         // A slot's bytes never change once sent, and nothing but a lapse ends the trying.
         let (store, key) = (&self.setup.store, object.to_string());
         let created = loop {

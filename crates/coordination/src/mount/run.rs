@@ -29,6 +29,7 @@ const PINS_MAX: usize = 3;
 enum Lack {
     Validity,
     Room,
+    Fold,
     /// That the validity of sealed mounts has run out.
     Quiet,
     Blocks(Box<(Index, Miss)>, Generation),
@@ -84,6 +85,7 @@ impl Mount {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
                 }
                 Lack::Room => shared.until(|state| state.has_room().then_some(())).await,
+                Lack::Fold => shared.wait_for_steward(look, |state| !state.view.is_full()).await?,
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
                     Err(error) => self.recover_from(&error, generation).await?,
@@ -155,7 +157,8 @@ impl Shared {
             (_, _, Some(vigil)) => (&vigil.nobody, &vigil.holdings),
             _ => return Err(Lack::Validity),
         };
-        let may_write = self.setup.may_store && state.lapse.is_none() && state.has_room();
+        let has_room = state.has_room() && !state.view.is_full();
+        let may_write = self.setup.may_store && state.lapse.is_none() && has_room;
         let mut transaction = Transaction {
             view: &state.view,
             holdings,
@@ -176,7 +179,7 @@ impl Shared {
         } else if effects.writes && state.lapse.is_some() {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
-            Err(Lack::Room)
+            Err(if state.view.is_full() { Lack::Fold } else { Lack::Room })
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {

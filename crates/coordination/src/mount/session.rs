@@ -238,6 +238,7 @@ impl Shared {
                 let _ = tokio::time::timeout(WARMING, index.warm()).await;
             }
             shared.with_state(|state| state.view.switch_index(&shared.setup));
+            shared.progress.notify_waiters();
         });
         state.view.next =
             Some(NextIndex { index, totals: manifest.totals, marks, _warming: warming });

@@ -4,7 +4,6 @@
 //! it can ask for all its keys at once, and is then thrown away.
 
 use bytes::Bytes;
-use tarn_format::frame::CONTENT_BYTES_MAX;
 use tarn_format::{
     ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
 };
@@ -167,9 +166,9 @@ impl Transaction<'_> {
         self.effects.record.freed_bytes += bytes;
     }
 
-    /// Whether its changes might not fit in one segment or one message, so that it must fail.
-    pub fn is_too_large(&self) -> bool {
-        self.effects.record.metadata_bytes() > CONTENT_BYTES_MAX * 5 / 8
+    /// How many runs the index has.
+    pub fn run_count(&self) -> usize {
+        self.view.index.run_count()
     }
 
     /// An inode number that has never been used; `None` after four billion from one mount.

@@ -18,6 +18,12 @@ use crate::Setup;
 use crate::message::Mark;
 use crate::previews::{Preview, Previews};
 
+/// Writers wait for a fold while the unfolded changes weigh this much. Every mount holds them in
+/// memory, and a newcomer is sent them in one message.
+const UNFOLDED_BYTES_MAX: usize = 48 << 20;
+/// What holding a change in memory costs, besides its key and value.
+const CHANGE_OVERHEAD_BYTES: usize = 96;
+
 /// Which index a lookup was made in. An object may be deleted once a later one has replaced it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Generation(u64);
@@ -29,6 +35,9 @@ pub(super) struct View {
     /// A newer index, which is being warmed so that no operation has to wait for it.
     pub(super) next: Option<NextIndex>,
     overlay: BTreeMap<Key, (Option<Bytes>, BatchId)>,
+    /// What each of the overlay's batches weighs, overwritten changes included, and their sum.
+    weights: BTreeMap<BatchId, usize>,
+    weight: usize,
     /// The last batch of each writer that is in the view.
     pub(super) applied: BTreeMap<WriterId, u64>,
     /// The highest stamp that has been seen or used.
@@ -58,6 +67,8 @@ impl View {
             generation,
             next: None,
             overlay,
+            weights: BTreeMap::new(),
+            weight: 0,
             applied,
             stamp: 0,
             frames,
@@ -83,9 +94,16 @@ impl View {
                 self.overlay.iter().filter(|(_, (_, batch))| !is_within(&folded, *batch));
             let unfolded = unfolded.map(|(key, value)| (key.clone(), value.clone())).collect();
             setup.discard(std::mem::replace(&mut self.overlay, unfolded).into_iter());
+            self.weights.retain(|batch, _| !is_within(&folded, *batch));
+            self.weight = self.weights.values().sum();
             (self.index, self.totals, self.generation) =
                 (index, totals, Generation(self.generation.0 + 1));
         }
+    }
+
+    /// Whether writers should wait for a fold.
+    pub(super) fn is_full(&self) -> bool {
+        self.weight >= UNFOLDED_BYTES_MAX
     }
 
     pub(super) fn has_applied(&self, batch: BatchId) -> bool {
@@ -123,6 +141,9 @@ impl View {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
         self.previews.fulfil(batch);
+        let weight = batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES;
+        self.weights.insert(batch.id, weight);
+        self.weight += weight;
     }
 
     pub(super) fn write(&mut self, batch: BatchId, changes: impl Iterator<Item = Change>) {

@@ -9,9 +9,9 @@ use tarn_format::{ChunkId, Extent, Ino, Key, ObjectId, Part, Time};
 
 use crate::errno::require;
 use crate::extents::{self, Located};
+use crate::limits::FILE_BYTES_MAX;
 use crate::pieces::Piece;
 use crate::staged::Staged;
-use crate::write::FILE_BYTES_MAX;
 use crate::{Result, inode};
 
 /// The parts of a commit that can be made ready without a lease.
@@ -21,13 +21,14 @@ pub(super) struct Prepared {
     pub(super) packs: Vec<(ObjectId, u64)>,
 }
 
+/// Returns the size that the file then has.
 pub(super) fn write_record(
     transaction: &mut Transaction<'_>,
     ino: Ino,
     staged: &Staged,
     prepared: &Prepared,
     (version, now): (u64, Time),
-) -> Result<()> {
+) -> Result<u64> {
     let mut attributes = inode::load(transaction, ino)?;
     let pieces = || staged.overlapping(attributes.size, 0..u64::MAX);
     let mut replaced: RangeSet<u64> =
@@ -73,5 +74,6 @@ pub(super) fn write_record(
     (attributes.allocated, attributes.version) = (allocated, version);
     inode::store(transaction, ino, &attributes);
     // Only now is it known where appends end.
-    require(attributes.size <= FILE_BYTES_MAX && !transaction.is_too_large(), libc::EFBIG)
+    require(attributes.size <= FILE_BYTES_MAX, libc::EFBIG)?;
+    Ok(attributes.size)
 }

@@ -3,6 +3,8 @@
 use tarn_coordination::Transaction;
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 
+use crate::errno::require;
+use crate::limits::{LOCKS_MAX, QUEUED_WAITERS_MAX};
 use crate::{LockRequest, Result};
 
 /// A file's locks that still count, and the one that is being asked about.
@@ -46,6 +48,13 @@ impl Locks {
         }
     }
 
+    /// Applies `change`. ENOLCK if that adds to the locks and leaves too many.
+    pub(super) fn within_limit(&mut self, change: fn(&mut Self)) -> Result<()> {
+        let before = self.held.len();
+        change(self);
+        require(self.held.len() <= LOCKS_MAX.max(before), libc::ENOLCK)
+    }
+
     pub(super) fn owner(&self) -> u64 {
         self.requested.owner
     }
@@ -67,9 +76,10 @@ impl Locks {
         ahead.find(|waiter| clash(waiter, &self.requested) && is_free(waiter)).copied()
     }
 
-    /// Returns whether the request was not in the queue yet.
+    /// Returns whether the request was given a place in the queue that it did not have yet.
     pub(super) fn enqueue(&mut self) -> bool {
-        let is_new = !self.queue.iter().any(|waiter| same_owner(waiter, &self.requested));
+        let is_new = self.queue.len() < QUEUED_WAITERS_MAX
+            && !self.queue.iter().any(|waiter| same_owner(waiter, &self.requested));
         self.queue
             .extend(is_new.then_some(FileLock { family: LockFamily::Queued, ..self.requested }));
         is_new

@@ -28,6 +28,10 @@ impl Adapter {
         let file = self.file(handle)?;
         let ino = file.ino;
         let _holding = self.notifier.holding(ino);
+        if self.filesystem.is_full(handle) {
+            // Sequential writes all look like one call, which would leave no moment for a commit.
+            file.write_calls.cut();
+        }
         let make_room = self.filesystem.commit_if_crowded(handle);
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             // Pages of a shared mapping, which belong to no call.
@@ -91,6 +95,7 @@ impl Adapter {
         let file = self.file(handle)?;
         let _turn = file.write_calls.while_locked().await;
         if mode.intersects(zeroing) {
+            self.filesystem.commit_if_crowded(handle).await?;
             self.filesystem.punch_hole(handle, offset, length).await?;
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {

@@ -3,6 +3,7 @@
 mod access;
 mod directories;
 mod kinds;
+mod limits;
 mod locks;
 mod options;
 mod permissions;

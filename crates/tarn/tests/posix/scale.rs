@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, symlink};
 
-use tarn_testbed::{side_by_side, wait_until};
+use tarn_testbed::side_by_side;
 
 use crate::{names, open, testbed};
 
@@ -53,7 +53,7 @@ fn a_file_takes_a_million_scattered_writes_before_its_first_sync() {
     drop(file);
     let cold = testbed.start_cold(mounts);
     assert!(fs::read(cold.join("file")).unwrap() == b"\0x".repeat(WRITES as usize));
-    cold.run(": > file");
+    cold.run("for size in {2000000..0..400000}; do truncate -s $size file; done");
     assert_eq!(testbed.start_cold([cold]).run("stat -c %s file"), "0");
 }
 
@@ -68,15 +68,13 @@ fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
     (0..WRITES).for_each(|number| file.write_all_at(b"x", 2 * number + 1).unwrap());
     file.sync_all().unwrap();
     drop(file);
-    let shorten = |size| {
-        let file = open(mount.join("file"));
-        file.set_len(size).and_then(|()| file.sync_all()).map_err(|error| error.kind())
-    };
-    assert_eq!(shorten(0), Err(ErrorKind::FileTooLarge));
-    // The kernel says that the descriptor is gone only after `close` has returned.
-    let size = || mount.join("file").metadata().unwrap().len();
-    wait_until("the truncation is given up", || size() == 2 * WRITES);
-    [WRITES, 4].into_iter().for_each(|size| shorten(size).unwrap());
+    let file = open(mount.join("file"));
+    assert_eq!(file.set_len(0).unwrap_err().kind(), ErrorKind::FileTooLarge);
+    assert_eq!(file.metadata().unwrap().len(), 2 * WRITES);
+    for size in (4..2 * WRITES).step_by(500_000).collect::<Vec<_>>().into_iter().rev() {
+        file.set_len(size).and_then(|()| file.sync_all()).unwrap();
+    }
+    drop(file);
     assert_eq!(fs::read(testbed.start_cold([mount]).join("file")).unwrap(), b"\0x\0x");
 }
 

@@ -1,5 +1,6 @@
 //! Upkeep under a writer and a steward that are just enough to drive it.
 
+mod bounds;
 mod damage;
 mod model;
 mod space;

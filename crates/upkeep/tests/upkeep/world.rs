@@ -117,16 +117,31 @@ impl World {
         self.unfolded.extend(durable);
     }
 
+    /// Commits changes of any size, since it skips storing the segment that a fold would not read.
+    pub(crate) fn commit_metadata(&mut self, mut changes: Vec<Change>) {
+        self.counter += 1;
+        changes.sort_by(|(left, _), (right, _)| left.cmp(right));
+        let (id, stamp) = (BatchId { writer: WRITER, sequence: self.counter }, self.counter);
+        let batch = Arc::new(Batch { id, stamp, changes, chunks: Vec::new(), freed_bytes: 0 });
+        let segment = ObjectId::Segment { writer: WRITER, slot: self.counter };
+        self.unfolded.push(DurableBatch { batch, segment, payload_offset: 0 });
+    }
+
     pub(crate) fn last_segment(&self) -> ObjectId {
         self.unfolded.last().unwrap().segment
     }
 
     pub(crate) async fn fold(&mut self) {
+        self.try_fold().await.unwrap();
+    }
+
+    pub(crate) async fn try_fold(&mut self) -> Result<(), UpkeepError> {
         let batches = mem::take(&mut self.unfolded);
         let folded = self.upkeep.fold(&self.head.manifest, &batches, self.frozen_runs).await;
-        let mut revision = folded.unwrap();
+        let mut revision = folded?;
         revision.garbage.extend(batches.iter().map(|durable| durable.segment));
         self.accept(revision).await;
+        Ok(())
     }
 
     /// Surveys and sweeps, condemning the orphans that are not `open`.
@@ -170,6 +185,18 @@ impl World {
             index.insert(key, value);
         }
         index
+    }
+
+    /// How many live keys the index has.
+    pub(crate) async fn count_keys(&self) -> u64 {
+        let reader = reader(&self.host, &self.store);
+        let mut merge =
+            Merge::open(&reader, &self.head.manifest.runs, BTreeMap::new()).await.unwrap();
+        let mut count = 0;
+        while merge.next_live().await.unwrap().is_some() {
+            count += 1;
+        }
+        count
     }
 
     /// Reads every file from the store with an empty cache, and returns those that give errors.
@@ -243,7 +270,7 @@ fn reader(host: &HostRef, store: &Store) -> Reader {
 }
 
 /// Upkeep looks at nothing but the links.
-fn attributes(ino: Ino, links: u32) -> Change {
+pub(crate) fn attributes(ino: Ino, links: u32) -> Change {
     let zeros = Attributes::decode(&[0; 13]).unwrap();
     (Key::first_of(ino), Some(Attributes { links, ..zeros }.encode()))
 }

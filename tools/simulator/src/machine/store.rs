@@ -67,6 +67,8 @@ pub enum Outage {
     HeadOnly,
     /// Segments are held up as if it had stalled, and the others work, even seals.
     Laneless,
+    /// Writes of runs are held up as if it had stalled, so that no fold ends. The others work.
+    Runless,
     /// They are refused, as when keys have expired.
     Forbidden,
     /// They work, but the store's clock has jumped, so that the head looks long abandoned.
@@ -95,6 +97,7 @@ struct Request {
     is_write: bool,
     is_for_head: bool,
     is_segment: bool,
+    is_run: bool,
 }
 
 #[derive(Clone)]
@@ -171,7 +174,7 @@ impl Wire {
     /// Sends a request, which takes its course even if the sender is paused or killed.
     async fn exchange<T: Send + 'static, F: Future<Output = Result<T, RequestError>> + Send>(
         &self,
-        Request { is_write, is_for_head, is_segment }: Request,
+        Request { is_write, is_for_head, is_segment, is_run }: Request,
         serve: impl FnOnce(Arc<Bucket>) -> F + Send + 'static,
     ) -> Result<T, RequestError> {
         let (bucket, process) = (self.bucket.clone(), self.process);
@@ -180,6 +183,7 @@ impl Wire {
             let has = |outage| bucket.has_outage(process, outage);
             while has(Outage::Stalled)
                 || (is_segment && has(Outage::Laneless))
+                || (is_run && has(Outage::Runless))
                 || (!is_for_head && has(Outage::HeadOnly))
             {
                 sleep(STALL_POLL).await;
@@ -217,6 +221,7 @@ impl Wire {
             is_write: true,
             is_for_head: matches!(&write, Write::Put(key, ..) if key == Head::KEY),
             is_segment: matches!(&write, Write::Put(key, body, _) if is_slot(key) && !body.is_empty()),
+            is_run: matches!(&write, Write::Put(key, ..) if key.starts_with("index/")),
         };
         let serve = async move |bucket: Arc<Bucket>| {
             if bucket.happens(|it| it.late) {

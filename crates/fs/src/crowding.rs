@@ -1,0 +1,119 @@
+//! Keeping each file's staged writes small enough for one commit, and all of them for memory.
+//!
+//! A commit is one transaction, which every mount applies with its state locked. Its *cost* is about
+//! the number of keys that it changes: two for each staged stretch, one for each pack, and one for
+//! each committed fragment that it replaces. A costly file is committed early, between two `write()`
+//! calls. Only an edit that cannot be made to fit that way fails, and it fails before it is staged.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use rangemap::RangeSet;
+
+use crate::errno::require;
+use crate::open::OpenFile;
+use crate::staged::Staged;
+use crate::{Filesystem, Handle, Result, extents};
+
+/// From this cost on, a file is committed before the next call that is known to be a new one.
+const COST_CROWDED: usize = 1 << 17;
+/// From this cost on, the call that is under way is cut short, so that it can be committed.
+const COST_FULL: usize = 3 << 16;
+/// No edit may raise the cost above this. Such a commit takes about a quarter of a second.
+const COST_MAX: usize = 1 << 18;
+/// The commit itself allows for more, since other mounts may have fragmented the file meanwhile.
+pub(crate) const REPLACED_FRAGMENTS_MAX: usize = COST_MAX + COST_MAX / 2;
+
+/// Once all files together have this many stretches staged, which takes about 100 MB, each is crowded
+/// and full much sooner. At twice as many, a full one takes no more.
+const MOUNT_STRETCHES_HIGH: usize = 1 << 19;
+const STRETCHES_CROWDED_WHEN_HIGH: usize = 16;
+const STRETCHES_FULL_WHEN_HIGH: usize = 1024;
+
+/// The committed fragments that a file's staged writes replace.
+///
+/// Counting them takes a transaction. A byte is at most one fragment, so that is put off for as
+/// long as the number of bytes shows that there cannot be too many.
+#[derive(Default)]
+pub(crate) struct Replaced {
+    ranges: RangeSet<u64>,
+    fragments: usize,
+    /// The part of `ranges` that `fragments` leaves out.
+    uncounted: RangeSet<u64>,
+    uncounted_bytes: u64,
+}
+
+impl Staged {
+    /// How many separate things it keeps in memory.
+    pub(crate) fn stretches(&self) -> usize {
+        self.positioned.count() + self.appended.count() + self.uploads.len()
+    }
+
+    fn cost(&self) -> usize {
+        2 * self.stretches() - self.uploads.len() + self.replaced.fragments
+    }
+}
+
+impl Filesystem {
+    /// Commits the file's staged writes if many more would not fit in one commit. The caller sees to
+    /// it that no `write()` call is half-way through.
+    pub async fn commit_if_crowded(&self, handle: Handle) -> Result<()> {
+        let file = self.open.handle(handle)?.file.clone();
+        let is_crowded = self.has_reached(&file, COST_CROWDED, STRETCHES_CROWDED_WHEN_HIGH);
+        // Boxed, or every write's future would be as large as a commit's.
+        if is_crowded { Box::pin(self.commit_file(&file)).await } else { Ok(()) }
+    }
+
+    /// Whether the file must be committed soon, even if a `write()` call has to end early for that.
+    pub fn is_full(&self, handle: Handle) -> bool {
+        let is_full = |file| self.has_reached(file, COST_FULL, STRETCHES_FULL_WHEN_HIGH);
+        self.open.handle(handle).as_ref().is_ok_and(|open| is_full(&open.file))
+    }
+
+    fn has_reached(&self, file: &OpenFile, cost: usize, stretches_when_high: usize) -> bool {
+        let (is_high, staged) =
+            (self.spiller.stretches() >= MOUNT_STRETCHES_HIGH, file.staged.lock());
+        staged.cost() >= cost || (is_high && staged.stretches() >= stretches_when_high)
+    }
+
+    /// Fails unless `file` has room for an edit that replaces its bytes in `range`, and otherwise
+    /// takes that edit into account. The caller has the file's turn.
+    pub(crate) async fn admit_edit(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        let range = range.start..range.end.min(file.largest_size.load(Ordering::Relaxed));
+        let (cost, to_count) = {
+            let mut staged = file.staged.lock();
+            let (cost, is_full) =
+                (staged.cost(), staged.stretches() > 2 * STRETCHES_FULL_WHEN_HIGH);
+            require(cost <= COST_MAX, libc::EFBIG)?;
+            require(!is_full || self.spiller.stretches() < 2 * MOUNT_STRETCHES_HIGH, libc::ENOMEM)?;
+            if range.is_empty() {
+                return Ok(());
+            }
+            let replaced = &mut staged.replaced;
+            let new: Vec<_> = replaced.ranges.gaps(&range).collect();
+            let bytes = new.iter().map(|gap| gap.end - gap.start).sum::<u64>();
+            if cost as u64 + replaced.uncounted_bytes + bytes < COST_CROWDED as u64 {
+                replaced.ranges.insert(range);
+                replaced.uncounted.extend(new);
+                replaced.uncounted_bytes += bytes;
+                return Ok(());
+            }
+            (cost, replaced.uncounted.iter().cloned().chain(new).collect::<Vec<_>>())
+        };
+        let counted = self.inspect(|transaction| {
+            let mut fragments = 0;
+            for range in &to_count {
+                let room = COST_MAX - cost - fragments;
+                fragments += extents::find(transaction, file.ino, range.clone(), room + 1)?.len();
+                require(cost + fragments <= COST_MAX, libc::EFBIG)?;
+            }
+            Ok(fragments)
+        });
+        let fragments = Box::pin(counted).await?;
+        let replaced = &mut file.staged.lock().replaced;
+        replaced.ranges.insert(range);
+        replaced.fragments += fragments;
+        (replaced.uncounted, replaced.uncounted_bytes) = Default::default();
+        Ok(())
+    }
+}

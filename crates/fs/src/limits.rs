@@ -1,0 +1,41 @@
+//! The limits that programs can meet. `docs/semantics.md` lists them, each with its errno.
+//!
+//! A transaction runs with its mount locked, and heartbeats wait for that lock. So whatever a program
+//! can make large is either limited here, or is gone through a page at a time.
+
+use tarn_coordination::Transaction;
+
+use crate::Result;
+use crate::errno::require;
+
+pub(crate) const NAME_BYTES_MAX: usize = 255;
+pub(crate) const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+
+/// Moving a directory takes a lease on each ancestor of its new parent, up to this many.
+pub(crate) const ANCESTORS_MAX: usize = 1024;
+
+/// How many extended attributes one inode may have.
+pub(crate) const XATTRS_MAX: usize = 1024;
+/// The longest list of their names that the kernel passes on, with a zero after each.
+pub(crate) const XATTR_LIST_BYTES_MAX: usize = 64 << 10;
+/// The most that their values may hold together.
+pub(crate) const XATTR_VALUES_BYTES_MAX: usize = 1 << 20;
+
+/// How many locks one file may have. They are one value, which every change of a lock rewrites.
+pub(crate) const LOCKS_MAX: usize = 4096;
+/// How many waiters for a file's locks get a place in its queue. The others race.
+pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
+
+/// How many files and directories one mount may have open.
+pub(crate) const HANDLES_MAX: usize = 1 << 20;
+
+/// How many of a file's fragments one transaction looks at, unless it is a commit.
+pub(crate) const FRAGMENTS_PER_PAGE: usize = 4096;
+
+/// A run holds 32 MiB of metadata, and the head, which is rewritten every second, lists every run.
+const RUNS_MAX: usize = 512;
+
+/// Fails once the volume has so much metadata that it should be given no more names or attributes.
+pub(crate) fn require_room_in_index(transaction: &Transaction<'_>) -> Result<()> {
+    require(transaction.run_count() < RUNS_MAX, libc::ENOSPC)
+}

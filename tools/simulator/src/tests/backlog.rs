@@ -1,0 +1,83 @@
+//! Writers that are quicker than folding.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join;
+use tarn_format::Ino;
+use tarn_fs::{Errno, XattrMode};
+use tokio::time::sleep;
+
+use super::{make_file, mount};
+use crate::Plan;
+use crate::client::Client;
+use crate::machine::store::Outage;
+use crate::run::simulate;
+
+const VALUES: usize = 1600;
+
+async fn make_files(client: &Client) -> Vec<Ino> {
+    let mut files = Vec::new();
+    for number in 0..VALUES / 16 {
+        files.push(make_file(client, &number.to_string()).await);
+    }
+    files
+}
+
+/// Sets 100 MiB of extended attributes, and returns how many it set and why it stopped.
+async fn flood(client: &Client, files: Vec<Ino>) -> (usize, Option<Errno>) {
+    let filesystem = client.filesystem.clone();
+    let flood = async move {
+        for count in 0..VALUES {
+            let (ino, name) = (files[count / 16], format!("user.{count}"));
+            let set =
+                filesystem.set_xattr(ino, name.as_bytes(), &[0; 64 << 10], XattrMode::Set).await;
+            if set.is_err() {
+                return (count, set.err());
+            }
+        }
+        (VALUES, None)
+    };
+    client.process.run(flood).await.expect("it is alive")
+}
+
+/// A newcomer is sent all that is unfolded in one message, which has a limit of its own.
+#[test]
+fn writers_wait_for_a_fold_and_newcomers_get_in_meanwhile() {
+    let (mut outcome, mut was_waiting) = (None, false);
+    simulate(&Plan::calm(), 0, async |world| {
+        let (_steward, writer) = (mount(world).await, mount(world).await);
+        let files = make_files(&writer).await;
+        world.bucket.outages.lock().push((None, Outage::Runless));
+        let has_ended = AtomicBool::new(false);
+        let flooding = async {
+            outcome = Some(flood(&writer, files).await);
+            has_ended.store(true, Ordering::Relaxed);
+        };
+        let arriving = async {
+            sleep(Duration::from_secs(15)).await;
+            was_waiting = !has_ended.load(Ordering::Relaxed);
+            let newcomer = mount(world).await;
+            world.bucket.outages.lock().clear();
+            newcomer
+        };
+        join(flooding, arriving).await;
+    });
+    assert!(was_waiting);
+    assert_eq!(outcome, Some((VALUES, None)));
+}
+
+#[test]
+fn a_writer_gets_an_error_if_no_fold_ever_comes() {
+    let (mut outcome, mut has_lapsed) = (None, true);
+    simulate(&Plan::calm(), 0, async |world| {
+        let writer = mount(world).await;
+        let files = make_files(&writer).await;
+        world.bucket.outages.lock().push((None, Outage::Runless));
+        outcome = Some(flood(&writer, files).await);
+        has_lapsed = writer.has_lapsed();
+        world.bucket.outages.lock().clear();
+    });
+    assert!(matches!(outcome, Some((700..800, Some(Errno(libc::EIO))))), "{outcome:?}");
+    assert!(!has_lapsed);
+}
