@@ -5,6 +5,7 @@ use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::errno::require;
+use crate::limits::FILE_BYTES_MAX;
 use crate::{Errno, Filesystem, Handle, OpenMode, Result, inode};
 
 /// An inode as `stat` shows it, this mount's staged writes included.
@@ -121,6 +122,10 @@ impl Filesystem {
             let staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
+                // Another mount's commit can push staged appends over the limit. Their own commit
+                // will say so, but the kernel would give up on an inode of such a size.
+                attributes.size = attributes.size.min(FILE_BYTES_MAX);
+                attributes.allocated = attributes.allocated.min(FILE_BYTES_MAX);
             }
         }
         Ok(Stat { ino, attributes })

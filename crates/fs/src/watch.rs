@@ -3,6 +3,7 @@
 //! A batch names inodes, and a file does not know its names. So a watcher reads all the names
 //! once, and keeps them up to date from the very batches that it reports.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -12,10 +13,17 @@ use tarn_format::{Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use crate::Filesystem;
 
+/// The paths of one batch may take this much to spell out. Deep directories and hard links can make
+/// that far more than the batch itself, and a watcher then misses the batch.
+const REPORT_BYTES_MAX: usize = 64 << 20;
+/// What each step of a path is charged besides its name, for the work of finding it.
+const STEP_BYTES: usize = 64;
+
 /// Follows the changes to a volume.
 pub struct Watcher {
     names: Names,
-    feed: Feed,
+    /// `None` once a batch was too much to report.
+    feed: Option<Feed>,
 }
 
 /// Something that has happened to a path, and is durable.
@@ -45,6 +53,8 @@ pub enum PathEvent {
 struct Names {
     entries: BTreeMap<Key, Entry>,
     links: BTreeSet<(Ino, Key)>,
+    /// What the paths of the present batch have cost so far.
+    spent: Cell<usize>,
 }
 
 impl Filesystem {
@@ -57,15 +67,19 @@ impl Filesystem {
                 names.set(&key, Some(&value));
             }
         }
-        Ok(Watcher { names, feed })
+        Ok(Watcher { names, feed: Some(feed) })
     }
 }
 
 impl Watcher {
     /// What the next batch changed; `None` once some have been missed, and for ever after.
     pub async fn next(&mut self) -> Option<Vec<PathChange>> {
-        let batch = self.feed.next().await?;
-        Some(self.names.apply(&batch))
+        let batch = self.feed.as_mut()?.next().await?;
+        let changes = self.names.apply(&batch);
+        if self.names.spent.take() > REPORT_BYTES_MAX {
+            self.feed = None;
+        }
+        self.feed.as_ref().map(|_| changes)
     }
 }
 
@@ -115,6 +129,10 @@ impl Names {
         let (mut parts, mut link) = (Vec::new(), name);
         // A batch that the first reading had already taken in can make a loop for a moment.
         while let (Some(Part::Entry(part)), true) = (link.part(), parts.len() <= self.links.len()) {
+            self.spent.set(self.spent.get() + part.len() + STEP_BYTES);
+            if self.spent.get() > REPORT_BYTES_MAX {
+                break;
+            }
             parts.push(part);
             if link.ino() == Ino::ROOT {
                 parts.reverse();

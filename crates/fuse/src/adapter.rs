@@ -17,7 +17,7 @@ mod xattrs;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub(crate) struct Adapter {
     moves: Moves,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
+    /// What all listings hold in memory.
+    listed_bytes: Arc<AtomicUsize>,
     lock_owners: LockOwners,
     /// Requests that are waiting for a lock, which a signal may interrupt.
     lock_waits: Mutex<BTreeMap<u64, AbortHandle>>,
@@ -67,6 +69,7 @@ impl Adapter {
             notifier,
             files: Mutex::default(),
             listings: Mutex::default(),
+            listed_bytes: Arc::default(),
             lock_owners: LockOwners::default(),
             lock_waits: Mutex::default(),
             is_stopping: AtomicBool::new(false),

@@ -1,6 +1,8 @@
 //! Open directories: the kernel's numeric offsets, over the filesystem's cursor of names.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Handle, Listed, OpenMode, Result};
@@ -8,20 +10,34 @@ use tarn_fs::{Errno, Handle, Listed, OpenMode, Result};
 use super::Adapter;
 
 const NAMES_PER_FETCH: usize = 512;
+/// Once all listings together hold this much, each forgets the lines that the kernel has passed, and
+/// fetches few at a time.
+const TOTAL_BYTES_HIGH: usize = 64 << 20;
+const NAMES_PER_FETCH_WHEN_HIGH: usize = 16;
 const DOTS: usize = 2;
 
-/// Every line since the last rewind. An offset is a position in it, so seeking back is exact.
+/// The lines since the last rewind. An offset is a position among them, so seeking back is exact,
+/// unless that line has been forgotten. Then the names are counted again from the first.
 pub(super) struct Listing {
-    lines: Vec<Listed>,
+    parent: Ino,
+    /// The names, which come after the dots, less the first `forgotten` of them.
+    names: VecDeque<Listed>,
+    forgotten: usize,
     is_complete: bool,
+    /// The bytes in the names of all listings.
+    total_bytes: Arc<AtomicUsize>,
 }
 
 impl Adapter {
     pub(crate) async fn open_directory(&self, ino: Ino) -> Result<Handle> {
         let (handle, stat) = self.filesystem.open(ino, OpenMode::default()).await?;
-        let dot = |name: &str, ino| Listed { name: name.into(), ino, kind: Kind::Directory };
-        let lines = vec![dot(".", ino), dot("..", stat.attributes.parent)];
-        let listing = Listing { lines, is_complete: false };
+        let listing = Listing {
+            parent: stat.attributes.parent,
+            names: VecDeque::new(),
+            forgotten: 0,
+            is_complete: false,
+            total_bytes: self.listed_bytes.clone(),
+        };
         self.listings.lock().insert(handle, Arc::new(listing.into()));
         Ok(handle)
     }
@@ -36,20 +52,31 @@ impl Adapter {
     ) -> Result<()> {
         let _holding = self.notifier.holding(ino);
         let listing = self.listings.lock().get(&handle).cloned().ok_or(Errno(libc::EBADF))?;
-        let Listing { lines, is_complete } = &mut *listing.lock().await;
-        if offset == 0 {
-            lines.truncate(DOTS);
-            *is_complete = false;
+        let listing = &mut *listing.lock().await;
+        let passed = (offset as usize).saturating_sub(DOTS);
+        if offset == 0 || passed < listing.forgotten {
+            listing.rewind();
         }
-        let offset = offset as usize;
-        while !*is_complete && lines.len() <= offset.max(DOTS) {
-            let after = lines[DOTS..].last().map(|line| &*line.name);
-            let fetched = self.filesystem.list(ino, after, NAMES_PER_FETCH).await?;
-            *is_complete = fetched.len() < NAMES_PER_FETCH;
-            lines.extend(fetched);
+        while !listing.is_complete && listing.forgotten + listing.names.len() <= passed {
+            if listing.is_memory_short() {
+                // The last name is the cursor.
+                listing.forget(listing.names.len().saturating_sub(1));
+            }
+            let is_short = listing.is_memory_short();
+            let limit = if is_short { NAMES_PER_FETCH_WHEN_HIGH } else { NAMES_PER_FETCH };
+            let after = listing.names.back().map(|line| &*line.name);
+            let fetched = self.filesystem.list(ino, after, limit).await?;
+            listing.is_complete = fetched.len() < limit;
+            listing.total_bytes.fetch_add(fetched.iter().map(bytes_in).sum(), Ordering::Relaxed);
+            listing.names.extend(fetched);
+            // A seek far ahead goes round many times.
+            tokio::task::coop::consume_budget().await;
         }
-        for (position, line) in lines.iter().enumerate().skip(offset) {
-            if add(line, position as u64 + 1) {
+        let dot = |name: &str, ino| Listed { name: name.into(), ino, kind: Kind::Directory };
+        let dots = [dot(".", ino), dot("..", listing.parent)];
+        let names = listing.names.iter().skip(passed - listing.forgotten);
+        for (line, position) in dots.iter().skip(offset as usize).chain(names).zip(offset..) {
+            if add(line, position + 1) {
                 break;
             }
         }
@@ -65,4 +92,32 @@ impl Adapter {
         self.listings.lock().remove(&handle);
         self.filesystem.release(handle).await;
     }
+}
+
+impl Listing {
+    fn is_memory_short(&self) -> bool {
+        self.total_bytes.load(Ordering::Relaxed) >= TOTAL_BYTES_HIGH
+    }
+
+    fn forget(&mut self, count: usize) {
+        let bytes = self.names.drain(..count).map(|line| bytes_in(&line)).sum();
+        self.total_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        self.names.shrink_to_fit();
+        self.forgotten += count;
+    }
+
+    fn rewind(&mut self) {
+        self.forget(self.names.len());
+        (self.forgotten, self.is_complete) = (0, false);
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.rewind();
+    }
+}
+
+fn bytes_in(line: &Listed) -> usize {
+    size_of::<Listed>() + line.name.len()
 }

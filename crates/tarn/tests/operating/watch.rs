@@ -202,3 +202,20 @@ fn a_watch_outlives_its_steward() {
     let there = testbed.mount();
     watch.expect(&there, fs::create_dir(there.join("made/more")), &["created made/more/"]);
 }
+
+#[test]
+fn a_change_with_too_many_long_paths_to_report_asks_for_a_rescan() {
+    let testbed = Testbed::with_volume(TARN);
+    let mount = testbed.mount();
+    mount.run(
+        r#"touch file; python3 -c 'if True:
+        import os
+        root = os.open(".", os.O_RDONLY)
+        for _ in range(1000): os.mkdir("d" * 255); os.chdir("d" * 255)
+        for name in range(500): os.link("file", str(name), src_dir_fd=root)
+        os.fsync(root)'"#,
+    );
+    let mut watch = Watch::start(&testbed, &mount, &[]);
+    mount.run("echo changed > file");
+    assert!(watch.line() == "rescan");
+}

@@ -3,11 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 
 use rustix::fs::{
-    FallocateFlags, Mode, OFlags, SeekFrom, XattrFlags, fallocate, flistxattr, fremovexattr,
-    fsetxattr, mkdirat, openat, renameat, seek,
+    Dir, DirEntry, FallocateFlags, Mode, OFlags, SeekFrom, XattrFlags, fallocate, flistxattr,
+    fremovexattr, fsetxattr, mkdirat, openat, renameat, seek,
 };
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -188,6 +188,48 @@ fn small_writes_to_very_many_open_files_do_not_stay_in_memory() {
     for number in [0, 3500, 6999] {
         assert!(fs::read_to_string(cold.join(number.to_string())).unwrap() == bytes(number));
     }
+}
+
+#[test]
+fn many_open_directories_keep_little_each_and_still_list_every_name() {
+    allow_many_descriptors();
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let expected: Vec<_> = (0..600).map(|number| format!("{number:0255}")).collect();
+    expected.iter().for_each(|name| symlink("target", mount.join(name)).unwrap());
+    let begin = |_| {
+        let mut listing = Dir::new(File::open(mount.path()).unwrap()).unwrap();
+        listing.read().unwrap().unwrap();
+        listing
+    };
+    let mut listings: Vec<_> = (0..4000).map(begin).collect();
+    assert!(peak_memory(&mount) < 300, "{} MiB", peak_memory(&mount));
+
+    let last = listings.last_mut().unwrap();
+    let name = |entry: &DirEntry| entry.file_name().to_str().unwrap().to_owned();
+    let entries: Vec<_> = last.by_ref().skip(1).map(Result::unwrap).collect();
+    assert!(entries.iter().map(name).eq(expected.iter().cloned()));
+    for position in [500, 7, 300] {
+        last.seek(entries[position].offset()).unwrap();
+        assert_eq!(name(&last.read().unwrap().unwrap()), expected[position + 1]);
+    }
+    last.rewind();
+    assert_eq!(last.count(), expected.len() + 2);
+}
+
+/// The kernel takes a size beyond the largest for a sign of damage, and gives up on the inode.
+#[test]
+fn appends_that_no_longer_fit_leave_the_file_usable() {
+    let testbed = testbed();
+    let mounts = testbed.mounts::<2>();
+    mounts[0].run(&format!("truncate -s {} file", i64::MAX - 4));
+    let [first, second] = mounts.each_ref().map(|mount| {
+        let mut file = File::options().append(true).open(mount.join("file")).unwrap();
+        file.write_all(b"abc").map(|()| file).unwrap()
+    });
+    first.sync_all().unwrap();
+    assert_eq!(second.metadata().unwrap().len(), i64::MAX as u64);
+    assert_eq!(errno(second.sync_all()), Errno::FBIG);
 }
 
 #[test]
