@@ -55,6 +55,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies, since more readers only fight over a lock. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
+| [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. |
+| [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. |
 
 ## Running it
 

@@ -28,8 +28,19 @@ pub struct AttributeChanges {
     pub size: Option<u64>,
     pub accessed: Option<SetTime>,
     pub modified: Option<SetTime>,
-    /// Clear set-user-id, and set-group-id if the group may execute.
-    pub drop_privileges: bool,
+    /// Bits to take out of the mode, whatever the others are.
+    pub cleared_mode: u16,
+}
+
+impl AttributeChanges {
+    /// Whether it sets no attribute to a value of its own.
+    pub fn is_empty(&self) -> bool {
+        let Self { mode, uid, gid, size, accessed, modified, cleared_mode: _ } = self;
+        mode.is_none()
+            && uid.or(*gid).is_none()
+            && size.is_none()
+            && accessed.or(*modified).is_none()
+    }
 }
 
 /// A time to set.
@@ -71,12 +82,8 @@ impl Filesystem {
             // The truncation brings its own time, which must not be published ahead of it.
             changes.modified.take_if(|time| matches!(time, SetTime::Now));
         }
-        let AttributeChanges { mode, uid, gid, accessed, modified, .. } = changes;
-        let sets_nothing = mode.is_none()
-            && uid.is_none()
-            && gid.is_none()
-            && accessed.is_none()
-            && modified.is_none();
+        let modified = changes.modified;
+        let sets_nothing = AttributeChanges { size: None, ..changes }.is_empty();
         self.change(|transaction, now| {
             let old = inode::load(transaction, ino)?;
             let mut new = changed(&old, &changes, now);
@@ -137,14 +144,8 @@ fn changed(old: &Attributes, changes: &AttributeChanges, now: Time) -> Attribute
         SetTime::Now => now,
         SetTime::To(time) => time,
     };
-    let mut mode = changes.mode.map_or(old.mode, |mode| mode & 0o7777);
-    if changes.drop_privileges && old.kind != Kind::Directory {
-        let (set_uid, set_gid, group_executes) =
-            (libc::S_ISUID as u16, libc::S_ISGID as u16, libc::S_IXGRP as u16);
-        mode &= !(set_uid | if mode & group_executes != 0 { set_gid } else { 0 });
-    }
     Attributes {
-        mode,
+        mode: changes.mode.map_or(old.mode, |mode| mode & 0o7777) & !changes.cleared_mode,
         uid: changes.uid.unwrap_or(old.uid),
         gid: changes.gid.unwrap_or(old.gid),
         accessed: changes.accessed.map_or(old.accessed, time),

@@ -83,7 +83,9 @@ impl Filesystem {
         staged.cut.is_some() && self.are_rewrites_abandoned.load(Ordering::SeqCst)
     }
 
-    pub(crate) async fn commit_inode(&self, ino: Ino) -> Result<()> {
+    /// Commits `ino`'s staged writes, whoever made them. The caller sees to it that no `write()` call
+    /// is half-way through.
+    pub async fn commit_inode(&self, ino: Ino) -> Result<()> {
         match self.open.file(ino) {
             Some(file) => self.commit_file(&file).await,
             None => Ok(()),

@@ -15,6 +15,7 @@ mod errno;
 mod extents;
 mod inode;
 mod limits;
+mod lineage;
 mod locks;
 mod names;
 mod open;

@@ -36,6 +36,8 @@ pub struct LockRequest {
     pub family: LockFamily,
     /// Whether it excludes readers too. Unlocking ignores this.
     pub exclusive: bool,
+    /// Whether every lock of another mount on this file stands in its way, as if that were exclusive.
+    pub excludes_other_mounts: bool,
     /// The first byte.
     pub first: u64,
     /// The last byte.

@@ -10,6 +10,7 @@ use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
 use crate::crowding::Replaced;
+use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
 use crate::spill::{MemoryShare, Upload};
 
@@ -19,6 +20,8 @@ pub(crate) struct Staged {
     pub(crate) life: Life,
     /// The committed bytes from here on are cut off.
     pub(crate) cut: Option<u64>,
+    /// The committed file as the truncation found it.
+    pub(crate) truncated: Option<Baseline>,
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
@@ -84,6 +87,11 @@ impl Staged {
         self.appended_length > 0
     }
 
+    /// Whether committing this leaves every committed byte as it is, and only adds `O_APPEND` writes.
+    pub(crate) fn only_appends(&self) -> bool {
+        self.cut.is_none() && self.least_size == 0 && self.positioned.count() == 0
+    }
+
     /// Whether another mount's commit could move the appends. A truncation fixes where they start.
     pub(crate) fn has_floating_appends(&self) -> bool {
         self.has_appends() && self.cut.is_none()
@@ -93,8 +101,11 @@ impl Staged {
     ///
     /// The appends get their offsets now only if it touches them, since they would then overwrite
     /// whatever another mount appends before their commit.
-    pub(crate) fn fit<'a>(&mut self, edit: Edit<'a>, committed_size: u64) -> Edit<'a> {
-        let (start, size) = (self.appends_start(committed_size), self.size(committed_size));
+    pub(crate) fn fit<'a>(&mut self, edit: Edit<'a>, committed: &Attributes) -> Edit<'a> {
+        if matches!(edit, Edit::Truncate(size) if self.cut.is_none_or(|cut| size <= cut)) {
+            self.truncated = Some(Baseline::of(committed));
+        }
+        let (start, size) = (self.appends_start(committed.size), self.size(committed.size));
         // A hole beyond the end must not swallow what another mount appends there. An edit that
         // comes to nothing still counts as a write, which changes the times and is committed.
         let edit = match edit {

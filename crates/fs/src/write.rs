@@ -61,10 +61,9 @@ impl Filesystem {
         let _turn = file.turn.lock().await;
         self.require_writer(open.life)?;
         self.admit_edit(file, edit.replaces()).await?;
-        if matches!(edit, Edit::Punch(_)) || file.staged.lock().has_appends() {
-            let committed_size =
-                self.inspect(|transaction| inode::load(transaction, file.ino)).await?.size;
-            edit = file.staged.lock().fit(edit, committed_size);
+        if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {
+            let committed = self.inspect(|transaction| inode::load(transaction, file.ino)).await?;
+            edit = file.staged.lock().fit(edit, &committed);
         }
         file.staged.lock().edit(edit, self.host.wall_clock_ns());
         open.note_write();

@@ -12,6 +12,8 @@ mod lookup;
 mod names;
 mod open;
 mod read;
+mod set_id;
+mod sqlite;
 mod write;
 mod xattrs;
 
@@ -27,12 +29,13 @@ pub(crate) use self::attributes::Decreed;
 use self::listing::Listing;
 use self::lock_owners::LockOwners;
 pub(crate) use self::locks::Locking;
+pub(crate) use self::lookup::Entry;
 use self::open::OpenFile;
 pub(crate) use self::open::{Open, Opened};
 pub(crate) use self::read::Read;
+pub(crate) use self::sqlite::SHARED_MEMORY_SUFFIX;
 pub(crate) use self::write::Write;
 use crate::double_vision::Sightings;
-use crate::moves::Moves;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
@@ -43,7 +46,6 @@ pub(crate) struct Adapter {
     sightings: Sightings,
     notifier: Arc<Notifier>,
     nodes: Nodes,
-    moves: Moves,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// What all listings hold in memory.
@@ -64,7 +66,6 @@ impl Adapter {
             filesystem,
             nodes: Nodes::new(),
             own_calls,
-            moves: Moves::new(notifier.clone()),
             sightings: Sightings::new(notifier.clone()),
             notifier,
             files: Mutex::default(),

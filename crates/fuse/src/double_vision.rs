@@ -15,13 +15,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tarn_format::{Ino, Kind};
-use tarn_fs::Stat;
+use tarn_format::Ino;
 
 use self::common::Common;
 use self::trails::Trails;
 use crate::notifier::Notifier;
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 use crate::threads::Thread;
 
 /// The calls that make a name, which do not start again after ESTALE, and the commonest others.
@@ -55,9 +54,9 @@ const RENAMING_CALLS: &[libc::c_long] = &[
 pub(crate) enum Verdict {
     Answer,
     Refuse,
-    /// Give the inode this number, which nothing has. The kernel then sends the RENAME, which
+    /// Give the file this node, which nothing has. The kernel then sends the RENAME, which
     /// goes by names alone.
-    Disguise(Ino),
+    Disguise(NodeId),
 }
 
 pub(crate) struct Sightings {
@@ -76,16 +75,12 @@ impl Sightings {
     }
 
     /// The other names under which `thread` may be holding what it has just found at `place`.
-    pub(crate) fn other_names(&self, thread: Thread, place: &Place, found: &Stat) -> Vec<Place> {
+    pub(crate) fn other_names(&self, thread: Thread, place: &Place, found: Ino) -> Vec<Place> {
         if !thread.is_anonymous() {
-            return self.trails.lock().other_name(thread, place, found.ino).into_iter().collect();
+            return self.trails.lock().other_name(thread, place, found).into_iter().collect();
         }
-        let mut others = self.common.places_of(found.ino);
-        // The kernel itself refuses to find a directory under another parent during a rename.
-        let is_directory = found.attributes.kind == Kind::Directory;
-        others.retain(|other| {
-            other != place && (other.directory == place.directory || !is_directory)
-        });
+        let mut others = self.common.places_of(found);
+        others.retain(|other| other != place);
         others
     }
 
@@ -93,28 +88,26 @@ impl Sightings {
     pub(crate) async fn judge(
         &'static self,
         thread: Thread,
-        directory: Ino,
-        found: &Stat,
+        directory: NodeId,
+        found: Ino,
         stale: &[Place],
     ) -> Verdict {
         if stale.is_empty() {
             return Verdict::Answer;
         }
         if thread.is_anonymous() {
-            stale.iter().for_each(|place| self.common.retire(place, found.ino));
+            stale.iter().for_each(|place| self.common.retire(place, found));
             // In the same directory, this very caller holds the lock that retiring waits for.
             for other in stale.iter().filter(|other| other.directory != directory) {
                 self.common.give_way_in(other.directory).await;
             }
-            let is_held = stale.iter().any(|place| self.common.has(place, found.ino));
+            let is_held = stale.iter().any(|place| self.common.has(place, found));
             return if is_held { Verdict::Refuse } else { Verdict::Answer };
         }
-        let is_directory = found.attributes.kind == Kind::Directory;
-        match thread.system_call().await.map(|call| call.number) {
+        match thread.waiting_call().await.map(|call| call.number) {
             Some(call) if HARMLESS_CALLS.contains(&call) => Verdict::Answer,
-            // A directory may only be on the way to the names, and would then be asked about.
-            Some(call) if RENAMING_CALLS.contains(&call) && !is_directory => {
-                Verdict::Disguise(Ino(self.decoys.fetch_sub(1, Ordering::Relaxed)))
+            Some(call) if RENAMING_CALLS.contains(&call) => {
+                Verdict::Disguise(NodeId(self.decoys.fetch_sub(1, Ordering::Relaxed)))
             }
             _ => Verdict::Refuse,
         }
@@ -131,13 +124,13 @@ impl Sightings {
 
     /// Notes a request for attributes, which cannot fall between the two lookups of a rename. It is
     /// also how a refused call starts again, so it waits until that would no longer be refused.
-    pub(crate) async fn note_stat(&self, thread: Thread, ino: Ino) {
+    pub(crate) async fn note_stat(&self, thread: Thread, node: NodeId) {
         self.trails.lock().interrupt(thread);
-        self.common.give_way_in(ino).await;
+        self.common.give_way_in(node).await;
     }
 
     /// Notes a request that has `directory` to itself, so that no rename there is between lookups.
-    pub(crate) fn note_change_in(&self, directory: Ino) {
+    pub(crate) fn note_change_in(&self, directory: NodeId) {
         self.common.note_lock_taken(directory);
     }
 

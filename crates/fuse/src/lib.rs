@@ -8,9 +8,8 @@
 //!
 //! | module | what would go wrong |
 //! | --- | --- |
-//! | `nodes` | It would go by a file's old mode or size, or map its old pages. |
+//! | `nodes` | It would go by a file's old mode or size, map its old pages, or lose a moved directory. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
-//! | `moves` | It would fail to find a directory that has a new parent. |
 //! | `double_vision` | It would let two mounts win one rename. |
 //! | `write_calls` | It cuts a `write()` into pieces, and a commit could fall between them. |
 //!
@@ -18,12 +17,12 @@
 
 mod adapter;
 mod bypass;
+mod caller;
 mod convert;
 mod device;
 mod double_vision;
 mod meter;
 mod mount;
-mod moves;
 mod nodes;
 mod notifier;
 mod own_calls;

@@ -1,6 +1,7 @@
 //! The inodes that the kernel holds: what it has copied from our replies, and its pages.
 
 mod copy;
+mod directories;
 mod padding;
 
 use std::cmp::Reverse;
@@ -14,17 +15,30 @@ use tarn_fs::Stat;
 
 pub(crate) use self::copy::{Decree, KernelCopy, Unsent};
 use self::padding::Padding;
+use crate::adapter::SHARED_MEMORY_SUFFIX;
 use crate::bypass::Bypass;
+use crate::place::{NodeId, Place};
 use crate::write_calls::WriteCalls;
 
 pub(crate) struct Nodes {
-    table: Mutex<HashMap<Ino, Node>>,
+    table: Mutex<Table>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
 }
 
 #[derive(Default)]
+struct Table {
+    nodes: HashMap<NodeId, Node>,
+    /// The directory node that the kernel was last shown at each place.
+    directories: HashMap<Place, NodeId>,
+    aliases_made: u64,
+}
+
+#[derive(Default)]
 struct Node {
+    ino: Ino,
+    /// Only a directory has one, and a file that is named like SQLite's shared memory.
+    place: Option<Box<Place>>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
@@ -64,74 +78,94 @@ pub(crate) struct Access {
 
 impl Nodes {
     pub(crate) fn new() -> Self {
-        let root = (Ino::ROOT, Node { lookups: 1, ..Node::default() });
-        Self { table: Mutex::new([root].into()), clock: AtomicU64::new(0) }
+        let mut table = Table::default();
+        table.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
+        Self { table: Mutex::new(table), clock: AtomicU64::new(0) }
     }
 
     pub(crate) fn mark(&self) -> Mark {
         Mark(self.clock.load(Ordering::SeqCst))
     }
 
-    /// Notes a reply that names an inode, and was computed after `mark`. Returns whether it
-    /// contradicts one that has overtaken it.
-    pub(crate) fn introduce(&self, stat: &Stat, mark: Mark) -> bool {
+    /// Notes a reply that shows an inode at `place`, and was computed after `mark`. Returns its node,
+    /// and whether the reply contradicts one that has overtaken it.
+    pub(crate) fn introduce(&self, place: &Place, stat: &Stat, mark: Mark) -> (NodeId, bool) {
         let mut table = self.table.lock();
-        let node = table.entry(stat.ino).or_default();
-        node.lookups += 1;
-        let (is_overtaken, changes) = (node.last_told > mark, node.copy.changes());
-        self.note(node, stat) > changes && is_overtaken
+        let id = match stat.attributes.kind {
+            Kind::Directory => table.directory_node(place, stat.ino),
+            _ => stat.ino.into(),
+        };
+        let node = table.entry(id, stat.ino);
+        if stat.attributes.kind == Kind::File && place.name.ends_with(SHARED_MEMORY_SUFFIX) {
+            node.place = Some(Box::new(place.clone()));
+        }
+        (id, self.name(node, stat, mark))
+    }
+
+    /// The same, for a reply that shows a node without moving it.
+    pub(crate) fn introduce_again(&self, id: NodeId, stat: &Stat, mark: Mark) -> bool {
+        let mut table = self.table.lock();
+        self.name(table.entry(id, stat.ino), stat, mark)
     }
 
     /// Notes a reply that carries attributes. Returns the number of the change that it shows.
-    pub(crate) fn tell(&self, stat: &Stat) -> u64 {
-        self.with(stat.ino, |node| self.note(node, stat))
+    pub(crate) fn tell(&self, id: NodeId, stat: &Stat) -> u64 {
+        self.with(id, |node| self.note(node, stat))
     }
 
     /// The same, for a reply that has been registered as a decree.
-    pub(crate) fn tell_by(&self, decree: &Unsent, stat: &Stat) {
-        self.with(stat.ino, |node| {
+    pub(crate) fn tell_by(&self, id: NodeId, decree: &Unsent, stat: &Stat) {
+        self.with(id, |node| {
             self.note(node, stat);
             node.copy.note_told_by(decree);
         });
     }
 
-    /// Notes a FORGET, and calls `if_rid` if no reply that names the inode is left on its way.
-    pub(crate) fn forget(&self, ino: Ino, lookups: u64, if_rid: impl FnOnce()) {
+    /// Notes a FORGET. The node goes once no reply that names it is left on its way.
+    pub(crate) fn forget(&self, id: NodeId, lookups: u64) {
         let mut table = self.table.lock();
-        let Some(node) = table.get_mut(&ino) else { return };
+        let Some(node) = table.nodes.get_mut(&id) else { return };
         node.lookups = node.lookups.saturating_sub(lookups);
         node.copy.note_evicted();
-        if node.lookups == 0 {
-            table.remove(&ino);
-            if_rid();
+        if node.lookups == 0
+            && let Some(Node { place: Some(place), is_directory: true, .. }) =
+                table.nodes.remove(&id)
+        {
+            table.directories.remove(&place);
         }
     }
 
-    /// Every inode that the kernel holds. Directories come last, and the newest of those first.
-    pub(crate) fn all(&self) -> Vec<Ino> {
+    /// Every node that the kernel holds. Directories come last, and the newest of those first.
+    pub(crate) fn all(&self) -> Vec<NodeId> {
+        let table = self.table.lock();
         let mut nodes =
-            Vec::from_iter(self.table.lock().iter().map(|(ino, node)| (node.is_directory, *ino)));
-        nodes.sort_unstable_by_key(|&(is_directory, ino)| (is_directory, Reverse(ino)));
-        nodes.into_iter().map(|(_, ino)| ino).collect()
+            Vec::from_iter(table.nodes.iter().map(|(id, node)| (node.is_directory, *id)));
+        nodes.sort_unstable_by_key(|&(is_directory, id)| (is_directory, Reverse(id)));
+        nodes.into_iter().map(|(_, id)| id).collect()
     }
 
     /// Frees the room of those that have been forgotten, and gives the number that are left.
     pub(crate) fn shrink(&self) -> usize {
         let mut table = self.table.lock();
-        table.shrink_to_fit();
-        table.len()
+        table.nodes.shrink_to_fit();
+        table.directories.shrink_to_fit();
+        table.nodes.len()
     }
 
     pub(crate) fn copy<T: Default>(
         &self,
-        ino: Ino,
+        id: impl Into<NodeId>,
         action: impl FnOnce(&mut KernelCopy) -> T,
     ) -> T {
-        self.with(ino, |node| action(&mut node.copy))
+        self.with(id, |node| action(&mut node.copy))
     }
 
-    pub(crate) fn is_directory(&self, ino: Ino) -> bool {
-        self.with(ino, |node| node.is_directory)
+    pub(crate) fn place_of(&self, id: NodeId) -> Option<Place> {
+        self.with(id, |node| node.place.as_deref().cloned())
+    }
+
+    pub(crate) fn is_directory(&self, id: NodeId) -> bool {
+        self.with(id, |node| node.is_directory)
     }
 
     pub(crate) fn open(&self, ino: Ino, access: Access) -> (Arc<WriteCalls>, Arc<Bypass>) {
@@ -158,7 +192,7 @@ impl Nodes {
 
     pub(crate) fn padding<T>(&self, ino: Ino, action: impl FnOnce(&mut Padding) -> T) -> T {
         let mut table = self.table.lock();
-        let open = table.get_mut(&ino).and_then(|node| node.open.as_mut());
+        let open = table.nodes.get_mut(&ino.into()).and_then(|node| node.open.as_mut());
         action(open.map_or(&mut Padding::default(), |open| &mut open.padding))
     }
 
@@ -208,14 +242,26 @@ impl Nodes {
         self.with(stat.ino, |node| stat.attributes.size > node.pages_end)
     }
 
+    fn name(&self, node: &mut Node, stat: &Stat, mark: Mark) -> bool {
+        node.lookups += 1;
+        let (is_overtaken, changes) = (node.last_told > mark, node.copy.changes());
+        self.note(node, stat) > changes && is_overtaken
+    }
+
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = Mark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
         node.is_directory = stat.attributes.kind == Kind::Directory;
         node.copy.tell((&stat.attributes).into())
     }
 
-    fn with<T: Default>(&self, ino: Ino, action: impl FnOnce(&mut Node) -> T) -> T {
-        self.table.lock().get_mut(&ino).map(action).unwrap_or_default()
+    fn with<T: Default>(&self, id: impl Into<NodeId>, action: impl FnOnce(&mut Node) -> T) -> T {
+        self.table.lock().nodes.get_mut(&id.into()).map(action).unwrap_or_default()
+    }
+}
+
+impl Table {
+    fn entry(&mut self, id: NodeId, ino: Ino) -> &mut Node {
+        self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
     }
 }
 

@@ -14,9 +14,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use tarn_format::Ino;
 
 use crate::device;
+use crate::place::NodeId;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
@@ -31,12 +31,12 @@ pub(crate) struct Notifier {
     /// The session's descriptor, through which all requests are read.
     session: RawFd,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
-    holders: Mutex<HashMap<Ino, usize>>,
+    holders: Mutex<HashMap<NodeId, usize>>,
 }
 
 /// Counts an open request as the holder of an inode's locks.
 #[must_use]
-pub(crate) struct Holding<'a>(&'a Notifier, Ino);
+pub(crate) struct Holding<'a>(&'a Notifier, NodeId);
 
 impl Notifier {
     pub(crate) fn new(session: BorrowedFd<'_>) -> io::Result<Self> {
@@ -54,54 +54,51 @@ impl Notifier {
         poll(&mut errors, Some(&Timespec::default())) == Ok(0)
     }
 
-    pub(crate) fn holding(&self, ino: Ino) -> Holding<'_> {
-        *self.holders.lock().entry(ino).or_default() += 1;
-        Holding(self, ino)
+    pub(crate) fn holding(&self, node: impl Into<NodeId>) -> Holding<'_> {
+        let node = node.into();
+        *self.holders.lock().entry(node).or_default() += 1;
+        Holding(self, node)
     }
 
-    pub(crate) fn is_held(&self, ino: Ino) -> bool {
-        self.holders.lock().contains_key(&ino)
+    pub(crate) fn is_held(&self, node: NodeId) -> bool {
+        self.holders.lock().contains_key(&node)
     }
 
     /// Has the kernel discard the attributes in the lookups that are under way. It never blocks.
-    pub(crate) fn void_replies(&self, ino: Ino) {
-        self.send(INVALIDATE_INODE, &stretch_of(ino, -1, 0));
+    pub(crate) fn void_replies(&self, node: NodeId) {
+        self.send(INVALIDATE_INODE, &stretch_of(node, -1, 0));
     }
 
-    pub(crate) async fn drop_pages(self: &Arc<Self>, ino: Ino) {
-        let _ = tokio::time::timeout(PAGES_PATIENCE, self.quiet(ino)).await;
-        self.drop_pages_at_once(ino, 0..i64::MAX as u64).await;
+    pub(crate) async fn drop_pages(self: &Arc<Self>, node: NodeId) {
+        let _ = tokio::time::timeout(PAGES_PATIENCE, self.quiet(node)).await;
+        self.drop_pages_at_once(node, 0..i64::MAX as u64).await;
     }
 
     /// Those that a mapping has changed are written first.
-    pub(crate) async fn drop_pages_at_once(self: &Arc<Self>, ino: Ino, bytes: Range<u64>) {
-        let body = stretch_of(ino, bytes.start as i64, bytes.end - bytes.start);
+    pub(crate) async fn drop_pages_at_once(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) {
+        let body = stretch_of(node, bytes.start as i64, bytes.end - bytes.start);
         self.send_apart(INVALIDATE_INODE, body).await;
     }
 
     /// Returns once whoever held `directory`'s lock has let go of it.
-    pub(crate) async fn outlast_holders(self: &Arc<Self>, directory: Ino) {
+    pub(crate) async fn outlast_holders(self: &Arc<Self>, directory: NodeId) {
         // No name is this long, but the kernel takes the lock before it looks.
-        self.drop_name(directory, &[b'x'; 256]).await;
-    }
-
-    /// May wait for as long as the directory's callers do, so it needs a deadline.
-    pub(crate) async fn drop_name(self: &Arc<Self>, directory: Ino, name: &[u8]) {
+        let name = [b'x'; 256];
         let length = (name.len() as u32).to_ne_bytes();
-        let body = [&directory.0.to_ne_bytes()[..], &length, &[0; 4], name, &[0]].concat();
+        let body = [&directory.0.to_ne_bytes()[..], &length, &[0; 4], &name, &[0]].concat();
         self.quiet(directory).await;
         self.send_apart(INVALIDATE_ENTRY, body).await;
     }
 
-    /// Has the kernel evict those of `inodes` that nothing is using, as it would if memory were short.
-    pub(crate) async fn prune(self: &Arc<Self>, inodes: &[Ino]) {
-        let mut body = [&(inodes.len() as u32).to_ne_bytes()[..], &[0; 12]].concat();
-        body.extend(inodes.iter().flat_map(|ino| ino.0.to_ne_bytes()));
+    /// Has the kernel evict those of `nodes` that nothing is using, as it would if memory were short.
+    pub(crate) async fn prune(self: &Arc<Self>, nodes: &[NodeId]) {
+        let mut body = [&(nodes.len() as u32).to_ne_bytes()[..], &[0; 12]].concat();
+        body.extend(nodes.iter().flat_map(|node| node.0.to_ne_bytes()));
         self.send_apart(PRUNE, body).await;
     }
 
-    async fn quiet(&self, ino: Ino) {
-        while self.is_held(ino) {
+    async fn quiet(&self, node: NodeId) {
+        while self.is_held(node) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
@@ -131,8 +128,8 @@ impl Notifier {
     }
 }
 
-fn stretch_of(ino: Ino, pages_from: i64, length: u64) -> Vec<u8> {
-    [ino.0.to_ne_bytes(), pages_from.to_ne_bytes(), length.to_ne_bytes()].concat()
+fn stretch_of(node: NodeId, pages_from: i64, length: u64) -> Vec<u8> {
+    [node.0.to_ne_bytes(), pages_from.to_ne_bytes(), length.to_ne_bytes()].concat()
 }
 
 impl Drop for Holding<'_> {

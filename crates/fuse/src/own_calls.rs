@@ -15,10 +15,10 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
-use tarn_format::Ino;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target};
+use crate::place::NodeId;
 use crate::threads::Thread;
 use crate::{MountEntry, device};
 
@@ -34,7 +34,7 @@ pub(crate) struct OwnCalls {
 }
 
 struct Call {
-    ino: Ino,
+    node: NodeId,
     /// Is told when the call has the file's lock, and sent the means to give it up.
     locked: Option<Sender<Unlock>>,
 }
@@ -59,9 +59,9 @@ impl OwnCalls {
     }
 
     /// Like the others, this gives nothing if there is no way to the inode.
-    pub(crate) async fn lock(&'static self, ino: Ino, writer: Thread) -> Option<FileLock> {
+    pub(crate) async fn lock(&'static self, node: NodeId, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target::File(ino), Some(writer), Some(locked), touch).await;
+        let call = self.start(Target::File(node), Some(writer), Some(locked), touch).await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
@@ -87,9 +87,9 @@ impl OwnCalls {
         call.await.await.ok()
     }
 
-    /// The inode that `thread` is making a call on, if it is ours.
-    pub(crate) fn inode_of(&self, thread: Thread) -> Option<Ino> {
-        self.running.lock().get(&thread).map(|call| call.ino)
+    /// The node that `thread` is making a call on, if it is ours.
+    pub(crate) fn node_of(&self, thread: Thread) -> Option<NodeId> {
+        self.running.lock().get(&thread).map(|call| call.node)
     }
 
     pub(crate) fn is_for_lock(&self, thread: Thread) -> bool {
@@ -114,7 +114,7 @@ impl OwnCalls {
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
         let work = move |copies: device::Copies<2>| {
-            self.running.lock().insert(Thread::current(), Call { ino: target.ino(), locked });
+            self.running.lock().insert(Thread::current(), Call { node: target.node(), locked });
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());
             let root = root.or_else(|| self.open_root()).or_else(|| copies.mount_again());
             drop(copies);
@@ -137,17 +137,18 @@ impl OwnCalls {
     }
 
     fn open_root(&self) -> Option<OwnedFd> {
-        let (opened, ino) = self.open_ours(&self.mount.directory)?;
-        (ino == Ino::ROOT).then_some(opened)
+        let (opened, node) = self.open_ours(&self.mount.directory)?;
+        (node == NodeId::ROOT).then_some(opened)
     }
 
     /// Opens `path` if that is in this mount, and asks no filesystem about it.
-    fn open_ours(&self, path: &Path) -> Option<(OwnedFd, Ino)> {
+    fn open_ours(&self, path: &Path) -> Option<(OwnedFd, NodeId)> {
         let opened = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
         let found = statx(&opened, "", flags, StatxFlags::empty()).ok()?;
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
-        (device == self.mount.device).then_some((opened, Ino(found.stx_ino)))
+        let node = (device == self.mount.device).then(|| target::node_of(&opened))??;
+        Some((opened, node))
     }
 }
 

@@ -25,6 +25,7 @@ use self::replies::{Reply, Xattr};
 use crate::adapter::{Adapter, Open, Read, Write};
 use crate::convert;
 use crate::meter::Operation;
+use crate::place::NodeId;
 
 pub(crate) struct Requests {
     /// It must be there by the time the session runs.
@@ -60,12 +61,12 @@ impl Filesystem for Requests {
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.adapter().forget(Ino(ino.0), lookups);
+        self.adapter().forget(NodeId(ino.0), lookups);
         self.dispatcher().linger();
     }
 
     fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.adapter().forget(Ino(node.ino().0), node.nlookup()));
+        nodes.iter().for_each(|node| self.adapter().forget(NodeId(node.ino().0), node.nlookup()));
         self.dispatcher().linger();
     }
 
@@ -73,7 +74,7 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
-        let work = self.adapter().stat(thread(request), Ino(ino.0), handle);
+        let work = self.adapter().stat(thread(request), NodeId(ino.0), handle);
         self.dispatcher().answer_step(Operation::Stat, reply, work);
     }
 
@@ -89,9 +90,8 @@ impl Filesystem for Requests {
         drop_privileges: bool, reply: ReplyAttr,
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
-        let changes = attribute_changes(changes, drop_privileges);
-        let caller = (thread(request), request.uid().unwrap_or_default());
-        let work = self.adapter().set_attributes(caller, Ino(ino.0), handle, changes);
+        let (node, changes) = (NodeId(ino.0), attribute_changes(changes));
+        let work = self.adapter().set_attributes(caller(request), node, handle, changes, drop_privileges);
         self.dispatcher().answer(Operation::SetAttr, reply, work);
     }
 
@@ -163,7 +163,7 @@ impl Filesystem for Requests {
         &self, request: &Request, ino: INodeNo, OpenFlags(flags): OpenFlags, drop_privileges: bool,
         reply: ReplyOpen,
     ) {
-        let open = Open { thread: thread(request), flags, drop_privileges };
+        let open = Open { caller: caller(request), flags, drop_privileges };
         self.dispatcher().answer(Operation::Open, reply, self.adapter().open(Ino(ino.0), open));
     }
 
@@ -172,7 +172,7 @@ impl Filesystem for Requests {
         OpenFlags(flags): OpenFlags, drop_privileges: bool, owner: Owner,
         _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let open = Open { thread: thread(request), flags, drop_privileges };
+        let open = Open { caller: caller(request), flags, drop_privileges };
         let node = new_node(Kind::File, mode, owner);
         let work = self.adapter().create(place(parent, name), node, open);
         self.dispatcher().answer(Operation::Create, reply, work);
@@ -194,7 +194,7 @@ impl Filesystem for Requests {
         reply: ReplyWrite,
     ) {
         let data = Bytes::copy_from_slice(data);
-        let write = Write { thread: thread(request), offset, data, flags, open_flags };
+        let write = Write { caller: caller(request), offset, data, flags, open_flags };
         let work = self.adapter().write(Handle(handle.0), write);
         self.dispatcher().answer(Operation::Write, reply, work);
     }
@@ -213,7 +213,7 @@ impl Filesystem for Requests {
     ) {
         let (source, target) = ((Handle(source.0), from), (Handle(target.0), to));
         let length = length.try_into().unwrap_or(u32::MAX);
-        let work = self.adapter().copy(thread(request), source, target, length);
+        let work = self.adapter().copy(caller(request), source, target, length);
         self.dispatcher().answer(Operation::Write, reply, work);
     }
 
@@ -247,7 +247,7 @@ impl Filesystem for Requests {
     // Open directories.
 
     fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.dispatcher().answer(Operation::Open, reply, self.adapter().open_directory(Ino(ino.0)));
+        self.dispatcher().answer(Operation::Open, reply, self.adapter().open_directory(NodeId(ino.0)));
     }
 
     fn readdir(
@@ -256,7 +256,7 @@ impl Filesystem for Requests {
     ) {
         let adapter = self.adapter();
         self.dispatcher().run(Operation::List, async move {
-            let listed = adapter.list(Ino(ino.0), Handle(handle.0), offset, |line, next| {
+            let listed = adapter.list(NodeId(ino.0), Handle(handle.0), offset, |line, next| {
                 let kind = convert::file_type(line.kind);
                 reply.add(INodeNo(line.ino.0), next, kind, OsStr::from_bytes(&line.name))
             });
@@ -266,7 +266,7 @@ impl Filesystem for Requests {
     }
 
     fn fsyncdir(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let work = self.adapter().sync_directory(Ino(ino.0), Handle(handle.0));
+        let work = self.adapter().sync_directory(NodeId(ino.0), Handle(handle.0));
         self.dispatcher().answer(Operation::Fsync, reply, work);
     }
 
@@ -279,12 +279,12 @@ impl Filesystem for Requests {
     // Extended attributes.
 
     fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        let work = self.adapter().get_xattr(Ino(ino.0), bytes(name));
+        let work = self.adapter().get_xattr(NodeId(ino.0), bytes(name));
         self.dispatcher().answer(Operation::Xattr, Xattr { reply, room }, work);
     }
 
-    fn listxattr(&self, _: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        let work = self.adapter().list_xattrs(Ino(ino.0));
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        let work = self.adapter().list_xattrs(caller(request), NodeId(ino.0));
         self.dispatcher().answer(Operation::Xattr, Xattr { reply, room }, work);
     }
 
@@ -293,12 +293,12 @@ impl Filesystem for Requests {
         _: bool, reply: ReplyEmpty,
     ) {
         let Some(mode) = xattr_mode(flags) else { return reply.error(Errno::EINVAL) };
-        let work = self.adapter().set_xattr(Ino(ino.0), bytes(name), value.to_vec(), mode);
+        let work = self.adapter().set_xattr(NodeId(ino.0), bytes(name), value.to_vec(), mode);
         self.dispatcher().answer(Operation::Xattr, reply, work);
     }
 
     fn removexattr(&self, _: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let work = self.adapter().remove_xattr(Ino(ino.0), bytes(name));
+        let work = self.adapter().remove_xattr(NodeId(ino.0), bytes(name));
         self.dispatcher().answer(Operation::Xattr, reply, work);
     }
 
@@ -309,7 +309,7 @@ impl Filesystem for Requests {
         lock_type: LockType, reply: ReplyLock,
     ) {
         let lock = lock(owner, 0, lock_type, Some((first, last)));
-        let work = self.adapter().filesystem.conflicting_lock(Ino(ino.0), lock);
+        let work = self.adapter().test_lock(Ino(ino.0), lock);
         self.dispatcher().answer(Operation::Lock, reply, work);
     }
 

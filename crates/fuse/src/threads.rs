@@ -8,13 +8,18 @@ use std::{fs, process};
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use rustix::thread::{CapabilitySets, capabilities};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::MountEntry;
 
 /// A look at a system call blocks while its process is in `exec`, which may be waiting for us.
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
+const QUICK_LOOKS: usize = 8;
 
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
@@ -28,7 +33,7 @@ pub(crate) struct Thread(pub(crate) u32);
 
 pub(crate) struct SystemCall {
     pub(crate) number: libc::c_long,
-    third_argument: usize,
+    arguments: [u64; 6],
 }
 
 impl Thread {
@@ -87,33 +92,39 @@ impl Thread {
         field(&self.read("status")?, "State:")?.chars().next()
     }
 
-    /// The system call that it waits in.
-    pub(crate) async fn system_call(self) -> Option<SystemCall> {
-        let look = move || {
-            for _ in 0..LOOK_PATIENCE.as_millis() {
-                let line = self.read("syscall")?;
-                let mut fields = line.split_whitespace();
-                match fields.next()? {
-                    // It has sent its request, and not yet gone to sleep.
-                    "running" => std::thread::sleep(Duration::from_millis(1)),
-                    number => {
-                        let third = fields.nth(2)?.trim_start_matches("0x");
-                        let third_argument = usize::from_str_radix(third, 16).ok()?;
-                        return Some(SystemCall { number: number.parse().ok()?, third_argument });
-                    }
+    /// The system call that it is in, given that it waits for our reply. Its process then cannot be in
+    /// `exec`, so the look never blocks.
+    pub(crate) async fn waiting_call(self) -> Option<SystemCall> {
+        for looks in 0.. {
+            match self.read("syscall")? {
+                // It has sent its request, and not yet gone to sleep.
+                line if line.starts_with("running") && looks < QUICK_LOOKS => {
+                    std::thread::yield_now()
                 }
+                line if line.starts_with("running") => sleep(LOOK_INTERVAL).await,
+                line => return SystemCall::parse(&line),
             }
-            None
-        };
-        timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()?
+        }
+        None
     }
 
     /// How many buffers it has passed, if it is in `write`, `writev` or their like.
     pub(crate) async fn buffers_being_written(self) -> Option<usize> {
-        let SystemCall { number, third_argument } = self.system_call().await?;
-        match number {
+        let look = move || {
+            for _ in 0..LOOK_PATIENCE.as_millis() {
+                match self.read("syscall")? {
+                    line if line.starts_with("running") => std::thread::sleep(LOOK_INTERVAL),
+                    line => return SystemCall::parse(&line),
+                }
+            }
+            None
+        };
+        let call = timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()??;
+        match call.number {
             libc::SYS_write | libc::SYS_pwrite64 => Some(1),
-            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => Some(third_argument),
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                Some(call.arguments[2] as usize)
+            }
             _ => None,
         }
     }
@@ -134,7 +145,18 @@ impl Thread {
         mount.directories_in(&table).into_iter().map(below_root).collect()
     }
 
-    fn read(self, name: &str) -> Option<String> {
+    pub(crate) fn capabilities(self) -> Option<CapabilitySets> {
+        capabilities(Some(Pid::from_raw(self.0 as i32)?)).ok()
+    }
+
+    /// Nothing if that cannot be seen.
+    pub(crate) fn shares_user_namespace(self) -> Option<bool> {
+        static OURS: LazyLock<Option<PathBuf>> =
+            LazyLock::new(|| fs::read_link("/proc/self/ns/user").ok());
+        Some(fs::read_link(self.path_of("ns/user")?).ok()? == *OURS.as_ref()?)
+    }
+
+    pub(crate) fn read(self, name: &str) -> Option<String> {
         // A thread's name may be any bytes.
         Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
     }
@@ -144,7 +166,24 @@ impl Thread {
     }
 }
 
-fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+impl SystemCall {
+    /// Whether it is a write with `RWF_APPEND`.
+    pub(crate) fn appends(&self) -> bool {
+        self.number == libc::SYS_pwritev2 && self.arguments[5] & libc::RWF_APPEND as u64 != 0
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
+        for argument in &mut arguments {
+            *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
+        }
+        Some(Self { number, arguments })
+    }
+}
+
+/// The value on the line of a thread's `status` that begins with `name`.
+pub(crate) fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
     status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
 }
 

@@ -12,7 +12,7 @@ use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
 use crate::pieces::Piece;
 use crate::staged::Staged;
-use crate::{Result, inode};
+use crate::{Result, inode, lineage};
 
 /// The parts of a commit that can be made ready without a lease.
 pub(super) struct Prepared {
@@ -27,14 +27,29 @@ pub(super) fn write_record(
     ino: Ino,
     staged: &Staged,
     prepared: &Prepared,
-    (version, now): (u64, Time),
+    (random, now): (u64, Time),
 ) -> Result<u64> {
     let mut attributes = inode::load(transaction, ino)?;
-    let pieces = || staged.overlapping(attributes.size, 0..u64::MAX);
+    let committed_size = attributes.size;
+    // These bytes are taken off the end, and put back behind all that is staged.
+    let spared = staged.truncated.and_then(|baseline| baseline.appended_since(&attributes));
+    let spared = spared.unwrap_or(committed_size..committed_size);
+    let spared_extents = extents::find(transaction, ino, spared.clone(), usize::MAX)?;
+    attributes.size = spared.start;
+
+    let pieces = || staged.overlapping(spared.start, 0..u64::MAX);
     let mut replaced: RangeSet<u64> =
         pieces().map(|(start, piece)| start..start + piece.length()).collect();
-    replaced.extend(staged.cut.map(|cut| cut..u64::MAX));
-    let cleared = extents::clear(transaction, ino, attributes.size, &replaced)?;
+    replaced.extend(staged.cut.map(|cut| cut.min(spared.start)..u64::MAX));
+    let mut cleared = extents::clear(transaction, ino, committed_size, &replaced)?;
+    let staged_end = staged.size(spared.start);
+    let size = staged_end.saturating_add(spared.end - spared.start);
+    // Only now is it known where appends end.
+    require(size <= FILE_BYTES_MAX, libc::EFBIG)?;
+    for Located { start, extent } in spared_extents.iter().map(|located| located.clip(&spared)) {
+        Located { start: start - spared.start + staged_end, extent }.store(transaction, ino);
+        cleared -= u64::from(extent.length);
+    }
 
     let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
     let (mut added, mut packed_bytes_used) = (0, 0);
@@ -71,9 +86,8 @@ pub(super) fn write_record(
     if transaction.change_bytes(ino) {
         staged.date_in(&mut attributes, now);
     }
-    (attributes.allocated, attributes.version) = (allocated, version);
+    (attributes.size, attributes.allocated) = (size, allocated);
+    attributes.version = lineage::next_version(attributes.version, random, staged.only_appends());
     inode::store(transaction, ino, &attributes);
-    // Only now is it known where appends end.
-    require(attributes.size <= FILE_BYTES_MAX, libc::EFBIG)?;
-    Ok(attributes.size)
+    Ok(size)
 }

@@ -13,6 +13,7 @@ pub(super) struct Locks {
     /// Those who have waited long, oldest first.
     queue: Vec<FileLock>,
     requested: FileLock,
+    excludes_other_mounts: bool,
 }
 
 impl Locks {
@@ -24,11 +25,13 @@ impl Locks {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
         all.retain(|lock| transaction.is_member(lock.writer));
-        let LockRequest { owner, pid, family, exclusive, first, last } = request;
+        let LockRequest { owner, pid, family, exclusive, excludes_other_mounts, first, last } =
+            request;
         let (queue, held) = all.into_iter().partition(|lock| lock.family == LockFamily::Queued);
         Ok(Self {
             held,
             queue,
+            excludes_other_mounts,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -65,7 +68,13 @@ impl Locks {
 
     pub(super) fn conflict(&self) -> Option<FileLock> {
         let ours = &self.requested;
-        self.held.iter().find(|lock| lock.family == ours.family && clash(lock, ours)).copied()
+        let mut family = self.held.iter().filter(|lock| lock.family == ours.family);
+        if self.excludes_other_mounts
+            && let Some(foreign) = family.clone().find(|lock| lock.writer != ours.writer)
+        {
+            return Some(FileLock { exclusive: true, ..*foreign });
+        }
+        family.find(|lock| clash(lock, ours)).copied()
     }
 
     /// An earlier waiter who could have its lock now, but not once the requested one is taken.
@@ -156,7 +165,12 @@ mod tests {
     #[test]
     fn a_free_lock_is_left_to_the_oldest_waiter_that_could_take_it() {
         let held = vec![lock(1, false)];
-        let mut locks = Locks { held, queue: Vec::new(), requested: lock(2, true) };
+        let mut locks = Locks {
+            held,
+            queue: Vec::new(),
+            requested: lock(2, true),
+            excludes_other_mounts: false,
+        };
         assert!(locks.enqueue() && !locks.enqueue());
         assert_eq!(owner_ahead(&mut locks, lock(3, false)), None, "it is held up itself");
         locks.enqueue();

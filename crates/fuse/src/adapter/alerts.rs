@@ -22,7 +22,7 @@ impl Adapter {
         };
         let being_read = files.into_iter().filter(|ino| self.nodes.is_open_to_read(*ino));
         // If the steward cannot be reached, there is another alert when it can.
-        join_all(being_read.map(|ino| self.catch_up(ino, None))).await;
+        join_all(being_read.map(|ino| self.catch_up(ino.into(), None))).await;
         drop(alert);
     }
 }

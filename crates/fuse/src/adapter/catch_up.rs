@@ -10,13 +10,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Stat};
 use tokio::time::{sleep, timeout};
 
 use super::Adapter;
 use crate::nodes::Decree;
 use crate::own_calls::Target;
+use crate::place::NodeId;
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -25,24 +25,28 @@ const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
 
 impl Adapter {
     /// An inode's attributes. From now on the kernel goes by no older ones, and shows no older page.
-    pub(super) async fn catch_up(&'static self, ino: Ino, caller: Option<Thread>) -> Result<Stat> {
+    pub(super) async fn catch_up(
+        &'static self,
+        node: NodeId,
+        caller: Option<Thread>,
+    ) -> Result<Stat> {
         // Otherwise one of these could be older than our answer, and yet be numbered after it.
-        for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
+        for decree in self.nodes.copy(node, |copy| copy.decrees()) {
             while !decree.is_sent() {
                 sleep(LOOK_INTERVAL).await;
             }
         }
-        let holding = self.notifier.holding(ino);
-        let stat = self.filesystem.stat(ino).await?;
+        let holding = self.notifier.holding(node);
+        let stat = self.filesystem.stat(self.nodes.ino(node)).await?;
         drop(holding);
-        let change = self.nodes.tell(&stat);
+        let change = self.nodes.tell(node, &stat);
         self.drop_old_pages(&stat).await;
-        if self.nodes.copy(ino, |copy| !copy.has(change)) {
+        if self.nodes.copy(node, |copy| !copy.has(change)) {
             // This is rare, and would make every request's future several times as large.
             Box::pin(async {
                 tokio::select! {
-                    outcome = self.bring(ino, change, caller) => outcome,
-                    () = self.deadlock(ino) => Err(Errno(libc::ESTALE)),
+                    outcome = self.bring(node, change, caller) => outcome,
+                    () = self.deadlock(node) => Err(Errno(libc::ESTALE)),
                 }
             })
             .await?;
@@ -60,33 +64,34 @@ impl Adapter {
 
     pub(super) async fn drop_old_pages(&self, stat: &Stat) {
         if self.nodes.has_old_pages(stat) {
-            self.notifier.drop_pages(stat.ino).await;
+            self.notifier.drop_pages(stat.ino.into()).await;
             self.nodes.note_pages_dropped(stat);
         }
     }
 
     /// Returns once the kernel's copy has `change` for good.
-    async fn bring(&'static self, ino: Ino, change: u64, caller: Option<Thread>) -> Result<()> {
-        let turn = self.nodes.copy(ino, |copy| copy.turn());
+    async fn bring(&'static self, node: NodeId, change: u64, caller: Option<Thread>) -> Result<()> {
+        let turn = self.nodes.copy(node, |copy| copy.turn());
         let _turn = turn.lock().await;
-        let mut imposing =
-            pin!(async { self.own_calls.impose_attributes(self.target(ino), caller).await }.fuse());
+        let mut imposing = pin!(
+            async { self.own_calls.impose_attributes(self.target(node), caller).await }.fuse()
+        );
         loop {
-            for decree in self.nodes.copy(ino, |copy| copy.decrees()) {
+            for decree in self.nodes.copy(node, |copy| copy.decrees()) {
                 if decree.is_sent() && decree.thread.has_run() {
-                    self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
+                    self.nodes.copy(node, |copy| copy.note_decree_taken(&decree));
                 }
             }
-            if self.nodes.copy(ino, |copy| copy.has(change)) {
+            if self.nodes.copy(node, |copy| copy.has(change)) {
                 return Ok(());
             }
-            let latest = self.nodes.copy(ino, |copy| copy.changes());
-            if let Some(decree) = self.nodes.copy(ino, |copy| copy.decree_before(latest)) {
+            let latest = self.nodes.copy(node, |copy| copy.changes());
+            if let Some(decree) = self.nodes.copy(node, |copy| copy.decree_before(latest)) {
                 // It goes on if we give up, since that may be what frees the lock.
-                let _ = tokio::spawn(self.outlast(decree, ino, caller)).await;
+                let _ = tokio::spawn(self.outlast(decree, node, caller)).await;
                 continue;
             }
-            let target = self.target(ino);
+            let target = self.target(node);
             match self.own_calls.refresh_attributes(target.clone(), caller).await {
                 Some(true) => {}
                 // While the file is being written, the kernel discards everything but a decree.
@@ -94,29 +99,32 @@ impl Adapter {
                     let _ = timeout(LOOK_INTERVAL, &mut imposing).await;
                     continue;
                 }
-                None if target != self.target(ino) => continue,
+                None if target != self.target(node) => continue,
                 None => {
-                    self.filesystem.stat(ino).await?;
-                    tracing::warn!("a call fails, since there is no way to refresh inode {ino}");
+                    self.filesystem.stat(self.nodes.ino(node)).await?;
+                    tracing::warn!(
+                        "a call fails, since there is no way to refresh inode {}",
+                        self.nodes.ino(node)
+                    );
                     return Err(Errno(libc::ESTALE));
                 }
             }
-            self.nodes.copy(ino, |copy| copy.note_taken(latest));
+            self.nodes.copy(node, |copy| copy.note_taken(latest));
         }
     }
 
-    fn target(&self, ino: Ino) -> Target {
-        match self.nodes.is_directory(ino) {
-            true => Target::Directory(ino, self.moves.places_of(ino)),
-            false => Target::File(ino),
+    fn target(&self, node: NodeId) -> Target {
+        match self.nodes.is_directory(node) {
+            true => Target::Directory(node, self.nodes.places_of(node)),
+            false => Target::File(node),
         }
     }
 
     /// Notes when `decree`'s caller has been seen to run, or its lock has changed hands.
-    async fn outlast(&'static self, decree: Decree, ino: Ino, caller: Option<Thread>) {
-        let note_taken = || self.nodes.copy(ino, |copy| copy.note_decree_taken(&decree));
+    async fn outlast(&'static self, decree: Decree, node: NodeId, caller: Option<Thread>) {
+        let note_taken = || self.nodes.copy(node, |copy| copy.note_decree_taken(&decree));
         let has_run = async {
-            while self.nodes.copy(ino, |copy| copy.awaits(&decree)) {
+            while self.nodes.copy(node, |copy| copy.awaits(&decree)) {
                 match decree.is_sent() && decree.thread.has_run() {
                     true => note_taken(),
                     false => sleep(LOOK_INTERVAL).await,
@@ -124,9 +132,9 @@ impl Adapter {
             }
         };
         let has_let_go = async {
-            if decree.lock == ino {
+            if decree.lock == node {
                 // If it gets through, its request is noted like anybody's who has that lock.
-                self.own_calls.impose_attributes(self.target(ino), caller).await;
+                self.own_calls.impose_attributes(self.target(node), caller).await;
                 sleep(LOOK_INTERVAL).await;
             } else {
                 self.notifier.outlast_holders(decree.lock).await;
@@ -138,12 +146,12 @@ impl Adapter {
 
     /// Returns if nothing explains a long wait. Our calls can need a lock that the very caller who
     /// waits for them holds, and ESTALE makes that caller let go and start again.
-    async fn deadlock(&self, ino: Ino) {
+    async fn deadlock(&self, node: NodeId) {
         let (mut looks, mut first_seen) = (0, HashMap::new());
         while looks < LOOKS_BEFORE_DEADLOCK {
             sleep(LOOK_INTERVAL).await;
-            let decrees = self.nodes.copy(ino, |copy| copy.decrees());
-            let mut locks = decrees.iter().map(|decree| decree.lock).chain([ino, Ino::ROOT]);
+            let decrees = self.nodes.copy(node, |copy| copy.decrees());
+            let mut locks = decrees.iter().map(|decree| decree.lock).chain([node, NodeId::ROOT]);
             let mut is_starved = |thread: Thread| {
                 let used = thread.time_if_runnable();
                 used.is_some_and(|used| used == *first_seen.entry(thread).or_insert(used))
@@ -152,6 +160,9 @@ impl Adapter {
                 || decrees.iter().any(|decree| is_starved(decree.thread));
             looks += usize::from(!is_explained);
         }
-        tracing::warn!("a call starts again, since it holds up the refreshing of inode {ino}");
+        tracing::warn!(
+            "a call starts again, since it holds up the refreshing of inode {}",
+            self.nodes.ino(node)
+        );
     }
 }

@@ -20,6 +20,7 @@ impl Adapter {
     ) -> Result<()> {
         let file = self.file(handle)?;
         let proof = Proof::Thread(thread);
+        *file.plain_end.lock() = None;
         let committed = match file.access.writes {
             true => self.committing(&file, proof, self.filesystem.commit(handle)).await,
             false => Ok(()),
@@ -32,7 +33,8 @@ impl Adapter {
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.file(handle)?;
         drop(file.write_calls.while_locked().await);
-        self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino));
+        *file.plain_end.lock() = None;
+        self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino.into()));
         self.filesystem.sync(handle).await
     }
 
@@ -57,7 +59,7 @@ impl Adapter {
             files.values().cloned().collect()
         };
         let stop = async |file: &Arc<OpenFile>| {
-            file.write_calls.stop(|writer| self.own_calls.lock(file.ino, writer)).await
+            file.write_calls.stop(|writer| self.own_calls.lock(file.ino.into(), writer)).await
         };
         join_all(files.iter().map(stop)).await;
     }
@@ -69,7 +71,7 @@ impl Adapter {
         proof: Proof,
         commit: impl Future<Output = T>,
     ) -> T {
-        let lock = |writer| self.own_calls.lock(file.ino, writer);
+        let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
         let _turn = file.write_calls.between_calls(proof, lock).await;
         commit.await
     }

@@ -4,7 +4,7 @@ use fuser::WriteFlags;
 use tarn_fs::{Errno, Handle, Result};
 
 use super::{Adapter, Read, Write};
-use crate::threads::Thread;
+use crate::caller::Caller;
 
 const PIECE_BYTES: u32 = 1 << 20;
 
@@ -12,7 +12,7 @@ impl Adapter {
     /// Returns how much was copied. Each end is a handle and an offset.
     pub(crate) async fn copy(
         &'static self,
-        thread: Thread,
+        caller: Caller,
         (source, from): (Handle, u64),
         (target, to): (Handle, u64),
         length: u32,
@@ -32,7 +32,7 @@ impl Adapter {
                     return Ok(0);
                 }
                 let flags = WriteFlags::empty();
-                self.write(target, Write { thread, offset: to + done, data, flags, open_flags: 0 })
+                self.write(target, Write { caller, offset: to + done, data, flags, open_flags: 0 })
                     .await
             };
             match piece.await {

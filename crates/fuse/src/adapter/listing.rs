@@ -8,6 +8,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Handle, Listed, OpenMode, Result};
 
 use super::Adapter;
+use crate::place::NodeId;
 
 const NAMES_PER_FETCH: usize = 512;
 /// Once all listings together hold this much, each forgets the lines that the kernel has passed, and
@@ -29,7 +30,8 @@ pub(super) struct Listing {
 }
 
 impl Adapter {
-    pub(crate) async fn open_directory(&self, ino: Ino) -> Result<Handle> {
+    pub(crate) async fn open_directory(&self, node: NodeId) -> Result<Handle> {
+        let ino = self.nodes.ino(node);
         let (handle, stat) = self.filesystem.open(ino, OpenMode::default()).await?;
         let listing = Listing {
             parent: stat.attributes.parent,
@@ -45,12 +47,12 @@ impl Adapter {
     /// Offers `add` the lines from `offset`, each with the offset after it, until it is full.
     pub(crate) async fn list(
         &self,
-        ino: Ino,
+        node: NodeId,
         handle: Handle,
         offset: u64,
         mut add: impl FnMut(&Listed, u64) -> bool,
     ) -> Result<()> {
-        let _holding = self.notifier.holding(ino);
+        let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
         let listing = self.listings.lock().get(&handle).cloned().ok_or(Errno(libc::EBADF))?;
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);
@@ -83,8 +85,8 @@ impl Adapter {
         Ok(())
     }
 
-    pub(crate) async fn sync_directory(&self, ino: Ino, handle: Handle) -> Result<()> {
-        let _holding = self.notifier.holding(ino);
+    pub(crate) async fn sync_directory(&self, node: NodeId, handle: Handle) -> Result<()> {
+        let _holding = self.notifier.holding(node);
         self.filesystem.sync(handle).await
     }
 

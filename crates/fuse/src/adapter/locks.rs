@@ -1,7 +1,7 @@
 //! `flock` and `fcntl` locks.
 
 use futures::future::abortable;
-use tarn_format::LockFamily;
+use tarn_format::{FileLock, Ino, LockFamily};
 use tarn_fs::{Errno, Handle, LockRequest, Result};
 
 use super::{Adapter, OpenFile};
@@ -30,6 +30,7 @@ impl Adapter {
         if let Locking::Unlock = locking {
             return self.unlock(&file, request, proof).await;
         }
+        let request = self.confine_to_one_mount(file.ino, request);
         let locker = self.lock_owners.take_over(file.ino, request.owner, handle).await;
         file.lock_owners
             .lock()
@@ -45,7 +46,16 @@ impl Adapter {
             },
         }
         // The new holder must see what the last one wrote, even through a mapping.
-        self.catch_up(file.ino, Some(thread)).await.map(drop)
+        self.catch_up(file.ino.into(), Some(thread)).await.map(drop)
+    }
+
+    /// A lock that stands in the way of `request`.
+    pub(crate) async fn test_lock(
+        &self,
+        ino: Ino,
+        request: LockRequest,
+    ) -> Result<Option<FileLock>> {
+        self.filesystem.conflicting_lock(ino, self.confine_to_one_mount(ino, request)).await
     }
 
     pub(crate) fn interrupt(&self, id: u64) {
@@ -123,7 +133,15 @@ impl Adapter {
             return Ok(());
         }
         let last = i64::MAX as u64;
-        let request = LockRequest { owner, pid: 0, family, exclusive: false, first: 0, last };
+        let request = LockRequest {
+            owner,
+            pid: 0,
+            family,
+            exclusive: false,
+            excludes_other_mounts: false,
+            first: 0,
+            last,
+        };
         self.unlock(file, request, proof).await
     }
 
@@ -133,6 +151,8 @@ impl Adapter {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
-        self.committing(file, proof, self.filesystem.unlock(file.ino, request)).await
+        let handed_over = self.hand_over_database(file.ino, request, proof).await;
+        handed_over
+            .and(self.committing(file, proof, self.filesystem.unlock(file.ino, request)).await)
     }
 }

@@ -1,11 +1,11 @@
 //! Making, moving and removing names.
 
 use tarn_format::Ino;
-use tarn_fs::{NewNode, RenameMode, Result, Stat};
+use tarn_fs::{NewNode, RenameMode, Result};
 
-use super::{Adapter, Decreed};
+use super::{Adapter, Decreed, Entry};
 use crate::notifier::Holding;
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 use crate::threads::Thread;
 
 impl Adapter {
@@ -14,14 +14,14 @@ impl Adapter {
         thread: Thread,
         place: Place,
         node: NewNode,
-    ) -> Result<Decreed<Stat>> {
+    ) -> Result<Decreed<Entry>> {
         let _changing = self.changing(place.directory);
-        let made = self.filesystem.make(place.directory, &place.name, &node).await?;
-        let decree = self.begin_naming(thread, place.directory, &made);
+        let made =
+            self.filesystem.make(self.nodes.ino(place.directory), &place.name, &node).await?;
+        let (node, decree) = self.begin_naming(thread, &place, &made);
         let stat = self.filesystem.stat(made.ino).await.unwrap_or(made);
-        self.nodes.tell_by(&decree, &stat);
-        self.moves.name(&place, &stat).await;
-        Ok(Decreed(stat, decree))
+        self.nodes.tell_by(node, &decree, &stat);
+        Ok(Decreed(Entry { node, stat }, decree))
     }
 
     pub(crate) async fn link(
@@ -29,25 +29,26 @@ impl Adapter {
         thread: Thread,
         ino: Ino,
         place: Place,
-    ) -> Result<Decreed<Stat>> {
+    ) -> Result<Decreed<Entry>> {
         let _changing = self.changing(place.directory);
-        let decree = self.nodes.copy(ino, |copy| copy.begin_decree(thread, ino));
-        let stat = self.filesystem.link(ino, place.directory, &place.name).await?;
-        self.nodes.introduce(&stat, self.nodes.mark());
-        self.nodes.tell_by(&decree, &stat);
-        Ok(Decreed(stat, decree))
+        let node = NodeId::from(ino);
+        let decree = self.nodes.copy(node, |copy| copy.begin_decree(thread, node));
+        let stat = self.filesystem.link(ino, self.nodes.ino(place.directory), &place.name).await?;
+        self.nodes.introduce(&place, &stat, self.nodes.mark());
+        self.nodes.tell_by(node, &decree, &stat);
+        Ok(Decreed(Entry { node, stat }, decree))
     }
 
     pub(crate) async fn unlink(&self, place: Place) -> Result<()> {
         let _changing = self.changing(place.directory);
-        self.filesystem.unlink(place.directory, &place.name).await?;
+        self.filesystem.unlink(self.nodes.ino(place.directory), &place.name).await?;
         self.sightings.note_removed(&place);
         Ok(())
     }
 
     pub(crate) async fn remove_directory(&self, place: Place) -> Result<()> {
         let _changing = self.changing(place.directory);
-        self.filesystem.remove_directory(place.directory, &place.name).await
+        self.filesystem.remove_directory(self.nodes.ino(place.directory), &place.name).await
     }
 
     pub(crate) async fn rename(
@@ -59,16 +60,17 @@ impl Adapter {
     ) -> Result<()> {
         let locked = self.sightings.note_rename(thread, [&from, &to]);
         let _changing = [&from, &to].map(|place| self.changing(place.directory));
-        let [source, target] = [&from, &to].map(|place| (place.directory, &*place.name));
+        let [source, target] =
+            [&from, &to].map(|place| (self.nodes.ino(place.directory), &*place.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         self.filesystem.rename(source, target, mode, |ino| locked.contains(&Some(ino))).await?;
         [&from, &to].into_iter().for_each(|place| self.sightings.note_removed(place));
-        self.moves.renamed(from, to, mode);
+        self.nodes.note_renamed(from, to, mode);
         Ok(())
     }
 
     /// Notes a request whose caller has `directory`'s lock to itself.
-    pub(super) fn changing(&self, directory: Ino) -> Holding<'_> {
+    pub(super) fn changing(&self, directory: NodeId) -> Holding<'_> {
         self.sightings.note_change_in(directory);
         self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
         self.notifier.holding(directory)

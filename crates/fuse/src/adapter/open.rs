@@ -13,6 +13,7 @@ use tarn_fs::{Errno, Handle, NewNode, OpenMode, Result, Stat};
 use super::lock_owners::LastLocker;
 use super::{Adapter, Decreed};
 use crate::bypass::Bypass;
+use crate::caller::Caller;
 use crate::nodes::Access;
 use crate::own_calls::FileLock;
 use crate::place::Place;
@@ -25,7 +26,7 @@ const EXECUTES: i32 = 0x20;
 /// What an OPEN or a CREATE asks for.
 #[derive(Clone, Copy)]
 pub(crate) struct Open {
-    pub(crate) thread: Thread,
+    pub(crate) caller: Caller,
     /// The `O_` flags.
     pub(crate) flags: i32,
     /// A truncation must clear the set-id bits.
@@ -38,6 +39,8 @@ pub(super) struct OpenFile {
     pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
+    /// Where its last write ended, if that is known to have been a plain one.
+    pub(super) plain_end: Mutex<Option<u64>>,
     pub(super) has_written: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,
     pub(super) bypass: Arc<Bypass>,
@@ -52,11 +55,12 @@ pub(crate) struct Opened {
 
 impl Adapter {
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
-        let opened = self.open_file(ino, open, |writer| self.own_calls.lock(ino, writer)).await?;
+        let opened =
+            self.open_file(ino, open, |writer| self.own_calls.lock(ino.into(), writer)).await?;
         // The file may have changed since the lookup, and no alert was heeded before it was open.
         if open.reads()
             && !open.truncates()
-            && let Err(error) = self.catch_up(ino, Some(open.thread)).await
+            && let Err(error) = self.catch_up(ino.into(), Some(open.caller.thread)).await
         {
             self.release(opened.handle).await;
             return Err(error);
@@ -72,11 +76,11 @@ impl Adapter {
     ) -> Result<Decreed<Opened>> {
         let _changing = self.changing(place.directory);
         let (found, open) = self.make_or_find(&place, &node, open).await?;
-        let decree = self.begin_naming(open.thread, place.directory, &found);
+        let (node, decree) = self.begin_naming(open.caller.thread, &place, &found);
         // A call of our own could need the directory's lock, which this caller holds.
         let opened = self.open_file(found.ino, open, |_| ready(None)).await;
-        let opened = opened.inspect_err(|_| self.forget(found.ino, 1))?;
-        self.nodes.tell_by(&decree, &opened.stat);
+        let opened = opened.inspect_err(|_| self.forget(node, 1))?;
+        self.nodes.tell_by(node, &decree, &opened.stat);
         Ok(Decreed(opened, decree))
     }
 
@@ -91,8 +95,9 @@ impl Adapter {
         node: &NewNode,
         open: Open,
     ) -> Result<(Stat, Open)> {
+        let directory = self.nodes.ino(*directory);
         loop {
-            match self.filesystem.make(*directory, name, node).await {
+            match self.filesystem.make(directory, name, node).await {
                 Ok(made) => {
                     return Ok((made, Open { flags: open.flags & !libc::O_TRUNC, ..open }));
                 }
@@ -101,7 +106,7 @@ impl Adapter {
             }
             // Another mount took the name after the kernel looked. The kernel checks no permission
             // on what it thinks it created, so in doubt ESTALE makes it start again.
-            match self.filesystem.lookup(*directory, name).await {
+            match self.filesystem.lookup(directory, name).await {
                 Ok(found) if open.is_surely_allowed(&found.attributes, node.uid) => {
                     return Ok((found, open));
                 }
@@ -124,7 +129,7 @@ impl Adapter {
             return self.filesystem.open(ino, mode).await;
         }
         if open.drop_privileges {
-            self.drop_privileges(ino).await?;
+            self.drop_privileges(open.caller, ino).await?;
         }
         let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
         let opened = self.filesystem.open(ino, mode).await?;
@@ -144,12 +149,13 @@ impl Adapter {
         let (write_calls, bypass) = self.nodes.open(ino, access);
         let opened = self.open_handle(ino, open, &write_calls, lock).await;
         let (handle, stat) = opened.inspect_err(|_| self.nodes.release(ino, access))?;
-        let (lock_owners, has_written) = Default::default();
+        let (lock_owners, plain_end, has_written) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
+            plain_end,
             has_written,
             write_calls,
             bypass,

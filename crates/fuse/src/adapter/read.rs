@@ -56,7 +56,7 @@ impl Adapter {
                 return Err(Errno(libc::EINTR));
             }
             // The call that lowers the size then waits for these pages, so it is the next that ends.
-            let refresh = self.own_calls.refresh_attributes(Target::File(ino), None);
+            let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
         }
@@ -73,7 +73,7 @@ impl Adapter {
 
     async fn read_anchored(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
         let file = self.file(handle)?;
-        let lock = |writer| self.own_calls.lock(file.ino, writer);
+        let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
         let proof = read.caller.map_or(Proof::InTheWay, Proof::Thread);
         let _turn = file.write_calls.between_calls(proof, lock).await;
         let anchored = self.filesystem.anchor_appends(handle).await;

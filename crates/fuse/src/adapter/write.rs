@@ -8,12 +8,13 @@ use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position, Result};
 
 use super::{Adapter, OpenFile};
+use crate::caller::Caller;
 use crate::threads::Thread;
 use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, Turn, surely_one_piece};
 
 /// A WRITE request.
 pub(crate) struct Write {
-    pub(crate) thread: Thread,
+    pub(crate) caller: Caller,
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
     pub(crate) flags: WriteFlags,
@@ -24,7 +25,8 @@ pub(crate) struct Write {
 impl Adapter {
     /// Returns how much was written.
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
-        let Write { thread, offset, mut data, flags, open_flags } = write;
+        let Write { caller, offset, mut data, flags, open_flags } = write;
+        let thread = caller.thread;
         let file = self.file(handle)?;
         let ino = file.ino;
         let _holding = self.notifier.holding(ino);
@@ -49,6 +51,8 @@ impl Adapter {
             self.nodes
                 .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
+        let appends = open_flags & libc::O_APPEND != 0
+            || self.asks_to_append(&file, thread, offset, data.len()).await;
         // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
         let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;
         if needs_sync {
@@ -58,13 +62,12 @@ impl Adapter {
         let piece = Piece { thread, handle, start: offset, end, is_direct: file.access.is_direct };
         let turn = file.write_calls.admit(piece, make_room).await?;
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            self.drop_privileges(ino).await?;
+            self.drop_privileges(caller, ino).await?;
         }
         if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
             self.drop_capabilities(ino).await?;
         }
         // The kernel's idea of the end is only as new as its last look.
-        let appends = open_flags & libc::O_APPEND != 0;
         if file.access.is_direct && !appends {
             self.write_around_pages(&file, handle, (offset, data), turn).await?;
         } else {
@@ -105,6 +108,29 @@ impl Adapter {
         Ok(())
     }
 
+    /// Whether a write is part of a call with `RWF_APPEND`. The kernel sends that as a plain write at
+    /// the end of the file, so only the caller can tell. Looking at it costs as much as the write, and is
+    /// spared once the handle has an uncommitted plain write there, which has already claimed that end.
+    async fn asks_to_append(
+        &self,
+        file: &OpenFile,
+        thread: Thread,
+        offset: u64,
+        length: usize,
+    ) -> bool {
+        let continues = *file.plain_end.lock() == Some(offset);
+        if !continues {
+            if !self.nodes.copy(file.ino, |copy| copy.may_end_at(offset)) {
+                return false;
+            }
+            if thread.waiting_call().await.is_some_and(|call| call.appends()) {
+                return true;
+            }
+        }
+        *file.plain_end.lock() = Some(offset + length as u64);
+        false
+    }
+
     async fn write_around_pages(
         &self,
         file: &OpenFile,
@@ -118,7 +144,7 @@ impl Adapter {
         // Whoever holds one of those pages may be waiting for either.
         drop((bypassing, turn));
         if self.nodes.may_be_mapped(file.ino) {
-            self.notifier.drop_pages_at_once(file.ino, bytes).await;
+            self.notifier.drop_pages_at_once(file.ino.into(), bytes).await;
         }
         file.bypass.end().await;
         outcome
@@ -128,7 +154,7 @@ impl Adapter {
     fn note_written_to(&self, thread: Thread, ino: Ino, end: u64) {
         self.nodes.copy(ino, |copy| {
             copy.note_request(thread);
-            copy.note_lock_taken(ino);
+            copy.note_lock_taken(ino.into());
             copy.resize(|size| size.max(end));
         });
     }

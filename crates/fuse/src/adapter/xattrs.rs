@@ -1,36 +1,43 @@
 //! Extended attributes.
 
 use bytes::Bytes;
+use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, XattrMode};
 
 use super::Adapter;
+use crate::caller::Caller;
+use crate::place::NodeId;
 
 impl Adapter {
-    pub(crate) async fn get_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<Bytes> {
-        self.filesystem.get_xattr(ino, supported(&name)?).await
+    pub(crate) async fn get_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<Bytes> {
+        self.filesystem.get_xattr(self.nodes.ino(node), supported(&name)?).await
     }
 
-    /// The names, each ending in a zero.
-    pub(crate) async fn list_xattrs(&self, ino: Ino) -> Result<Bytes> {
-        let names = self.filesystem.list_xattrs(ino).await?;
+    /// The names, each ending in a zero. Only an administrator is shown the trusted ones.
+    pub(crate) async fn list_xattrs(&self, caller: Caller, node: NodeId) -> Result<Bytes> {
+        let mut names = self.filesystem.list_xattrs(self.nodes.ino(node)).await?;
+        let is_trusted = |name: &Vec<u8>| name.starts_with(b"trusted.");
+        if names.iter().any(is_trusted) && !caller.has_everywhere(CapabilitySet::SYS_ADMIN) {
+            names.retain(|name| !is_trusted(name));
+        }
         Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
     }
 
     pub(crate) async fn set_xattr(
         &self,
-        ino: Ino,
+        node: NodeId,
         name: Vec<u8>,
         value: Vec<u8>,
         mode: XattrMode,
     ) -> Result<()> {
-        let _holding = self.notifier.holding(ino);
-        self.filesystem.set_xattr(ino, supported(&name)?, &value, mode).await
+        let _holding = self.notifier.holding(node);
+        self.filesystem.set_xattr(self.nodes.ino(node), supported(&name)?, &value, mode).await
     }
 
-    pub(crate) async fn remove_xattr(&self, ino: Ino, name: Vec<u8>) -> Result<()> {
-        let _holding = self.notifier.holding(ino);
-        self.filesystem.remove_xattr(ino, supported(&name)?).await
+    pub(crate) async fn remove_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<()> {
+        let _holding = self.notifier.holding(node);
+        self.filesystem.remove_xattr(self.nodes.ino(node), supported(&name)?).await
     }
 
     /// A program that is written to loses its capabilities. The kernel sees to that itself, except

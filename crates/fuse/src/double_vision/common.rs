@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::notifier::Notifier;
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_PATIENCE: Duration = Duration::from_millis(1);
@@ -34,7 +34,7 @@ struct Table {
     by_inode: BTreeSet<(Ino, Place)>,
     noted: u64,
     /// The directories whose lock a sweep is waiting for.
-    sweeping: HashSet<Ino>,
+    sweeping: HashSet<NodeId>,
     /// Those that a refused call is waiting to be rid of.
     retiring: HashSet<Sighting>,
 }
@@ -57,7 +57,7 @@ impl Common {
 
     pub(super) fn places_of(&self, ino: Ino) -> Vec<Place> {
         let table = self.table.lock();
-        let from = table.by_inode.range((ino, Place::first_in(Ino(0)))..);
+        let from = table.by_inode.range((ino, Place::first_in(NodeId(0)))..);
         from.take_while(|(found, _)| *found == ino).map(|(_, place)| place.clone()).collect()
     }
 
@@ -82,7 +82,7 @@ impl Common {
     }
 
     /// Notes a request whose caller has `directory`'s lock to itself.
-    pub(super) fn note_lock_taken(&self, directory: Ino) {
+    pub(super) fn note_lock_taken(&self, directory: NodeId) {
         if self.is_retiring_in(directory) {
             let table = self.table.lock();
             let retiring = table.retiring.iter().filter(|(place, _)| place.directory == directory);
@@ -108,12 +108,12 @@ impl Common {
         }
     }
 
-    fn is_retiring_in(&self, directory: Ino) -> bool {
+    fn is_retiring_in(&self, directory: NodeId) -> bool {
         self.table.lock().retiring.iter().any(|(place, _)| place.directory == directory)
     }
 
     /// Holds back a call that might take `directory`'s lock, while a sighting there is retired.
-    pub(super) async fn give_way_in(&self, directory: Ino) {
+    pub(super) async fn give_way_in(&self, directory: NodeId) {
         if self.is_retiring_in(directory) {
             let deadline = Instant::now() + PATIENCE;
             while let forgotten = self.has_forgotten.notified()
@@ -146,7 +146,7 @@ impl Common {
         }
     }
 
-    fn sightings_in(&self, directory: Ino) -> Vec<(Sighting, u64)> {
+    fn sightings_in(&self, directory: NodeId) -> Vec<(Sighting, u64)> {
         let table = self.table.lock();
         let from = table.by_place.range((Place::first_in(directory), Ino(0))..);
         from.take_while(|((place, _), _)| place.directory == directory)

@@ -11,8 +11,9 @@
 
 use std::sync::{Arc, Weak};
 
-use tarn_format::{Attributes, Ino};
+use tarn_format::Attributes;
 
+use crate::place::NodeId;
 use crate::threads::Thread;
 
 const SET_ID_BITS: u16 = 0o6000;
@@ -44,7 +45,7 @@ pub(crate) struct KernelCopy {
 pub(crate) struct Decree {
     pub(crate) thread: Thread,
     /// The inode whose lock that thread holds until it has taken it.
-    pub(crate) lock: Ino,
+    pub(crate) lock: NodeId,
     /// The change that it shows, once it has been computed.
     change: Option<u64>,
     /// Another was on its way too, and either may be taken last.
@@ -88,6 +89,11 @@ impl KernelCopy {
         self.changes += u64::from(self.told.is_some_and(|told| told.size > end));
     }
 
+    /// Whether the kernel could be taking `offset` for the end of the file.
+    pub(crate) fn may_end_at(&self, offset: u64) -> bool {
+        !self.has(self.changes) || self.told.is_none_or(|told| told.size == offset)
+    }
+
     pub(crate) fn is_owned_by(&self, user: u32) -> bool {
         self.told.is_some_and(|told| told.uid == user)
     }
@@ -96,7 +102,7 @@ impl KernelCopy {
         self.told.is_some_and(|told| told.mode & SET_ID_BITS != 0)
     }
 
-    pub(crate) fn begin_decree(&mut self, thread: Thread, lock: Ino) -> Unsent {
+    pub(crate) fn begin_decree(&mut self, thread: Thread, lock: NodeId) -> Unsent {
         self.note_request(thread);
         self.note_lock_taken(lock);
         let (unsent, has_rival) = (Unsent::default(), !self.decrees.is_empty());
@@ -112,7 +118,7 @@ impl KernelCopy {
     }
 
     /// So has whoever held a lock before.
-    pub(crate) fn note_lock_taken(&mut self, lock: Ino) {
+    pub(crate) fn note_lock_taken(&mut self, lock: NodeId) {
         self.conclude(|decree| decree.lock == lock);
     }
 
@@ -172,13 +178,13 @@ impl From<&Attributes> for Facts {
 mod tests {
     use super::*;
 
-    const FILE: Ino = Ino(2);
+    const FILE: NodeId = NodeId(2);
 
     fn facts(mode: u16) -> Facts {
         Facts { mode, uid: 0, gid: 0, size: 0 }
     }
 
-    fn decree(copy: &mut KernelCopy, thread: u32, lock: Ino, mode: u16) -> u64 {
+    fn decree(copy: &mut KernelCopy, thread: u32, lock: NodeId, mode: u16) -> u64 {
         let unsent = copy.begin_decree(Thread(thread), lock);
         let change = copy.tell(facts(mode));
         copy.note_told_by(&unsent);
@@ -188,7 +194,7 @@ mod tests {
     #[test]
     fn a_change_by_decree_is_there_once_its_caller_asks_again() {
         let mut copy = KernelCopy::default();
-        decree(&mut copy, 7, Ino::ROOT, 0o644);
+        decree(&mut copy, 7, NodeId::ROOT, 0o644);
         let change = decree(&mut copy, 7, FILE, 0o600);
         copy.note_request(Thread(8));
         assert!(!copy.has(change));
@@ -210,7 +216,7 @@ mod tests {
     #[test]
     fn of_two_decrees_under_different_locks_either_may_come_last() {
         let mut copy = KernelCopy::default();
-        decree(&mut copy, 7, Ino::ROOT, 0o644);
+        decree(&mut copy, 7, NodeId::ROOT, 0o644);
         let change = decree(&mut copy, 8, FILE, 0o600);
         [7, 8].into_iter().for_each(|thread| copy.note_request(Thread(thread)));
         assert!(!copy.has(change));

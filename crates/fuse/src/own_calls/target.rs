@@ -6,10 +6,9 @@
 use std::iter::successors;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, openat, openat2, statx};
-use tarn_format::Ino;
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat, openat2};
 
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 
 pub(crate) const NAME_BYTES: usize = 256;
 /// The type of the kernel's file handles for FUSE, which hold a node id and a generation.
@@ -19,54 +18,66 @@ const PLACE_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CL
 /// What a call is made on.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Target {
-    File(Ino),
+    File(NodeId),
     /// With its place, its parent's and so on, as far as they are known.
-    Directory(Ino, Vec<Place>),
+    Directory(NodeId, Vec<Place>),
 }
 
 impl Target {
-    pub(super) fn ino(&self) -> Ino {
-        let (Self::File(ino) | Self::Directory(ino, _)) = self;
-        *ino
+    pub(super) fn node(&self) -> NodeId {
+        let (Self::File(node) | Self::Directory(node, _)) = self;
+        *node
     }
 
     /// `start` must be in our mount.
     pub(super) fn open_from(&self, start: OwnedFd) -> Option<OwnedFd> {
         match self {
-            _ if ino_of(&start) == Some(self.ino()) => Some(start),
-            Self::File(Ino(number)) => {
+            _ if node_of(&start) == Some(self.node()) => Some(start),
+            Self::File(NodeId(number)) => {
                 openat(start, format!("{number:0NAME_BYTES$}"), PLACE_ONLY, Mode::empty()).ok()
             }
-            Self::Directory(ino, places) => {
-                open_by_number(start.as_fd(), *ino).or_else(|| walk(start, *ino, places))
+            Self::Directory(node, places) => {
+                open_by_number(start.as_fd(), *node).or_else(|| walk(start, *node, places))
             }
         }
     }
 }
 
 /// Goes up until the way down is known.
-fn walk(start: OwnedFd, goal: Ino, places: &[Place]) -> Option<OwnedFd> {
-    let parent = |at: &OwnedFd| step(at, b"..").filter(|parent| ino_of(parent) != ino_of(at));
+fn walk(start: OwnedFd, goal: NodeId, places: &[Place]) -> Option<OwnedFd> {
+    let parent = |at: &OwnedFd| step(at, b"..").filter(|parent| node_of(parent) != node_of(at));
     let (fork, depth) = successors(Some(start), parent).find_map(|at| {
-        let ino = ino_of(&at)?;
+        let node = node_of(&at)?;
         let mut lineage = [goal].into_iter().chain(places.iter().map(|place| place.directory));
-        Some((at, lineage.position(|ancestor| ancestor == ino)?))
+        Some((at, lineage.position(|ancestor| ancestor == node)?))
     })?;
     let end = places[..depth].iter().rev().try_fold(fork, |at, place| step(&at, &place.name))?;
-    (ino_of(&end) == Some(goal)).then_some(end)
+    (node_of(&end) == Some(goal)).then_some(end)
 }
 
 fn step(directory: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
     openat2(directory, name, PLACE_ONLY, Mode::empty(), ResolveFlags::NO_XDEV).ok()
 }
 
-fn ino_of(opened: &OwnedFd) -> Option<Ino> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    Some(Ino(statx(opened, "", flags, StatxFlags::empty()).ok()?.stx_ino))
+/// It asks us nothing. An inode number would not do, since a directory can have several nodes.
+pub(super) fn node_of(opened: &OwnedFd) -> Option<NodeId> {
+    let (mut handle, mut mount) = ([12_u32, 0, 0, 0, 0], 0);
+    // SAFETY: `handle` is a `struct file_handle` with room for 12 bytes, and the path is a C string.
+    let outcome = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            opened.as_raw_fd(),
+            c"".as_ptr(),
+            &raw mut handle,
+            &raw mut mount,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    (outcome == 0).then(|| NodeId(u64::from(handle[2]) << 32 | u64::from(handle[3])))
 }
 
 /// It needs `CAP_DAC_READ_SEARCH`.
-fn open_by_number(start: BorrowedFd<'_>, Ino(number): Ino) -> Option<OwnedFd> {
+fn open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> Option<OwnedFd> {
     let start = openat(start, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
     let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
     let flags = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC).bits();

@@ -6,16 +6,22 @@ use std::os::unix::ffi::OsStrExt;
 use fuser::{
     INodeNo, LockOwner, LockType, Mode, Owner, RenameFlags, Request, SetAttr, TimeOrNow, XattrFlags,
 };
-use tarn_format::{Ino, Kind, LockFamily};
+use tarn_format::{Kind, LockFamily};
 use tarn_fs::{AttributeChanges, LockRequest, NewNode, RenameMode, SetTime, XattrMode};
 
 use crate::adapter::Locking;
+use crate::caller::Caller;
 use crate::convert;
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 use crate::threads::Thread;
 
 pub(super) fn thread(request: &Request) -> Thread {
     Thread(request.pid())
+}
+
+pub(super) fn caller(request: &Request) -> Caller {
+    let [user, group] = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
+    Caller { thread: thread(request), user, group }
 }
 
 pub(super) fn bytes(name: &OsStr) -> Vec<u8> {
@@ -23,7 +29,7 @@ pub(super) fn bytes(name: &OsStr) -> Vec<u8> {
 }
 
 pub(super) fn place(directory: INodeNo, name: &OsStr) -> Place {
-    Place { directory: Ino(directory.0), name: bytes(name) }
+    Place { directory: NodeId(directory.0), name: bytes(name) }
 }
 
 /// The kernel has already applied the umask.
@@ -31,13 +37,7 @@ pub(super) fn new_node(kind: Kind, mode: Mode, Owner { uid, gid, .. }: Owner) ->
     NewNode { kind, mode: mode.bits(), uid, gid, device: 0, target: Vec::new() }
 }
 
-pub(super) fn attribute_changes(changes: SetAttr, drop_privileges: bool) -> AttributeChanges {
-    // Before `fallocate` or `copy_file_range`, the kernel asks for that by changing nothing.
-    let is_empty = changes.mode.is_none()
-        && [changes.uid, changes.gid] == [None; 2]
-        && changes.size.is_none()
-        && changes.atime.is_none()
-        && changes.mtime.is_none();
+pub(super) fn attribute_changes(changes: SetAttr) -> AttributeChanges {
     AttributeChanges {
         mode: changes.mode.map(|mode| mode.bits()),
         uid: changes.uid,
@@ -45,7 +45,7 @@ pub(super) fn attribute_changes(changes: SetAttr, drop_privileges: bool) -> Attr
         size: changes.size,
         accessed: changes.atime.map(set_time),
         modified: changes.mtime.map(set_time),
-        drop_privileges: drop_privileges || is_empty,
+        cleared_mode: 0,
     }
 }
 
@@ -77,7 +77,15 @@ pub(super) fn lock(
     let family = if bytes.is_some() { LockFamily::Range } else { LockFamily::Whole };
     let (first, last) = bytes.unwrap_or((0, i64::MAX as u64));
     let exclusive = lock_type == LockType::Write;
-    LockRequest { owner: owner.0, pid, family, exclusive, first, last }
+    LockRequest {
+        owner: owner.0,
+        pid,
+        family,
+        exclusive,
+        excludes_other_mounts: false,
+        first,
+        last,
+    }
 }
 
 pub(super) fn locking(request: &Request, lock_type: LockType, wait: bool) -> Locking {

@@ -5,7 +5,6 @@ use std::task::{Context, Poll, Waker};
 
 use fuser::ReplyEmpty;
 use futures::FutureExt;
-use tarn_fs::Stat;
 
 use super::couriers::Couriers;
 use super::lingering::{Lingering, has_request};
@@ -53,11 +52,11 @@ impl Dispatcher {
 
     /// The same, for the requests that make up the walk of a path. They come in floods, and are
     /// answered in less time than it takes to send the answer.
-    pub(super) fn answer_step(
+    pub(super) fn answer_step<T: Send + 'static>(
         &'static self,
         operation: Operation,
-        reply: impl Reply<Stat>,
-        work: impl Future<Output = tarn_fs::Result<Stat>> + Send + 'static,
+        reply: impl Reply<T>,
+        work: impl Future<Output = tarn_fs::Result<T>> + Send + 'static,
     ) {
         self.run(operation, work.map(|outcome| self.send_soon(move || reply.send(outcome))));
     }

@@ -7,7 +7,7 @@ use fuser::*;
 use tarn_format::{FileLock, Totals};
 use tarn_fs::{Handle, Stat};
 
-use crate::adapter::{Decreed, Opened};
+use crate::adapter::{Decreed, Entry, Opened};
 use crate::convert::file_attr;
 
 /// How long the kernel may keep a name or attributes. It would count any longer life from when the
@@ -61,7 +61,11 @@ replies! {
     |reply: ReplyCopyFileRange, length: u32| reply.copied(length.into());
     |reply: ReplyLseek, offset: u64| reply.offset(offset);
     |reply: ReplyAttr, stat: Stat| reply.attr(&LIFE, &file_attr(&stat));
-    |reply: ReplyEntry, stat: Stat| reply.entry(&LIFE, &file_attr(&stat), Generation(0));
+    |reply: ReplyEntry, entry: Entry| {
+        // `stat` shows the number that is in the reply to its GETATTR.
+        let attr = FileAttr { ino: INodeNo(entry.node.0), ..file_attr(&entry.stat) };
+        reply.entry(&LIFE, &attr, Generation(0));
+    };
     |reply: ReplyOpen, directory: Handle| reply.opened(FileHandle(directory.0), FopenFlags::empty());
     |reply: ReplyOpen, file: Opened| reply.opened(FileHandle(file.handle.0), file.flags);
     |reply: ReplyCreate, file: Opened| {

@@ -49,26 +49,22 @@ fn a_chown_of_a_set_id_file() {
 }
 
 #[test]
-#[ignore = "fails: CAP_CHOWN without CAP_FOWNER can clear another user's set-id bits"]
 fn a_chown_of_a_set_id_file_with_some_capabilities() {
     let callers = [callers::weakened_roots(), callers::empowered()].concat();
     compare_on_one_mount(&callers, cases::owning_set_id_files);
 }
 
 #[test]
-#[ignore = "fails: anybody can clear set-id bits in this way"]
 fn a_chown_that_names_no_owner() {
     compare_on_one_mount(&callers::all(), cases::changing_no_owner);
 }
 
 #[test]
-#[ignore = "fails: the bit stays when somebody outside the group changes the file"]
 fn a_set_group_id_file_that_its_group_cannot_execute() {
     compare_on_one_mount(&callers::all(), cases::changing_inert_set_group_id_files);
 }
 
 #[test]
-#[ignore = "fails: everybody is shown their names"]
 fn listing_trusted_attributes() {
     compare_on_one_mount(&callers::all(), cases::listing_trusted_attributes);
 }
@@ -89,7 +85,6 @@ fn a_daemon_in_a_container() {
 }
 
 #[test]
-#[ignore = "fails: exchanging two directories stalls for seconds, and gives ESTALE"]
 fn renames_under_a_daemon_in_a_container() {
     let testbed = testbed();
     let mount = testbed.mount_with(in_container);

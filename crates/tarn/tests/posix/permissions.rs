@@ -4,7 +4,8 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 
-use rustix::fs::{Mode, OFlags, Uid, XattrFlags, getxattr, openat, setxattr};
+use rustix::fs::{AtFlags, Mode, OFlags, Uid, XattrFlags, chownat, getxattr, openat, setxattr};
+use rustix::io::Errno;
 use rustix::thread::set_thread_uid;
 use tarn_testbed::Mount;
 
@@ -83,7 +84,7 @@ fn an_open_descriptor_does_not_keep_its_user_the_owner() {
         set_thread_uid(Uid::from_raw(1001)).unwrap();
         rustix::fs::fchmod(file, Mode::RWXO)
     };
-    assert_eq!(thread::spawn(change_mode).join().unwrap(), Err(rustix::io::Errno::PERM));
+    assert_eq!(thread::spawn(change_mode).join().unwrap(), Err(Errno::PERM));
 }
 
 #[test]
@@ -133,5 +134,21 @@ fn writing_to_a_program_clears_its_capabilities() {
         setxattr(here.join("file"), NAME, &capabilities, XattrFlags::empty()).unwrap();
         there.run(&format!("echo more {redirection} file"));
         assert!(getxattr(here.join("file"), NAME, &mut [0; 64]).is_err(), "after {redirection}");
+    }
+}
+
+#[test]
+fn a_chown_that_changes_nothing_clears_set_id_bits_only_for_the_owner() {
+    let testbed = testbed();
+    let mount = testbed.mount();
+    let root = File::open(mount.path()).unwrap();
+    for (user, outcome, mode) in [(1002, Err(Errno::PERM), "6777"), (1001, Ok(()), "777")] {
+        mount.run("install -o 1001 -m 6777 /dev/null file");
+        let chown = || {
+            set_thread_uid(Uid::from_raw(user)).unwrap();
+            chownat(&root, "file", None, None, AtFlags::empty())
+        };
+        assert_eq!(thread::scope(|scope| scope.spawn(chown).join().unwrap()), outcome);
+        assert_eq!(mount.run("stat -c %a file"), mode);
     }
 }

@@ -313,3 +313,41 @@ fn a_process_follows_its_directory_when_another_mount_moves_it() {
     ));
     assert_eq!(there.run("cat new/project/file"), "text");
 }
+
+/// The kernel keeps a directory locked for as long as it is being synced.
+#[test]
+fn a_directory_that_leaves_a_parent_which_is_being_synced_is_found_in_its_new_one() {
+    let testbed = testbed();
+    let [there, here] = testbed.mounts();
+    here.run("mkdir -p old/moving/inner new; sync .");
+    let old = fs::File::open(here.join("old")).unwrap();
+    fs::rename(there.join("old/moving"), there.join("new/moving")).unwrap();
+    testbed.set_store(r#"{"latency_ms": "600-600"}"#);
+    fs::create_dir(here.join("unsaved")).unwrap();
+    thread::scope(|scope| {
+        let syncing = scope.spawn(|| old.sync_all().unwrap());
+        thread::sleep(Duration::from_millis(50));
+        while fs::metadata(here.join("new/moving/inner")).unwrap().is_dir()
+            && !syncing.is_finished()
+        {}
+    });
+}
+
+#[test]
+fn contended_exchanges_of_directories_and_reads_beneath_them_never_fail() {
+    let testbed = testbed();
+    let mounts = testbed.mounts::<6>();
+    mounts[0].run(
+        "for side in left right; do mkdir -p $side/tree/inner; echo $side > $side/tree/inner/name; done",
+    );
+    let threads: Vec<_> = mounts.iter().flat_map(|mount| [mount; 2]).collect();
+    side_by_side(&threads, |_, mount| {
+        for _ in 0..100 {
+            rename(mount.join("left/tree"), mount.join("right/tree"), RenameFlags::EXCHANGE)
+                .unwrap();
+            let name = fs::read_to_string(mount.join("left/tree/inner/name")).unwrap();
+            assert!(["left\n", "right\n"].contains(&&*name));
+        }
+    });
+    assert_eq!(mounts[0].run("cat left/tree/inner/name right/tree/inner/name"), "left\nright");
+}

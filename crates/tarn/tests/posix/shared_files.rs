@@ -1,7 +1,7 @@
 //! One file, open on several mounts.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use rustix::fs::{
     AtFlags, FallocateFlags, MemfdFlags, OFlags, StatxFlags, fallocate, fcntl_setfl, memfd_create,
     sendfile, statx,
 };
+use rustix::io::{ReadWriteFlags, pwritev2};
 use tarn_testbed::{Mount, side_by_side};
 
 use crate::{content, names, open, testbed};
@@ -336,4 +337,59 @@ fn closing_never_waits_for_ever_on_a_writer_that_is_syncing_or_dying() {
             os.close(file)'"#,
     );
     testbed.start_cold([mount]);
+}
+
+/// It starts no process, whose `exec` would commit the files that the test has open.
+fn append_to(mount: &Mount, name: &str, text: &str) {
+    File::options()
+        .append(true)
+        .open(mount.join(name))
+        .unwrap()
+        .write_all(text.as_bytes())
+        .unwrap();
+}
+
+/// As when a log is emptied by a program that keeps it open.
+#[test]
+fn a_truncation_spares_what_another_mount_appends_after_it() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for (size, written, expected) in
+        [(0, "", "first second"), (0, "new ", "new first second"), (2, "", "olfirst second")]
+    {
+        here.run("printf 'old bytes' > log");
+        let mut log = open(here.join("log"));
+        log.set_len(size).unwrap();
+        log.write_all(written.as_bytes()).unwrap();
+        append_to(&there, "log", "first");
+        append_to(&there, "log", " second");
+        drop(log);
+        assert_eq!(there.run("cat log"), expected);
+    }
+    // A file that two mounts rewrite is still never a mixture.
+    let mut log = File::create(here.join("log")).unwrap();
+    log.write_all(b"short").unwrap();
+    fs::write(there.join("log"), "much longer than it has ever been").unwrap();
+    drop(log);
+    assert_eq!(testbed.start_cold([here, there]).run("cat log"), "short");
+}
+
+/// The kernel sends such a call as a write at the end of the file as it last knew it.
+#[test]
+fn a_write_with_rwf_append_overwrites_no_other_append() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let log = open(here.join("log"));
+    let append = |text: &str| {
+        pwritev2(&log, &[IoSlice::new(text.as_bytes())], 0, ReadWriteFlags::APPEND).unwrap();
+    };
+    append("1");
+    append_to(&there, "log", "a");
+    append("2");
+    log.sync_all().unwrap();
+    append_to(&there, "log", "b");
+    log.write_all_at(b"A", 0).unwrap();
+    append("3");
+    drop(log);
+    assert_eq!(there.run("cat log"), "A12b3");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter;
 
-use tarn_testbed::{Job, Mount};
+use tarn_testbed::{Job, Mount, side_by_side};
 
 use crate::testbed;
 
@@ -109,4 +109,29 @@ fn a_write_ahead_log_works_on_one_mount_at_a_time() {
     }
     let check = "PRAGMA integrity_check; SELECT count(*) FROM ledger; SELECT * FROM total";
     assert_eq!(testbed.start_cold(mounts).run(&format!("{SQLITE} '{check}'")), "ok\n240\n240");
+}
+
+/// Each connection makes several commits, none of them synced, and prints those that were confirmed.
+#[test]
+fn a_write_ahead_log_that_several_mounts_use_at_once_keeps_every_confirmed_commit() {
+    let testbed = testbed();
+    let mounts = testbed.mounts::<3>();
+    mounts[0].run(&format!("{SQLITE} 'PRAGMA journal_mode = WAL; {SCHEMA}'"));
+    let confirmed = side_by_side(&mounts, |index, mount| {
+        mount.run(&format!(
+            r#"for connection in $(seq 10); do
+                for n in $(seq 10); do
+                    echo "INSERT INTO ledger VALUES ('{index}-$connection-$n', randomblob(2000));"
+                    echo ".print {index}-$connection-$n"
+                done | {SQLITE} -cmd 'PRAGMA synchronous = OFF' || true
+                sleep 0.05
+            done"#
+        ))
+    });
+    let confirmed: BTreeSet<_> = confirmed.iter().flat_map(|names| names.lines()).collect();
+    assert!(confirmed.len() > 100, "the mounts did not take turns");
+    let cold = testbed.start_cold(mounts);
+    assert_eq!(cold.run(&format!("{SQLITE} 'PRAGMA integrity_check'")), "ok");
+    let stored = cold.run(&format!("{SQLITE} 'SELECT name FROM ledger'"));
+    assert_eq!(stored.lines().collect::<BTreeSet<_>>(), confirmed);
 }

@@ -1,0 +1,63 @@
+//! Who makes a request, and with what rights.
+//!
+//! A request names only a thread, a user and a group. Supplementary groups and capabilities come from
+//! `/proc`, which costs more than the request itself, so they are looked up only when they decide. The
+//! thread waits for our reply meanwhile, and so cannot change them.
+//!
+//! A thread in another process-id namespace cannot be seen. It is taken to be in no other group, and to
+//! have every capability if it is root and none otherwise.
+
+use rustix::thread::CapabilitySet;
+use tarn_format::Attributes;
+
+use crate::threads::{Thread, field};
+
+/// The identity that comes with a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) thread: Thread,
+    pub(crate) user: u32,
+    pub(crate) group: u32,
+}
+
+impl Caller {
+    pub(crate) fn is_in_group(self, group: u32) -> bool {
+        let is_listed = || {
+            let (status, group) = (self.thread.read("status")?, group.to_string());
+            Some(field(&status, "Groups:")?.split(' ').any(|listed| listed == group))
+        };
+        self.group == group || is_listed() == Some(true)
+    }
+
+    /// Whether it may do what only the owner of `inode` may.
+    pub(crate) fn owns(self, inode: &Attributes) -> bool {
+        self.user == inode.uid || self.has(CapabilitySet::FOWNER, &[("uid_map", inode.uid)])
+    }
+
+    /// Whether it has `capability` in a user namespace that includes the owner and group of `inode`.
+    pub(crate) fn has_over(self, capability: CapabilitySet, inode: &Attributes) -> bool {
+        self.has(capability, &[("uid_map", inode.uid), ("gid_map", inode.gid)])
+    }
+
+    /// Whether it has `capability` in the daemon's own user namespace.
+    pub(crate) fn has_everywhere(self, capability: CapabilitySet) -> bool {
+        self.has(capability, &[]) && self.thread.shares_user_namespace() != Some(false)
+    }
+
+    fn has(self, capability: CapabilitySet, ids: &[(&str, u32)]) -> bool {
+        let Some(held) = self.thread.capabilities() else { return self.user == 0 };
+        held.effective.contains(capability)
+            && (self.thread.shares_user_namespace() == Some(true)
+                || ids.iter().all(|(map, id)| self.is_mapped(map, *id)))
+    }
+
+    /// Each line of a map has the first id inside the namespace, the first outside, and a count.
+    fn is_mapped(self, map: &str, id: u32) -> bool {
+        let covers = |line: &str| {
+            let mut numbers = line.split_whitespace().skip(1).map(|it| it.parse::<u64>().ok());
+            let (first, count) = (numbers.next()??, numbers.next()??);
+            Some((first..first + count).contains(&id.into()))
+        };
+        self.thread.read(map).is_some_and(|map| map.lines().any(|line| covers(line) == Some(true)))
+    }
+}
