@@ -104,7 +104,7 @@ fn require_outside(transaction: &mut Transaction<'_>, directory: Ino, subtree: I
     while ancestor != Ino::ROOT {
         require(ancestor != subtree, libc::EINVAL)?;
         // This also ends a loop, which a view that lacks leases can hold. That attempt is thrown away.
-        require(depth < ANCESTORS_MAX, libc::ELOOP)?;
+        require(depth < ANCESTORS_MAX, libc::EMLINK)?;
         depth += 1;
         ancestor = inode::load_directory(transaction, ancestor)?.parent;
     }

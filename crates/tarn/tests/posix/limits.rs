@@ -66,7 +66,7 @@ fn a_directory_cannot_be_moved_below_more_than_1024_others() {
     let deepest_allowed = (0..1024).fold(root.try_clone().unwrap(), descend);
     renameat(&root, "first", &deepest_allowed, "first").unwrap();
     let too_deep = (0..1).fold(deepest_allowed, descend);
-    assert_eq!(renameat(&root, "second", &too_deep, "second"), Err(Errno::LOOP));
+    assert_eq!(renameat(&root, "second", &too_deep, "second"), Err(Errno::MLINK));
 
     // Nothing else depends on depth, and a deep directory can always be moved up.
     renameat(&root, "file", &too_deep, "file").unwrap();
