@@ -50,7 +50,8 @@ impl Filesystem {
         self.edit(handle, Edit::Grow(size)).await
     }
 
-    pub(crate) async fn truncate(&self, handle: Handle, size: u64) -> Result<()> {
+    /// Stages a change of size.
+    pub async fn truncate(&self, handle: Handle, size: u64) -> Result<()> {
         require_fits(size, 0)?;
         self.edit(handle, Edit::Truncate(size)).await
     }

@@ -130,7 +130,7 @@ impl Client {
     pub(crate) async fn edit(
         &self,
         ino: Ino,
-        edits: Vec<Edit>,
+        mut edits: Vec<Edit>,
         dawdling: impl Future<Output = ()>,
         finish: Finish,
     ) -> Result<()> {
@@ -140,9 +140,17 @@ impl Client {
         let file = opened.inspect_err(|_| _ = self.claimed.lock().remove(&ino))?;
         // After a failure the file stays open and claimed, so that nothing commits half the edits.
         for edit in edits.clone() {
-            self.submit(Call::Stage(ino), async move |client| client.stage(file, edit).await)
+            let truncates = matches!(edit, Edit::Truncate(_));
+            let (staged, position) = tokio::sync::oneshot::channel();
+            let stage = async move |client: Self| {
+                client.stage(file, edit).await.inspect(|_| _ = staged.send(chronicle::position().0))
+            };
+            self.submit(Call::Stage(ino), stage)
                 .await
                 .inspect_err(|error| self.give_up(file, *error))?;
+            if truncates {
+                edits.push(Edit::TruncatedAt(position.await.map_err(|_| DEAD)?));
+            }
         }
         dawdling.await;
         if matches!(finish, Finish::Sync) {
@@ -207,16 +215,14 @@ impl Client {
         chronicle::record(self.process.id, Fact::Returned(returned));
     }
 
-    async fn stage(&self, File { ino, handle, .. }: File, edit: Edit) -> Result<Answer> {
+    async fn stage(&self, File { handle, .. }: File, edit: Edit) -> Result<Answer> {
         let filesystem = &self.filesystem;
         match edit {
             Edit::Write(at, data) => filesystem.write(handle, Position::At(at), data.0).await?,
             Edit::Append(data) => filesystem.write(handle, Position::End, data.0).await?,
             Edit::Punch(at, length) => filesystem.punch_hole(handle, at, length).await?,
-            Edit::Truncate(size) => {
-                let changes = AttributeChanges { size: Some(size), ..Default::default() };
-                filesystem.set_attributes(ino, Some(handle), changes).await?;
-            }
+            Edit::Truncate(size) => filesystem.truncate(handle, size).await?,
+            Edit::TruncatedAt(_) => {}
         }
         Ok(Answer::Done)
     }

@@ -63,6 +63,9 @@ pub(crate) enum Edit {
     Append(Data),
     Truncate(u64),
     Punch(u64, u64),
+    /// Says at which position in the history the commit's truncation was called. What other mounts
+    /// have appended since then must follow the commit's own bytes, unless the file was rewritten too.
+    TruncatedAt(usize),
 }
 
 /// What a call returned.

@@ -22,11 +22,46 @@ struct Inode {
     kind: Kind,
     mode: u16,
     content: Data,
+    /// The position in the history of the last commit that did more than append.
+    rewritten_at: Option<usize>,
+    /// The position of each commit since then, and the length that it found.
+    appended_at: Vec<(usize, usize)>,
+}
+
+impl Inode {
+    fn new(kind: Kind) -> Self {
+        Self {
+            kind,
+            mode: MODE,
+            content: Data::default(),
+            rewritten_at: None,
+            appended_at: Vec::new(),
+        }
+    }
+
+    fn commit(&mut self, edits: &[Edit], position: usize) {
+        let truncated_at = edits.iter().rev().find_map(|edit| match edit {
+            Edit::TruncatedAt(position) => Some(*position),
+            _ => None,
+        });
+        let spared_from = truncated_at
+            .filter(|truncated_at| self.rewritten_at < Some(*truncated_at))
+            .and_then(|truncated_at| self.appended_at.iter().find(|(at, _)| *at >= truncated_at));
+        let length = self.content.0.len();
+        let spared = self.content.0.split_off(spared_from.map_or(length, |(_, length)| *length));
+        let Data(own) = edited(std::mem::take(&mut self.content), edits);
+        self.content = Data(if spared.is_empty() { own } else { [own, spared].concat().into() });
+        if edits.iter().all(|edit| matches!(edit, Edit::Append(_))) {
+            self.appended_at.push((position, length));
+        } else {
+            (self.rewritten_at, self.appended_at) = (Some(position), Vec::new());
+        }
+    }
 }
 
 impl Reference {
     pub(crate) fn new() -> Self {
-        let root = Inode { kind: Kind::Directory, mode: MODE, content: Data::default() };
+        let root = Inode::new(Kind::Directory);
         Self { inodes: [(Ino::ROOT, root)].into(), names: BTreeMap::new() }
     }
 
@@ -74,15 +109,14 @@ impl Reference {
         Ok(Answer::Done)
     }
 
-    /// Carries out a call, if it can succeed.
-    pub(crate) fn apply(&mut self, call: &Call, new: Ino) {
+    /// Carries out the call at `position` in the history, if it can succeed.
+    pub(crate) fn apply(&mut self, call: &Call, new: Ino, position: usize) {
         if self.answer(call, new).is_err() {
             return;
         }
         match call {
             Call::Make(name, kind) => {
-                self.inodes
-                    .insert(new, Inode { kind: *kind, mode: MODE, content: Data::default() });
+                self.inodes.insert(new, Inode::new(*kind));
                 self.names.insert(name.clone(), new);
             }
             Call::Link(ino, name) => _ = self.names.insert(name.clone(), *ino),
@@ -98,15 +132,14 @@ impl Reference {
             }
             Call::SetMode(ino, mode) => self.inodes.get_mut(ino).expect("checked").mode = *mode,
             Call::Commit(ino, edits) => {
-                let content = &mut self.inodes.get_mut(ino).expect("checked").content;
-                *content = edited(std::mem::take(content), edits);
+                self.inodes.get_mut(ino).expect("checked").commit(edits, position);
             }
             _ => {}
         }
     }
 
     fn stat(&self, ino: Ino) -> Result<Answer> {
-        let Inode { kind, mode, content } = self.inode(ino)?;
+        let Inode { kind, mode, content, .. } = self.inode(ino)?;
         let subdirectories = self.names_in(ino).filter(|(_, child)| self.is_directory(**child));
         let (links, size) = match (kind, self.links(ino)) {
             (Kind::Directory, 0) => (0, None),
@@ -179,6 +212,7 @@ fn edit(bytes: &mut Vec<u8>, edit: &Edit) {
         }
         Edit::Append(Data(data)) => bytes.extend_from_slice(data),
         Edit::Truncate(size) => bytes.resize(*size as usize, 0),
+        Edit::TruncatedAt(_) => {}
         Edit::Punch(offset, length) => {
             let end = bytes.len().min((offset + length) as usize);
             bytes[end.min(*offset as usize)..end].fill(0);

@@ -22,7 +22,7 @@ struct Replay<'a> {
     illusions: BTreeMap<ProcessId, Reference>,
     /// What each visitor found in the store, and the last position at which a call may begin.
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
-    lost: BTreeMap<BatchId, Vec<&'a Returned>>,
+    lost: BTreeMap<BatchId, Vec<(usize, &'a Returned)>>,
     visitors: BTreeSet<ProcessId>,
     ids: BTreeMap<ProcessId, WriterId>,
     /// Nothing is undurable or unannounced any more.
@@ -71,7 +71,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             }
             replay.glimpses.insert(event.process, replay.tree_of(glimpse));
         }
-        replay.advance(event);
+        replay.advance(position, event);
     }
     Ok(())
 }
@@ -94,8 +94,10 @@ impl<'a> Replay<'a> {
             })
         };
         let mut tree = Reference::new();
-        for (_, _, change) in self.chronicle.calls().filter(|(_, _, change)| is_shown(change)) {
-            tree.apply(&change.call, new_inode(change));
+        for (position, _, change) in
+            self.chronicle.calls().filter(|(_, _, change)| is_shown(change))
+        {
+            tree.apply(&change.call, new_inode(change), position);
         }
         let acknowledgements = self.chronicle.acknowledgements();
         let missed = acknowledgements.iter().find(|(_, _, change)| !is_shown(change));
@@ -125,22 +127,22 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn advance(&mut self, Event { process, fact, .. }: &'a Event) {
+    fn advance(&mut self, position: usize, Event { process, fact, .. }: &'a Event) {
         match fact {
             Fact::Returned(returned @ Returned { batch: Some(batch), .. }) => {
                 if self.chronicle.survives(*batch) {
                     for tree in self.illusions.values_mut().chain([&mut self.truth]) {
-                        tree.apply(&returned.call, new_inode(returned));
+                        tree.apply(&returned.call, new_inode(returned), position);
                     }
                 } else {
-                    self.lost.entry(*batch).or_default().push(returned);
-                    self.illusion(*process).apply(&returned.call, new_inode(returned));
+                    self.lost.entry(*batch).or_default().push((position, returned));
+                    self.illusion(*process).apply(&returned.call, new_inode(returned), position);
                 }
             }
             // A visitor shows nothing that is not durable.
             Fact::Carried(batch) if !self.visitors.contains(process) => {
-                for returned in self.lost.get(batch).cloned().unwrap_or_default() {
-                    self.illusion(*process).apply(&returned.call, new_inode(returned));
+                for (position, returned) in self.lost.get(batch).cloned().unwrap_or_default() {
+                    self.illusion(*process).apply(&returned.call, new_inode(returned), position);
                 }
             }
             Fact::Joined(id) => {
