@@ -1,20 +1,24 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [large] [model] [simulation] [random] [seaweedfs] [policy] [boot] [conformance]
+#     scripts/test-long.sh [large] [hostile] [model] [simulation] [random] [seaweedfs] [policy] [boot] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(large model simulation random seaweedfs policy boot conformance)
+((${#parts[@]})) || parts=(large hostile model simulation random seaweedfs policy boot conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
 for part in "${parts[@]}"; do
     case $part in
     large) # A file of 30 GB, and a thousand crashes.
-        isolate 90m "${tests[@]}" --run-ignored only --success-output final -E 'package(=tarn)'
+        isolate 90m "${tests[@]}" --run-ignored only --success-output final \
+            -E 'package(=tarn) and not binary(=hostile)'
+        ;;
+    hostile) # Two at a time, since each can take gigabytes of memory and disk.
+        isolate 120m "${tests[@]}" --run-ignored only --success-output final --test hostile --test-threads 4
         ;;
     model)
         cargo run --locked -p tarn-model -- --large

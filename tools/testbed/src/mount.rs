@@ -94,6 +94,18 @@ impl<'a> Mount<'a> {
         states.any(|status| status.contains("\nState:\tT"))
     }
 
+    /// The most memory that the daemon has had resident, or `None` if it has died.
+    pub fn peak_memory_bytes(&self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        Some(peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10)
+    }
+
+    /// Kills the daemon if it is alive, which fails every call that is waiting for it.
+    pub fn kill(&self) {
+        let _ = pidfd_send_signal(&self.daemon, Signal::KILL);
+    }
+
     /// Returns once the daemon is gone.
     pub fn wait_for_exit(&self) {
         poll(&mut [PollFd::new(&self.daemon, PollFlags::IN)], None).unwrap();
@@ -124,7 +136,7 @@ impl<'a> Mount<'a> {
 
 impl Drop for Mount<'_> {
     fn drop(&mut self) {
-        let _ = pidfd_send_signal(&self.daemon, Signal::KILL);
+        self.kill();
         // It clears away a dead mount, and fails harmlessly if there is none.
         let _ = self.testbed.tarn().arg("umount").arg(&self.path).output();
         if thread::panicking() {
