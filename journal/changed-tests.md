@@ -99,3 +99,4 @@ These were read, and tried with their rules removed only where that is said.
 | `a_half_swept_orphan_never_reads_as_zeros` pauses its reader for longer than the lease | **Not yet checked.** A shorter pause no longer gets the file swept, which a new test on real mounts requires. |
 | The two long tests in `posix/scale.rs` shorten a file of over a million fragments in steps of at most 250,000 | **Awaits a second look.** One commit could cut off two million, which held the mount's lock for seconds. [The limit](limits.md) is now 262,144, so the tests ask for less at once. `EFBIG` must now come from the truncation itself, where it could come from the later `fsync`. |
 | The simulator's reference keeps what other mounts append between a truncation and its commit | **Not yet checked.** It used to demand that those bytes be lost, which was [the bug](overwritten-by-another-mount.md). It still predicts every byte. |
+| `a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append` accepts the two appends in either order | **Awaits a second look.** It had not failed, but an append is now committed after a second, so a stall of the test would rightly put it first. A pinned append overwrites the other, which fails in both orders. |

@@ -29,6 +29,11 @@ impl Filesystem {
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
     }
 
+    /// Whether [`Self::commit`] would have anything to do.
+    pub fn has_staged(&self, handle: Handle) -> bool {
+        self.open.handle(handle).is_ok_and(|open| open.has_staged())
+    }
+
     /// Commits the file's staged writes if that gives appends their place. The caller sees to it that
     /// no `write()` call is half-way through.
     pub async fn anchor_appends(&self, handle: Handle) -> Result<()> {
@@ -64,7 +69,7 @@ impl Filesystem {
     /// Commits as [`Self::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
         // Stores through a mapping can arrive after the last close.
-        if self.open.handle(handle).is_ok_and(|open| open.has_staged()) {
+        if self.has_staged(handle) {
             match self.commit(handle).await {
                 Ok(()) => self.mount.hurry(Duration::ZERO),
                 Err(_) => tracing::error!("a file was closed with writes that could not be saved"),

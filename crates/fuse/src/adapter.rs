@@ -8,6 +8,7 @@ mod copy;
 mod listing;
 mod lock_owners;
 mod locks;
+mod logs;
 mod lookup;
 mod names;
 mod open;
@@ -29,6 +30,7 @@ pub(crate) use self::attributes::Decreed;
 use self::listing::Listing;
 use self::lock_owners::LockOwners;
 pub(crate) use self::locks::Locking;
+use self::logs::Logs;
 pub(crate) use self::lookup::Entry;
 use self::open::OpenFile;
 pub(crate) use self::open::{Open, Opened};
@@ -50,6 +52,7 @@ pub(crate) struct Adapter {
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
+    logs: Logs,
     lock_owners: LockOwners,
     /// Requests that are waiting for a lock, which a signal may interrupt.
     lock_waits: Mutex<BTreeMap<u64, AbortHandle>>,
@@ -71,6 +74,7 @@ impl Adapter {
             files: Mutex::default(),
             listings: Mutex::default(),
             listed_bytes: Arc::default(),
+            logs: Logs::new(),
             lock_owners: LockOwners::default(),
             lock_waits: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -81,6 +85,8 @@ impl Adapter {
     pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
         // Before any file can be opened.
         let alerts = self.filesystem.alerts();
-        async { _ = tokio::join!(self.sightings.sweep(), self.heed_alerts(alerts)) }
+        async {
+            _ = tokio::join!(self.sightings.sweep(), self.heed_alerts(alerts), self.commit_logs())
+        }
     }
 }

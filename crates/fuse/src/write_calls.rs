@@ -137,6 +137,22 @@ impl WriteCalls {
         turn
     }
 
+    /// The same for a commit that can wait: if the `lock` cannot be had, there is no turn.
+    pub(crate) async fn between_whole_calls<F: Future<Output = Option<FileLock>>>(
+        &self,
+        lock: impl FnOnce(Thread) -> F,
+    ) -> Option<Turn<'_>> {
+        let mut turn = self.0.lock().await;
+        if let Progress::After(piece) | Progress::CutAfter(piece) = *turn {
+            drop(turn);
+            let lock = lock(piece.thread).await?;
+            turn = self.0.lock().await;
+            turn.conclude(Proof::Locked);
+            lock.unlock().await;
+        }
+        matches!(*turn, Progress::BetweenCalls).then_some(turn)
+    }
+
     /// A turn at which a cut is unlikely to fall inside a call, or else the call has stalled.
     async fn lull(&self) -> Turn<'_> {
         for _ in 0..LOOKS_MAX {

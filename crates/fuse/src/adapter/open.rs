@@ -42,6 +42,8 @@ pub(super) struct OpenFile {
     /// Where its last write ended, if that is known to have been a plain one.
     pub(super) plain_end: Mutex<Option<u64>>,
     pub(super) has_written: AtomicBool,
+    /// Whether it is in the queue of [`Logs`](super::logs::Logs).
+    pub(super) is_commit_due: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,
     pub(super) bypass: Arc<Bypass>,
 }
@@ -149,7 +151,7 @@ impl Adapter {
         let (write_calls, bypass) = self.nodes.open(ino, access);
         let opened = self.open_handle(ino, open, &write_calls, lock).await;
         let (handle, stat) = opened.inspect_err(|_| self.nodes.release(ino, access))?;
-        let (lock_owners, plain_end, has_written) = Default::default();
+        let (lock_owners, plain_end, has_written, is_commit_due) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
@@ -157,6 +159,7 @@ impl Adapter {
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             plain_end,
             has_written,
+            is_commit_due,
             write_calls,
             bypass,
         };

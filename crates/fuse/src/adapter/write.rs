@@ -76,6 +76,9 @@ impl Adapter {
             drop(turn);
         }
         self.note_written_to(thread, ino, end);
+        if appends {
+            self.logs.note_append(handle, &file);
+        }
         if needs_sync {
             self.sync(handle).await?;
         }

@@ -5,6 +5,7 @@ mod directories;
 mod kinds;
 mod limits;
 mod locks;
+mod logs;
 mod options;
 mod permissions;
 mod random;

@@ -159,7 +159,9 @@ fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
     fallocate(&log, FallocateFlags::empty(), 0, 8).unwrap();
     File::options().append(true).open(there.join("log")).unwrap().write_all(b" there").unwrap();
     drop(log);
-    assert_eq!(fs::read(there.join("log")).unwrap(), b"\0\0d there here");
+    // The first append comes first only if this test has stalled until it was committed as a log.
+    let log = fs::read_to_string(there.join("log")).unwrap();
+    assert!(["\0\0d there here", "\0\0d here there"].contains(&&*log), "{log:?}");
 }
 
 #[test]

@@ -1,0 +1,63 @@
+//! Commits `O_APPEND` writes that nobody closes or syncs.
+//!
+//! A program keeps its log open for as long as it runs. Without this, `tail -f` on another mount
+//! would show nothing of it, and a crash would lose all of it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tarn_fs::Handle;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Adapter, OpenFile};
+
+/// How long an append waits for others to share its commit. Like any change that nobody waits for,
+/// the commit is then sent to the store within another second.
+const GATHERING: Duration = Duration::from_secs(1);
+
+/// The handles that have appended, each with the time at which its commit is due.
+pub(super) struct Logs {
+    queue: mpsc::UnboundedSender<(Instant, Handle)>,
+    due: Mutex<mpsc::UnboundedReceiver<(Instant, Handle)>>,
+}
+
+impl Logs {
+    pub(super) fn new() -> Self {
+        let (queue, due) = mpsc::unbounded_channel();
+        Self { queue, due: Mutex::new(due) }
+    }
+
+    /// Notes that an append has been staged through `handle`.
+    pub(super) fn note_append(&self, handle: Handle, file: &OpenFile) {
+        if !file.is_commit_due.swap(true, Ordering::SeqCst) {
+            let _ = self.queue.send((Instant::now() + GATHERING, handle));
+        }
+    }
+}
+
+impl Adapter {
+    /// Commits each log when it is due. One whose writer has stalled holds up no other.
+    pub(super) async fn commit_logs(&'static self) {
+        let due = stream::unfold(self.logs.due.lock().await, |mut queue| async {
+            let (due_at, handle) = queue.recv().await?;
+            sleep_until(due_at).await;
+            Some((handle, queue))
+        });
+        due.for_each_concurrent(None, |handle| self.commit_log(handle)).await
+    }
+
+    async fn commit_log(&'static self, handle: Handle) {
+        let Ok(file) = self.file(handle) else { return };
+        file.is_commit_due.store(false, Ordering::SeqCst);
+        if !self.filesystem.has_staged(handle) {
+            return;
+        }
+        let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
+        if let Some(_turn) = file.write_calls.between_whole_calls(lock).await {
+            // After a failure the writes are still staged, and their close or fsync reports it.
+            let _ = self.filesystem.commit(handle).await;
+        }
+    }
+}
