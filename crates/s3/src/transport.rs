@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::header::{CONNECTION, DATE, LAST_MODIFIED};
+use http::header::{CONNECTION, DATE, ETAG, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
@@ -60,11 +60,44 @@ impl HttpService for Transport {
         if let Some(age) = age(response.headers()) {
             response.extensions_mut().insert(age);
         }
+        unquote_e_tag_of_ceph(response.headers_mut());
         Ok(response)
+    }
+}
+
+/// Ceph's gateway gives an ETag in quotes, but some of its versions match it only without them in
+/// the `If-Match` of a PUT. It is known by its request ids: `tx`, a counter, a time and a zone.
+fn unquote_e_tag_of_ceph(headers: &mut HeaderMap) {
+    let text = |name| headers.get(name).and_then(|value: &HeaderValue| value.to_str().ok());
+    let is_ceph = text("x-amz-request-id")
+        .is_some_and(|id| id.starts_with("tx") && id.split('-').count() > 2);
+    let bare = text(ETAG.as_str()).and_then(|e_tag| e_tag.trim_matches('"').parse().ok());
+    if let Some(bare) = bare.filter(|_| is_ceph) {
+        headers.insert(ETAG, bare);
     }
 }
 
 fn age(headers: &HeaderMap) -> Option<Age> {
     let time = |name| httpdate::parse_http_date(headers.get(name)?.to_str().ok()?).ok();
     Some(Age(time(DATE)?.duration_since(time(LAST_MODIFIED)?).unwrap_or_default()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_e_tags_of_ceph_lose_their_quotes() {
+        for (request_id, expected) in [
+            ("tx000003c7d5a1e0b64f2a9-006b3c38f1-1018-default", "abc"),
+            ("tx2a4e1c0b9d8f47a6b3c51-006b3c38f1", "\"abc\""),
+            ("4442587FB7D0A2F9", "\"abc\""),
+        ] {
+            let mut headers = HeaderMap::new();
+            headers.insert("x-amz-request-id", HeaderValue::from_static(request_id));
+            headers.insert(ETAG, HeaderValue::from_static("\"abc\""));
+            unquote_e_tag_of_ceph(&mut headers);
+            assert_eq!(headers[ETAG], expected);
+        }
+    }
 }

@@ -4,7 +4,7 @@
 mod forked;
 mod handicaps;
 mod mount;
-mod seaweedfs;
+mod outside;
 mod shell;
 mod status;
 mod stored;
@@ -31,7 +31,8 @@ pub const VOLUME: &str = "s3://bucket/volume";
 pub struct Testbed {
     tarn: PathBuf,
     scratch: TempDir,
-    store: Child,
+    /// None if the store is an outside one.
+    store: Option<Child>,
     endpoint: String,
 }
 
@@ -39,11 +40,11 @@ impl Testbed {
     /// A quick store that holds an empty [`VOLUME`]. `tarn` is the binary.
     ///
     /// It has the habits of the profile in `TARN_TEST_PROFILE`, if that is set. If
-    /// `TARN_TEST_SEAWEEDFS` names SeaweedFS's binary, that is the store instead.
+    /// `TARN_TEST_ENDPOINT` names another S3 server, that is the store instead.
     pub fn with_volume(tarn: &str) -> Self {
-        let testbed = match env::var_os("TARN_TEST_SEAWEEDFS") {
-            Some(weed) => Self::on_seaweedfs(tarn, &weed),
-            None => Self::new(tarn, &["--latency-ms", "0-2"]),
+        let testbed = match env::var("TARN_TEST_ENDPOINT") {
+            Ok(endpoint) => Self::outside(tarn, endpoint),
+            Err(_) => Self::new(tarn, &["--latency-ms", "0-2"]),
         };
         succeed(testbed.tarn().args(["create", VOLUME]));
         testbed
@@ -62,7 +63,7 @@ impl Testbed {
         let mut greeting = String::new();
         BufReader::new(store.stdout.as_mut().unwrap()).read_line(&mut greeting).unwrap();
         let endpoint = greeting.trim().strip_prefix("listening on ").unwrap().to_owned();
-        Self { tarn: tarn.into(), scratch, store, endpoint }
+        Self { tarn: tarn.into(), scratch, store: Some(store), endpoint }
     }
 
     /// The store's URL.
@@ -81,7 +82,8 @@ impl Testbed {
     pub fn limit_store_descriptors(&self, count: Option<u64>) {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let limit = Rlimit { current: count.or(maximum), maximum };
-        prlimit(Some(Pid::from_child(&self.store)), Resource::Nofile, limit).unwrap();
+        let store = self.store.as_ref().expect("the store is our own");
+        prlimit(Some(Pid::from_child(store)), Resource::Nofile, limit).unwrap();
     }
 
     /// A local directory that goes when the testbed does.
@@ -152,8 +154,10 @@ const KEYS: [(&str, &str); 3] = [
 
 impl Drop for Testbed {
     fn drop(&mut self) {
-        let _ = self.store.kill();
-        let _ = self.store.wait();
+        if let Some(store) = &mut self.store {
+            let _ = store.kill();
+            let _ = store.wait();
+        }
     }
 }
 
