@@ -1,6 +1,7 @@
 //! What can go wrong, in the terms that callers act on.
 
 use tarn_format::HeadError;
+use tarn_store::StoreError;
 
 /// Why a volume could not be mounted.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -20,6 +21,9 @@ pub enum MountError {
     /// The store did not answer for several seconds.
     #[error("the store is not answering: {0}")]
     StoreUnreachable(String),
+    /// The volume's fast log cannot be reached, or has been emptied.
+    #[error(transparent)]
+    Log(StoreError),
     /// A steward is renewing the head, but does not answer us.
     #[error("the mount that coordinates this volume is alive, but cannot be reached at {0}")]
     StewardUnreachable(String),

@@ -20,7 +20,7 @@ use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 8;
+const PROTOCOL_VERSION: u32 = 9;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,11 +6,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Damaged, Epoch, Identity, Key, ObjectId, Place, Seat, StandIn, VolumeId, WriterId, frame,
+    Damaged, Epoch, FastLog, Identity, Key, ObjectId, Place, Seat, StandIn, VolumeId, WriterId,
+    frame,
 };
 
-/// The only format that this build reads or writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The latest format that this build knows. It writes the earliest that can describe the volume.
+pub const FORMAT_VERSION: u32 = 2;
+/// The format of a volume with no fast log.
+const PLAIN_VERSION: u32 = 1;
+/// How postcard writes a [`Head::log`] of `None`.
+const NO_LOG: u8 = 0;
 
 const MAGIC: &[u8; 4] = b"TARN";
 
@@ -39,6 +44,8 @@ pub struct Head {
     pub garbage: Garbage,
     /// What mounts prove to each other.
     pub secret: [u8; 32],
+    /// Where the lanes are, if not in the volume's own bucket. Format 1 ends before this field.
+    pub log: Option<FastLog>,
 }
 
 /// The mount that hands out leases and folds the lanes.
@@ -131,7 +138,7 @@ pub struct Garbage {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum HeadError {
     /// A later version of Tarn wrote it.
-    #[error("it has format {0}, and this build knows only format {FORMAT_VERSION}")]
+    #[error("it has format {0}, and this build knows formats up to {FORMAT_VERSION}")]
     NewerFormat(u32),
     /// It only stands in for one.
     #[error(transparent)]
@@ -159,6 +166,7 @@ impl Head {
             manifest,
             garbage: Garbage::default(),
             secret,
+            log: None,
         }
     }
 
@@ -172,11 +180,20 @@ impl Head {
         self.members.iter().filter(|member| member.end.is_none())
     }
 
+    /// Whether the volume can be read without its lanes.
+    pub fn is_all_folded(&self) -> bool {
+        self.members.iter().all(Member::is_folded)
+    }
+
     /// The stored form: a magic number, the format version, and a frame.
     pub fn encode(&self) -> Bytes {
-        let body = postcard::to_stdvec(self).expect("a head serialises");
+        let mut body = postcard::to_stdvec(self).expect("a head serialises");
+        let version = if self.log.is_some() { FORMAT_VERSION } else { PLAIN_VERSION };
+        if version == PLAIN_VERSION {
+            assert_eq!(body.pop(), Some(NO_LOG));
+        }
         let body = frame::encode(Identity::Head, &body);
-        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &body].concat().into()
+        [&MAGIC[..], &version.to_le_bytes(), &body].concat().into()
     }
 
     /// The head with this stored form.
@@ -186,13 +203,26 @@ impl Head {
         }
         let parts = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, body) = parts.ok_or(Damaged("it does not start as a head does"))?;
-        match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => {}
+        let version = u32::from_le_bytes(*version);
+        match version {
+            PLAIN_VERSION..=FORMAT_VERSION => {}
             version if version > FORMAT_VERSION => return Err(HeadError::NewerFormat(version)),
             _ => return Err(Damaged("its format never existed").into()),
         }
-        let body = frame::decode(Identity::Head, &bytes.slice_ref(body))?;
-        Ok(postcard::from_bytes(&body).map_err(|_| Damaged("it does not decode"))?)
+        let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
+        body.extend((version == PLAIN_VERSION).then_some(NO_LOG));
+        // The checksum does not cover the version, so a wrong one shows as bytes left over.
+        match postcard::take_from_bytes(&body) {
+            Ok((head, [])) => Ok(head),
+            _ => Err(Damaged("it does not decode").into()),
+        }
+    }
+}
+
+impl Member {
+    /// Whether its lane has ended, and all of it is in the index.
+    pub fn is_folded(&self) -> bool {
+        self.end.is_some_and(|end| end.last_slot <= self.folded_slot)
     }
 }
 

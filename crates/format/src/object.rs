@@ -24,6 +24,9 @@ pub enum ObjectId {
 }
 
 impl ObjectId {
+    /// The directory that holds every lane.
+    pub const LANES: &str = "log";
+
     /// The directory that holds `writer`'s lane.
     pub fn lane_prefix(writer: WriterId) -> String {
         format!("log/{:08x}", writer.0)

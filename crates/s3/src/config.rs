@@ -22,6 +22,9 @@ const IDLE_CONNECTIONS_MAX: usize = 256;
 const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
 const ENDPOINT: &[&str] = &["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 const CA_BUNDLE: &[&str] = &["AWS_CA_BUNDLE"];
+/// Between them, these say whose keys are used.
+const IDENTITY: &[&str] =
+    &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"];
 
 /// Why the settings do not describe a store.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +63,24 @@ impl S3Config {
     ) -> Self {
         let variables = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
         Self { variables: variables.filter(|(_, value)| !value.is_empty()).collect() }
+    }
+
+    /// The settings for a volume's fast log: these, with each `TARN_LOG_X` in place of `AWS_X`.
+    #[must_use]
+    pub fn for_fast_log(&self) -> Self {
+        let overrides = self.variables.iter().filter_map(|(name, value)| {
+            Some((format!("AWS_{}", name.strip_prefix("TARN_LOG_")?), value.clone()))
+        });
+        let overrides: BTreeMap<_, _> = overrides.collect();
+        let mut variables = self.variables.clone();
+        // What is left of the main bucket's setting would otherwise outrank the log's, or spoil it.
+        for setting in [REGION, ENDPOINT, IDENTITY] {
+            if setting.iter().any(|name| overrides.contains_key(*name)) {
+                variables.retain(|name, _| !setting.contains(&name.as_str()));
+            }
+        }
+        variables.extend(overrides);
+        Self { variables }
     }
 
     /// Adds the region, the endpoint and the CA bundle of the selected profile. Variables come
@@ -181,5 +202,26 @@ impl S3Config {
         }
         let options = ClientOptions::new().with_no_system_certificates(true);
         Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fast_log_inherits_only_the_settings_that_it_does_not_give() {
+        let main = [
+            ("AWS_ACCESS_KEY_ID", "main"),
+            ("AWS_SESSION_TOKEN", "main"),
+            ("AWS_ENDPOINT_URL_S3", "https://main"),
+            ("AWS_REGION", "here"),
+        ];
+        let log = [("TARN_LOG_PROFILE", "fast"), ("TARN_LOG_ENDPOINT_URL", "https://fast")];
+        let config = S3Config::from_variables(main.into_iter().chain(log));
+        assert_eq!((config.endpoint().as_str(), config.has_keys()), ("https://main", true));
+        let log = config.for_fast_log();
+        assert_eq!((log.endpoint().as_str(), log.region()), ("https://fast", "here"));
+        assert_eq!(log.first_of(IDENTITY), Some("fast"));
     }
 }

@@ -49,7 +49,7 @@ pub enum RequestError {
     #[error("the condition did not hold")]
     ConditionFailed,
     /// Another write to the key was under way. This one changed nothing, and that one may not have.
-    #[error("another write to the key was under way")]
+    #[error("another write to the key was under way (409)")]
     Conflict,
     /// Asking again will not help: wrong keys, no permission, no such bucket.
     #[error("{0}")]

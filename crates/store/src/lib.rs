@@ -4,6 +4,7 @@
 mod backend;
 mod congestion;
 mod copies;
+mod fast_log;
 mod latency;
 mod memory;
 mod meter;
@@ -16,6 +17,7 @@ mod turnstile;
 pub use backend::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 pub use congestion::Health;
 pub use copies::Copies;
+pub use fast_log::ConnectToLog;
 pub use memory::MemoryBackend;
 pub use meter::Usage;
 pub use probe::ProbeError;

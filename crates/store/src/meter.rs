@@ -1,6 +1,6 @@
 //! What the requests so far have cost, and what they say about the store.
 
-use std::ops::Range;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +56,25 @@ impl Usage {
     /// The price of these requests on S3 Standard.
     pub fn dollars(&self) -> f64 {
         ((self.puts + self.lists) as f64 * 0.005 + self.gets as f64 * 0.0004) / 1000.0
+    }
+}
+
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            gets: self.gets + other.gets,
+            background_gets: self.background_gets + other.background_gets,
+            puts: self.puts + other.puts,
+            lists: self.lists + other.lists,
+            deletes: self.deletes + other.deletes,
+            bytes_read: self.bytes_read + other.bytes_read,
+            bytes_written: self.bytes_written + other.bytes_written,
+            throttled: self.throttled + other.throttled,
+            failed: self.failed + other.failed,
+            hedges: self.hedges + other.hedges,
+        }
     }
 }
 

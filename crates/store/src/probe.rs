@@ -45,8 +45,22 @@ impl Store {
         verdict.and(cleaned.map_err(ProbeError::from))
     }
 
-    /// Whether the store would take a write, found out with one whose condition cannot hold.
+    /// Whether the store would take a write, and so would the volume's fast log if a head has named
+    /// one. A log that is down or lost would not.
     pub async fn may_write(&self) -> Result<bool, StoreError> {
+        let log_takes_writes = async {
+            self.check_log().await?;
+            match self.log_bucket()? {
+                Some(bucket) => bucket.takes_writes().await,
+                None => Ok(true),
+            }
+        };
+        let (main, log) = join(self.takes_writes(), log_takes_writes).await;
+        Ok(main? && log.inspect_err(|error| tracing::warn!("{error}")).unwrap_or(false))
+    }
+
+    /// Finds that out with a write whose condition cannot hold.
+    async fn takes_writes(&self) -> Result<bool, StoreError> {
         let never = Condition::Unchanged(Version(format!("\"{:032x}\"", 0)));
         match self.put_if("probe/permission", Bytes::new(), &never).await {
             Err(StoreError::Refused(_)) => Ok(false),

@@ -61,6 +61,16 @@ impl Store {
         body: Bytes,
         copies_max: u32,
     ) -> Result<Created, StoreError> {
+        let created = self.bucket_of(key)?.race_to_create(key, body.clone(), copies_max).await?;
+        self.confirm_creation(key, &body, created).await
+    }
+
+    async fn race_to_create(
+        &self,
+        key: &str,
+        body: Bytes,
+        copies_max: u32,
+    ) -> Result<Created, StoreError> {
         let may_race = self.races && body.len() <= RACED_BYTES_MAX && !self.is_strained();
         let (copies, hedge_delay) = {
             let mut readings = self.meter.readings.lock();
@@ -70,7 +80,7 @@ impl Store {
             (copies, readings.writes.hedge_delay(body.len() as u64).unwrap_or_default())
         };
         if copies == 1 {
-            return self.create(key, body, Urgency::Foreground).await;
+            return self.create_here(key, body, Urgency::Foreground).await;
         }
         let (landed, first) = oneshot::channel();
         let race = self.clone().send_copies(key.to_owned(), body.clone(), copies, landed);
@@ -83,7 +93,7 @@ impl Store {
             biased;
             Ok(()) = first => Ok(Created::Won),
             // A refusal speaks only for its own copy: one of the first may have landed.
-            settled = self.create(key, body, Urgency::Foreground) => {
+            settled = self.create_here(key, body, Urgency::Foreground) => {
                 settled.map_err(|error| StoreError::Unavailable(error.to_string()))
             }
         }

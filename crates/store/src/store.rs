@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tarn_host::HostRef;
 
+use crate::fast_log::LogState;
 use crate::meter::{Meter, size_of};
 use crate::persist::Operation;
 use crate::turnstile::Turnstiles;
@@ -50,9 +51,23 @@ pub enum StoreError {
     /// Patience ran out. A write may have landed, or may still land.
     #[error("the store is not answering: {0}")]
     Unavailable(String),
+    /// The volume's fast log could not be reached, to begin it or to find out whether it is whole.
+    #[error("the fast log at {url} cannot be used: {why}")]
+    Log {
+        /// Where it is.
+        url: String,
+        /// What went wrong.
+        why: String,
+    },
+    /// The bucket at this URL answers, but does not have the volume's fast log.
+    #[error("the fast log is missing from {0}")]
+    LogLost(String),
 }
 
 /// A volume's objects. Operations retry, back off and hedge, for up to 30 seconds.
+///
+/// If the volume has a fast log, requests for its lanes go there. What is said here of the store's
+/// health and its silence is then about the main bucket alone, which has the head.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) host: HostRef,
@@ -60,13 +75,15 @@ pub struct Store {
     pub(crate) turnstiles: Arc<Turnstiles>,
     pub(crate) patience: Duration,
     pub(crate) races: bool,
+    pub(crate) log: Arc<LogState>,
 }
 
 impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        let meter = Arc::new(Meter::new(host.clone(), backend));
-        Self { host, meter, turnstiles: Arc::default(), patience: PATIENCE, races: true }
+        let log = Arc::<LogState>::default();
+        let meter = Arc::new(Meter::new(host.clone(), log.watch(backend)));
+        Self { host, meter, turnstiles: Arc::default(), patience: PATIENCE, races: true, log }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -120,11 +137,20 @@ impl Store {
 
     /// The requests made so far, through this handle and all its clones.
     pub fn usage(&self) -> Usage {
-        self.meter.readings.lock().usage
+        self.meter.readings.lock().usage + self.log.usage()
     }
 
     /// Reads an object or part of it.
     pub async fn read(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        urgency: Urgency,
+    ) -> Result<Object, StoreError> {
+        self.bucket_of(key)?.read_here(key, range, urgency).await
+    }
+
+    pub(crate) async fn read_here(
         &self,
         key: &str,
         range: Option<Range<u64>>,
@@ -154,7 +180,7 @@ impl Store {
     /// Reads a whole object that may well not be there.
     pub async fn read_if_present(&self, key: &str) -> Result<Option<Object>, StoreError> {
         match self.read(key, None, Urgency::Foreground).await {
-            Err(StoreError::NotFound(_)) => Ok(None),
+            Err(StoreError::NotFound(_)) => self.confirm_absence(key).await.map(|()| None),
             outcome => outcome.map(Some),
         }
     }
@@ -164,6 +190,16 @@ impl Store {
     /// A spare copy may reach the store after this returns. If the object has been deleted by
     /// then, that brings it back.
     pub async fn create(
+        &self,
+        key: &str,
+        body: Bytes,
+        urgency: Urgency,
+    ) -> Result<Created, StoreError> {
+        let created = self.bucket_of(key)?.create_here(key, body.clone(), urgency).await?;
+        self.confirm_creation(key, &body, created).await
+    }
+
+    pub(crate) async fn create_here(
         &self,
         key: &str,
         body: Bytes,
@@ -224,12 +260,30 @@ impl Store {
     }
 
     /// Lists, in order, the keys under the directory `prefix` that sort after `after`.
+    ///
+    /// A listing of the whole volume leaves out a fast log: see [`Self::list_log`].
     pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
-        self.persist(Operation::unhedged(prefix), || self.meter.list(prefix, after)).await
+        let bucket = self.bucket_of(prefix)?;
+        let send = || bucket.meter.list(prefix, after);
+        let mut listing = bucket.persist(Operation::unhedged(prefix), send).await?;
+        self.confirm_absence(prefix).await?;
+        // The main bucket keeps the seals from before the log was moved.
+        listing.retain(|listed| self.is_in_log(&listed.key) == self.is_in_log(prefix));
+        Ok(listing)
     }
 
     /// Deletes any number of objects.
     pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let (in_log, in_main): (Vec<_>, _) =
+            keys.iter().cloned().partition(|key| self.is_in_log(key));
+        let delete = async |keys: Vec<String>| match keys.first() {
+            Some(first) => self.bucket_of(first)?.delete_here(&keys).await,
+            None => Ok(()),
+        };
+        try_join(delete(in_main), delete(in_log)).await.map(drop)
+    }
+
+    async fn delete_here(&self, keys: &[String]) -> Result<(), StoreError> {
         let batches = keys.chunks(KEYS_PER_DELETE).map(|batch| {
             let operation =
                 Operation { urgency: Urgency::Background, ..Operation::unhedged(&batch[0]) };

@@ -7,6 +7,7 @@ mod export;
 mod fsck;
 mod gc;
 mod mount;
+mod move_log;
 mod status;
 mod store;
 mod top;
@@ -37,6 +38,8 @@ pub(crate) enum Command {
     Fsck(fsck::Args),
     /// Copy a volume's files into a local directory, without mounting it
     Export(export::Args),
+    /// Give a paused volume another fast log, or none
+    MoveLog(move_log::Args),
     /// Delete a volume and all its files, for good
     Destroy(destroy::Args),
     /// Run a local S3 service with a cloud's latency, limits and faults
@@ -58,6 +61,7 @@ impl Command {
             Self::Gc(args) => gc::run(args),
             Self::Fsck(args) => fsck::run(args),
             Self::Export(args) => export::run(args),
+            Self::MoveLog(args) => move_log::run(args),
             Self::Destroy(args) => destroy::run(args),
             Self::Store(args) => store::run(args),
             Self::Completions(args) => completions::run(args),

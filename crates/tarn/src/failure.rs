@@ -13,6 +13,9 @@ const CHECK_URL: &str = "Check the URL, or make a volume there with `tarn create
 const CHECK_KEYS: &str =
     "Check the bucket's name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.";
 const CHECK_ENDPOINT: &str = "Check AWS_ENDPOINT_URL, and that this machine can reach it.";
+const CHECK_LOG: &str = "Check TARN_LOG_ENDPOINT_URL and the other TARN_LOG_* variables.";
+const REPLACE_LOG: &str =
+    "If the log is gone for good, or this volume is a copy, `tarn move-log` gives it another.";
 
 /// Shown as an `Error:` line and any number of `Hint:` lines.
 #[derive(Debug)]
@@ -69,6 +72,8 @@ impl From<StoreError> for Failure {
         Self::new(&error).hint(match error {
             StoreError::Refused(_) => CHECK_KEYS,
             StoreError::Unavailable(_) => CHECK_ENDPOINT,
+            StoreError::Log { .. } => CHECK_LOG,
+            StoreError::LogLost(_) => return Self::new(error).hint(CHECK_LOG).hint(REPLACE_LOG),
             StoreError::NotFound(_) => "`tarn fsck` shows what else is missing.",
         })
     }
@@ -89,6 +94,7 @@ impl From<MountError> for Failure {
     fn from(error: MountError) -> Self {
         Self::new(&error).hint(match error {
             MountError::Head(error) => return error.into(),
+            MountError::Log(error) => return error.into(),
             MountError::NoVolume => CHECK_URL,
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
@@ -116,6 +122,9 @@ impl From<VolumeError> for Failure {
             VolumeError::Remains(_) => "Remove them with `tarn destroy`, or choose another name.",
             VolumeError::Mounted(_) => {
                 "Unmount it everywhere. If its mounts have died, wait a minute or run `tarn gc`."
+            }
+            VolumeError::Unfolded => {
+                "`tarn gc` saves them. Only if the fast log is gone for good, pass --accept-loss."
             }
             VolumeError::Overtaken => "See what is there now, with `tarn status`.",
             VolumeError::Busy => "Try again when its mounts are quieter.",

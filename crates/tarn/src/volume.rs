@@ -8,8 +8,8 @@ use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
 use tarn_fs::Setup;
 use tarn_host::HostRef;
-use tarn_s3::{S3Backend, VolumeUrl};
-use tarn_store::Store;
+use tarn_s3::{S3Backend, S3Config, VolumeUrl};
+use tarn_store::{Backend, Store};
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::failure::Failure;
@@ -56,7 +56,9 @@ impl Volume {
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
         let backend = S3Backend::from_env(url)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
-        let store = Store::new(host.clone(), Arc::new(backend));
+        let volume_url = url.to_string();
+        let store = Store::new(host.clone(), Arc::new(backend))
+            .reaching_logs(Box::new(move |log| connect_to_log(&log.directory(&volume_url))));
         Ok(Self { host, store, url: url.to_string(), endpoint })
     }
 
@@ -80,4 +82,10 @@ impl Volume {
             cache,
         })
     }
+}
+
+fn connect_to_log(directory: &str) -> Result<Arc<dyn Backend>, String> {
+    let url = directory.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
+    let backend = S3Backend::new(&url, &S3Config::from_env().for_fast_log());
+    Ok(Arc::new(backend.map_err(|error| error.to_string())?))
 }

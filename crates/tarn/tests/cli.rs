@@ -129,12 +129,12 @@ async fn a_newer_format() {
         S3Backend::new(&VOLUME.parse().unwrap(), &S3Config::from_variables(variables)).unwrap();
     let head = store.get(Head::KEY, None).await.unwrap();
     let mut newer = head.bytes.to_vec();
-    let version = tarn_format::FORMAT_VERSION.to_le_bytes();
+    let version = 1_u32.to_le_bytes();
     let position = newer.windows(4).position(|bytes| bytes == version).unwrap();
     newer[position] = 99;
     store.put(Head::KEY, newer.into(), Condition::Unchanged(head.version)).await.unwrap();
     assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, VOLUME, "tree")), @"
-    Error: cannot mount s3://bucket/volume: it has format 99, and this build knows only format 1
+    Error: cannot mount s3://bucket/volume: it has format 99, and this build knows formats up to 2
     Hint: Upgrade Tarn on this machine.
     ");
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryFutureExt;
-use futures::future::try_join;
+use futures::future::try_join3;
 use tarn_format::{Head, Ino, ObjectId};
 use tarn_index::Merge;
 
@@ -30,8 +30,12 @@ pub struct Survey {
 impl Upkeep {
     /// Reads the whole index of a committed `head`, and lists the store.
     pub async fn survey(&self, head: &Head) -> Result<Survey, UpkeepError> {
-        let listing = self.destination.store.list("", None).err_into();
-        let (mut survey, listing) = try_join(self.read_index(head), listing).await?;
+        let store = &self.destination.store;
+        // What has leaked into a fast log that is down can wait for the next sweep.
+        let lanes = async { Ok(store.list_log().await.unwrap_or_default()) };
+        let (mut survey, mut listing, lanes) =
+            try_join3(self.read_index(head), store.list("", None).err_into(), lanes).await?;
+        listing.extend(lanes);
         let holds_chunks = |object: &ObjectId| {
             survey.packs.contains_key(object) || survey.occupancy.contains_key(object)
         };

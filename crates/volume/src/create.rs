@@ -27,6 +27,7 @@ pub struct Owner {
 }
 
 /// Creates a volume that holds a copy of the tree at `source`, or nothing but a root directory.
+/// It keeps its lanes under `log_url`, if that is given.
 ///
 /// With no `source` it touches no local file, and so runs in the simulator too.
 pub async fn create(
@@ -34,6 +35,7 @@ pub async fn create(
     store: Store,
     source: Option<&Path>,
     owner: Owner,
+    log_url: Option<&str>,
     progress: OnProgress<'_>,
 ) -> Result<Head, VolumeError> {
     let read_source = async {
@@ -44,6 +46,10 @@ pub async fn create(
     };
     let (source, (found, next_writer)) = futures::try_join!(read_source, check_vacant(&store))?;
     store.check_conditional_writes().await?;
+    let log = match log_url {
+        Some(url) => Some(store.start_log(url).await?),
+        None => None,
+    };
 
     let volume = VolumeId(u128::from(host.random()) << 64 | u128::from(host.random()));
     let mut secret = [0; 32];
@@ -51,7 +57,7 @@ pub async fn create(
     let claim = claim(&store, found, next_writer).await?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(&source, volume, &destination, progress).await?;
-    let head = Head { next_writer, ..Head::new(volume, secret, manifest) };
+    let head = Head { next_writer, log, ..Head::new(volume, secret, manifest) };
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.volume == volume => Ok(head),

@@ -6,10 +6,7 @@ use tarn_format::{Head, HeadError, ObjectId, Stage, StandIn, WriterId};
 use tarn_store::{Listed, Store, StoreError};
 
 use crate::VolumeError;
-use crate::head::{read_head, swap_head, writer_of};
-
-/// A head that has stood still for two leases has no writer left that could succeed at anything.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+use crate::head::{is_abandoned, read_head, swap_head, writer_of};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +23,13 @@ pub struct Destroyed {
 /// the remains. However long this is paused, it cannot harm a later volume: see [`StandIn`].
 pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     let marker = mark(&store).await?;
+    // First, since the marker does not say where the log is. No later volume uses its directory.
+    let mut deleted = Vec::new();
+    if let Some(log) = store.log_bucket()? {
+        deleted = log.list("", None).await?;
+        log.delete(&deleted.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
+    }
+    let store = store.main_bucket();
     let doomed = list_doomed(&store).await?;
     // If a rival has finished the job, the listing may be of the next volume.
     let Some(head) = read_head(&store).await?.filter(|head| head.bytes == marker.encode()) else {
@@ -35,8 +39,9 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     store.delete(&keys).await?;
     let finished = StandIn { stage: Stage::Destroyed, ..marker };
     swap_head(&store, Some(head.version), finished.encode()).await?;
-    let bytes = doomed.iter().map(|listed| listed.size).sum();
-    Ok(Destroyed { objects: keys.len() as u64, bytes })
+    deleted.extend(doomed);
+    let bytes = deleted.iter().map(|listed| listed.size).sum();
+    Ok(Destroyed { objects: deleted.len() as u64, bytes })
 }
 
 async fn mark(store: &Store) -> Result<StandIn, VolumeError> {
@@ -50,6 +55,9 @@ async fn mark(store: &Store) -> Result<StandIn, VolumeError> {
         Some((head, age)) => unmounted(head?, age)?.next_writer,
         None => writer_after_remains(store).await?,
     };
+    // Change nothing unless the fast log can be deleted too. One that is not there may only be
+    // at another endpoint.
+    store.check_log().await?;
     // Even a volume that was never mounted uses an id up, so that no marker is like another.
     let marker = StandIn { stage: Stage::Destroying, next_writer: after(next_writer) };
     let found = swap_head(store, stored.map(|it| it.version), marker.encode()).await?;
@@ -69,7 +77,7 @@ fn after(writer: WriterId) -> WriterId {
 
 fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
     let mounts: Vec<_> = head.live_members().map(|member| member.address.clone()).collect();
-    if mounts.is_empty() || age.is_some_and(|age| age >= ABANDONED_AFTER) {
+    if mounts.is_empty() || is_abandoned(age) {
         Ok(head)
     } else {
         Err(VolumeError::Mounted(mounts))

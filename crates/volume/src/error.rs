@@ -21,10 +21,13 @@ pub enum VolumeError {
     /// The head says that it is mounted.
     #[error("it is mounted at {}", .0.join(", "))]
     Mounted(Vec<String>),
+    /// It was not unmounted in good order, so part of it is only in its lanes.
+    #[error("its last mounts left commits in its log")]
+    Unfolded,
     /// Its mounts kept changing it faster than it could be read.
     #[error("it keeps changing")]
     Busy,
-    /// Somebody mounted, destroyed or replaced it just as it was to be destroyed.
+    /// Somebody mounted, destroyed or replaced it just as its head was to be replaced.
     #[error("it has changed since this command began")]
     Overtaken,
     /// The directory to export into holds something.

@@ -46,6 +46,8 @@ pub struct Report {
     pub stored_bytes: u64,
     /// Batches that are only in lanes so far.
     pub unfolded_batches: u64,
+    /// Why the fast log could not be checked, in a volume that needs nothing from it.
+    pub log_trouble: Option<String>,
 }
 
 /// Checks that every reference resolves, the tree is a tree, counts are right and checksums hold.

@@ -8,6 +8,13 @@ use tarn_store::{Created, Object, Store, StoreError, Urgency, Version};
 
 /// A wrong address should be reported while the person who typed it is still looking.
 const HEAD_PATIENCE: Duration = Duration::from_secs(4);
+/// A head that has stood still for two leases has no writer left that could succeed at anything.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+/// Whether a head of this age has no writers to fear, whomever it lists.
+pub(crate) fn is_abandoned(age: Option<Duration>) -> bool {
+    age.is_some_and(|age| age >= ABANDONED_AFTER)
+}
 
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
     store.with_patience(HEAD_PATIENCE).read_if_present(Head::KEY).await

@@ -1,4 +1,4 @@
-//! Jobs on a whole volume that need no mount: create, check, export and destroy.
+//! Jobs on a whole volume that need no mount: create, check, export, destroy and move its log.
 
 mod create;
 mod descriptor;
@@ -9,6 +9,7 @@ mod fsck;
 mod head;
 mod import;
 mod inode;
+mod move_log;
 mod problem;
 mod snapshot;
 mod source;
@@ -18,6 +19,7 @@ pub use destroy::{Destroyed, destroy};
 pub use error::VolumeError;
 pub use export::{Exported, export};
 pub use fsck::{Depth, Report, fsck};
+pub use move_log::{Moved, Unfolded, move_log};
 pub use problem::Problem;
 
 /// How far a copy into or out of a volume has got.

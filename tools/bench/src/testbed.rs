@@ -12,7 +12,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{env, fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,8 @@ pub(crate) struct Options {
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub(crate) enum Target {
     Tarn,
+    /// Tarn with its log in a second store, which imitates S3 Express.
+    FastLog,
     /// The build given by --baseline.
     Baseline,
     /// A local directory that all workers share: never cold, and not durable at close.
@@ -80,6 +82,7 @@ impl Target {
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Tarn => "tarn",
+            Self::FastLog => "fast-log",
             Self::Baseline => "baseline",
             Self::Disk => "disk",
             Self::Juicefs => "juicefs",
@@ -92,6 +95,8 @@ pub(crate) struct Testbed {
     pub(crate) workspace: Workspace,
     pub(crate) crew: Crew,
     pub(crate) store: Store,
+    /// The second store, if the target `fast-log` is among those measured.
+    log_store: Option<Store>,
     pub(crate) figures: Figures,
     options: Options,
     scratch: PathBuf,
@@ -134,10 +139,16 @@ impl Testbed {
     fn start(options: Options, scratch: PathBuf) -> Result<Self> {
         let needs_store = options.targets.iter().any(|&target| target != Target::Disk);
         let tarn = needs_store.then(|| options.binary(Target::Tarn)).transpose()?;
+        let crew = Crew::assemble(&options.crew)?;
+        let needs_log = options.targets.contains(&Target::FastLog);
+        ensure!(!needs_log || crew.hosts == 1, "the target `fast-log` runs on one host only");
+        let log_store = tarn.as_deref().filter(|_| needs_log);
+        let log_store = log_store.map(|tarn| Store::for_fast_logs(tarn, &scratch)).transpose()?;
         Ok(Self {
+            log_store,
             targets: options.targets.clone(),
             workspace: options.workspace.describe(),
-            crew: Crew::assemble(&options.crew)?,
+            crew,
             store: Store::start(&options.store, tarn.as_deref(), &scratch)?,
             figures: Figures::default(),
             options,
@@ -193,6 +204,7 @@ impl Testbed {
     fn command(&self, target: Target) -> Result<Command> {
         let mut command = Command::new(self.options.binary(target)?);
         command.envs(self.store.environment());
+        command.envs(self.log_store.iter().map(|log| ("TARN_LOG_ENDPOINT_URL", &log.endpoint)));
         Ok(command)
     }
 }
@@ -202,7 +214,7 @@ impl Options {
         match target {
             Target::Juicefs => Ok(self.juicefs.clone()),
             Target::Baseline => self.baseline.clone().context("`baseline` needs --baseline PATH"),
-            Target::Tarn | Target::Disk => match &self.tarn {
+            Target::Tarn | Target::FastLog | Target::Disk => match &self.tarn {
                 Some(path) => Ok(path.clone()),
                 None => Ok(env::current_exe()?.with_file_name("tarn")),
             },

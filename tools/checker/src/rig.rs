@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::history::{Recorder, SURVEYOR};
 use crate::node::Node;
-use crate::scenario::{Finale, Scenario};
+use crate::scenario::{Finale, Scenario, Side};
 use crate::session::{Machine, READING_KEY};
 use crate::survey::survey;
 use crate::volume::Volume;
@@ -47,6 +47,9 @@ pub(crate) struct Options {
     /// The kind of store that `tarn store` imitates.
     #[arg(long, default_value = "uniform", value_parser = ["uniform", "s3", "express"])]
     pub profile: String,
+    /// Gives every scenario's volume a fast log, in a second store that imitates S3 Express.
+    #[arg(long)]
+    pub fast_log: bool,
 }
 
 /// Leaves histories and logs in `evidence`.
@@ -62,9 +65,14 @@ pub(crate) fn play(
     let mut random = Rng::with_seed(options.seed);
     network::build(count)?;
     let container = scenario.contained.then(|| container::build(scratch)).transpose()?;
-    let store = Store::start(options, &scratch.join("store"), &evidence.join("store.log"))?;
+    let mut stores = vec![Store::start(Side::Main, options, scratch, evidence)?];
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
-    volume.run("create", &[])?;
+    if options.fast_log || scenario.fast_log {
+        stores.push(Store::start(Side::Log, options, scratch, evidence)?);
+        volume.run("create", &["--log", &store::log_url()])?;
+    } else {
+        volume.run("create", &[])?;
+    }
     let surveyor = Machine {
         volume,
         node: SURVEYOR,
@@ -78,7 +86,11 @@ pub(crate) fn play(
     for node in 0..count {
         let mut launcher = network::launcher(node);
         if node >= count - scenario.visitors {
-            launcher.extend(["env".into(), READING_KEY.into()]);
+            launcher.extend([
+                "env".into(),
+                READING_KEY.into(),
+                "TARN_LOG_ACCESS_KEY_ID=reader".into(),
+            ]);
         }
         if container.is_some() {
             launcher.extend(container::LAUNCHER.map(String::from));
@@ -119,7 +131,7 @@ pub(crate) fn play(
         }
         let nemesis = Nemesis {
             victims,
-            store: &store,
+            stores: &stores,
             volume: &surveyor.volume,
             recorder: &recorder,
             last_steward: Mutex::default(),
@@ -129,7 +141,9 @@ pub(crate) fn play(
     })?;
     survey(&surveyor)?;
     match scenario.finale {
-        Some(Finale::Damage) => damage::try_each_kind(&store, &surveyor, &recorder, &mut random),
+        Some(Finale::Damage) => {
+            damage::try_each_kind(&stores[0], &surveyor, &recorder, &mut random)
+        }
         Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
         None => Ok(()),
     }

@@ -9,7 +9,7 @@ use Cache::{Corrupted, Deleted, Kept};
 use Scope::{Daemon, Everything};
 use Strike::{Cleanup, Kill, Outage, Pause, Restart};
 use Target::{All, Any, Steward};
-pub(crate) use strike::{Blow, Cache, Direction, Party, Remote, Scope, Strike, Target};
+pub(crate) use strike::{Blow, Cache, Direction, Party, Remote, Scope, Side, Strike, Target};
 use tracks::*;
 
 /// What follows the survey.
@@ -41,13 +41,15 @@ pub(crate) struct Scenario {
     pub contained: bool,
     /// The daemons lack root's power to pass over permissions.
     pub powerless: bool,
+    /// The volume keeps its lanes in a second store.
+    pub fast_log: bool,
     pub finale: Option<Finale>,
     /// The run fails if it never puts one of these to the test.
     pub must_test: &'static [Promise],
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 14] = [
+pub(crate) const SHORT_SET: [&str; 15] = [
     "calm",
     "kills",
     "zombie",
@@ -62,6 +64,7 @@ pub(crate) const SHORT_SET: [&str; 14] = [
     "imports",
     "blackouts",
     "logs",
+    "fast-log",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -85,6 +88,7 @@ const USUAL: Scenario = Scenario {
     visitors: 0,
     contained: false,
     powerless: false,
+    fast_log: false,
     finale: None,
     must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::Sound],
 };
@@ -333,6 +337,33 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..LOGS
     },
     Scenario { name: "contained-logs", contained: true, tracks: &[ASSORTED], ..LOGS },
+    Scenario {
+        name: "fast-log",
+        fast_log: true,
+        tracks: &[ONE_SIDED_OUTAGES, ONE_SIDED_FLAKINESS],
+        must_test: &[Promise::Durable, Promise::Visible, Promise::Intact, Promise::NoDivergence],
+        ..USUAL
+    },
+    Scenario {
+        name: "fast-log-changes",
+        fast_log: true,
+        mounts: 6,
+        readers: 2,
+        visitors: 1,
+        reader_flags: &["--read-only"],
+        tracks: &[ONE_SIDED_CHANGES],
+        calm_seconds: 12,
+        ..VARIED
+    },
+    Scenario {
+        name: "fast-log-lapses",
+        fast_log: true,
+        mounts: 5,
+        tracks: &[ONE_SIDED_LAPSES],
+        calm_seconds: 20,
+        must_test: &[Promise::Fenced, Promise::NoDivergence],
+        ..USUAL
+    },
     RACES,
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {

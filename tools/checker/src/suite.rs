@@ -67,6 +67,7 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     rig.arg(std::env::current_exe()?).args(["rig", scenario.name]).arg(evidence).arg(&scratch);
     rig.arg("--tarn").arg(&options.tarn).arg(format!("--seed={}", options.seed));
     rig.args(["--profile", &options.profile]);
+    rig.args(options.fast_log.then_some("--fast-log"));
     rig.args(options.mounts.map(|mounts| format!("--mounts={mounts}")));
     rig.args(options.rounds.map(|rounds| format!("--rounds={rounds}")));
     let status = rig.envs(ENVIRONMENT).stdout(log.try_clone()?).stderr(log).status()?;
@@ -75,7 +76,7 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     // The store is kept after a failure, to be looked into; the caches are not worth their space.
     for entry in fs::read_dir(&scratch)? {
         let path = entry?.path();
-        if !path.ends_with("store") {
+        if !path.to_string_lossy().ends_with("store") {
             fs::remove_dir_all(path).ok();
         }
     }

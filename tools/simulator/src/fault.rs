@@ -12,7 +12,8 @@ use tokio::time::{sleep, timeout};
 use crate::chronicle::{self, NOBODY};
 use crate::history::{Call, Fact, ProcessId};
 use crate::machine::network::{Cut, CutKind};
-use crate::machine::store::{Outage, Service};
+use crate::machine::store::{Bucket, Outage, Service};
+use crate::plan::Side;
 use crate::workload;
 use crate::world::{Node, Role, World};
 
@@ -261,11 +262,27 @@ impl World {
         if outage.1 == Outage::Forbidden {
             chronicle::record(NOBODY, Fact::KeysRefused);
         }
-        self.bucket.outages.lock().push(outage);
+        let buckets = self.buckets_on(self.plan.fast_log.unwrap_or(Side::Main));
+        buckets.iter().for_each(|bucket| bucket.outages.lock().push(outage));
         sleep(duration).await;
-        let mut outages = self.bucket.outages.lock();
-        let position = outages.iter().position(|begun| *begun == outage).expect("it began");
-        outages.remove(position);
+        for bucket in buckets {
+            let mut outages = bucket.outages.lock();
+            let position = outages.iter().position(|begun| *begun == outage).expect("it began");
+            outages.remove(position);
+        }
+    }
+
+    fn buckets_on(&self, side: Side) -> Vec<&Bucket> {
+        match side {
+            Side::Main => vec![&self.bucket],
+            Side::Log => vec![&self.log_bucket],
+            Side::Both => vec![&self.bucket, &self.log_bucket],
+            Side::Any => {
+                let side = self.dice.pick(&[Side::Main, Side::Log, Side::Both]);
+                tracing::info!("the outage is on this side: {side:?}");
+                self.buckets_on(side)
+            }
+        }
     }
 }
 

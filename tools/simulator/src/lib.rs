@@ -24,6 +24,6 @@ pub use fault::{Fault, Strike, Target};
 pub use machine::network::CutKind;
 pub use machine::process::Hardware;
 pub use machine::store::{Outage, Service};
-pub use plan::{Ending, Plan};
+pub use plan::{Ending, Plan, Side};
 pub use run::{Outcome, run};
 pub use workload::{Activity, Workload};

@@ -43,11 +43,17 @@ enum Command {
         /// How many run at once.
         #[arg(long, default_value_t = 4)]
         threads: usize,
+        /// Give each volume a fast log.
+        #[arg(long)]
+        fast_log: bool,
     },
     /// Prints one seed's plan, log and history.
     Show {
         /// The seed.
         seed: u64,
+        /// Give the volume a fast log.
+        #[arg(long)]
+        fast_log: bool,
     },
 }
 
@@ -61,9 +67,11 @@ struct Totals {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { count, from, threads } => run_range(from, count, threads),
-        Command::Show { seed } => {
-            let plan = Plan::from_seed(seed);
+        Command::Run { count, from, threads, fast_log } => {
+            run_range(from, count, threads, fast_log)
+        }
+        Command::Show { seed, fast_log } => {
+            let plan = plan_of(seed, fast_log);
             let outcome = run(&plan, seed);
             println!("{plan:?}\n{}{}", outcome.transcript(), outcome.violations.join("\n"));
             outcome.violations.is_empty()
@@ -72,12 +80,16 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_range(first: u64, count: u64, threads: usize) -> bool {
+fn plan_of(seed: u64, fast_log: bool) -> Plan {
+    if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) }
+}
+
+fn run_range(first: u64, count: u64, threads: usize, fast_log: bool) -> bool {
     let (next, totals) = (AtomicU64::new(first), Mutex::new(Totals::default()));
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < first + count) {
-            let outcome = run(&Plan::from_seed(seed), seed);
+            let outcome = run(&plan_of(seed, fast_log), seed);
             outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
             let mentions = COUNTED.map(|words| (words, outcome.mentions(words)));
             let mut totals = totals.lock();

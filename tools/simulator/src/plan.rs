@@ -69,6 +69,21 @@ pub struct Plan {
     pub async_close: bool,
     /// The size of each mount's cache of objects.
     pub cache_bytes: u64,
+    /// If the volume has a fast log, which bucket its outages strike.
+    pub fast_log: Option<Side>,
+}
+
+/// Which of a volume's two buckets an outage strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The one with the head.
+    Main,
+    /// The one with the lanes.
+    Log,
+    /// Both at once.
+    Both,
+    /// Any of those three, drawn for each outage.
+    Any,
 }
 
 /// How the mounts end, before a new one checks what is left.
@@ -108,6 +123,7 @@ impl Plan {
             rejoins: false,
             async_close: false,
             cache_bytes: 96 << 20,
+            fast_log: None,
         }
     }
 
@@ -152,8 +168,27 @@ impl Plan {
             rejoins: dice.chance(0.3),
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
             async_close: dice.chance(0.1),
+            fast_log: None,
         };
         if mounts >= 2 && dice.chance(0.25) { plan.with_rush() } else { plan }
+    }
+
+    /// The same plan on a volume with a fast log, and half the time with one more outage.
+    pub fn with_fast_log_from_seed(seed: u64) -> Self {
+        use Outage::*;
+        let (mut plan, dice) = (Self::from_seed(seed), Dice::new(seed.rotate_left(32)));
+        plan.fast_log = Some(dice.pick(&[Side::Main, Side::Log, Side::Any, Side::Any]));
+        if dice.chance(0.5) {
+            let outage = dice.pick(&[Silent, Failing, Unanswered, Storm, Stalled, Crawling]);
+            let first = plan.strikes.first().map_or(Duration::ZERO, |strike| strike.at);
+            plan.strikes.push(Strike {
+                at: (first + dice.millis(0, 3000)).saturating_sub(Duration::from_millis(1500)),
+                target: dice.pick(&[Target::Steward, Target::Member]),
+                fault: dice.pick(&[Fault::StoreDown(outage), Fault::StoreCut(outage)]),
+                duration: dice.millis(0, dice.pick(&[3000, 10_000, 45_000])),
+            });
+        }
+        plan
     }
 
     /// Has the mounts sharing one lane, and all working, when the first strike listed comes.

@@ -160,7 +160,9 @@ pub(crate) async fn audit(world: &Arc<World>) {
 /// Whether a collected volume stores no more than its files, its index and its hint account for.
 fn is_tidy(world: &World, report: &Report) -> bool {
     let (mut data_bytes, mut index_bytes, mut hints) = (0, 0, 0);
-    for (key, body) in world.bucket.objects.snapshot() {
+    for (key, body) in
+        [&world.bucket, &world.log_bucket].iter().flat_map(|it| it.objects.snapshot())
+    {
         match ObjectId::parse(&key) {
             Some(ObjectId::Run { .. }) | None => index_bytes += body.len() as u64,
             Some(ObjectId::Hint { .. }) => hints += 1,

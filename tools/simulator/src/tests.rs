@@ -2,6 +2,7 @@
 
 mod backlog;
 mod commits;
+mod fast_log;
 mod handovers;
 mod joins;
 mod newcomers;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tarn_chunks::CacheConfig;
 use tarn_format::Head;
 use tarn_fs::{Errno, Filesystem, MountError, Options, Setup};
-use tarn_store::{Backend, Store};
+use tarn_store::{Backend, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -28,6 +28,8 @@ pub(crate) struct World {
     pub(crate) plan: Plan,
     pub(crate) dice: Dice,
     pub(crate) bucket: Arc<Bucket>,
+    /// It stays empty unless the plan has a fast log.
+    pub(crate) log_bucket: Arc<Bucket>,
     pub(crate) switch: Arc<Switch>,
     /// How many faults under way excuse every mount, even one that starts meanwhile.
     pub(crate) disasters: AtomicUsize,
@@ -57,8 +59,10 @@ pub(crate) struct Node {
 
 impl World {
     pub(crate) async fn new(plan: Plan, dice: Dice) -> Arc<Self> {
+        let bucket = Bucket::new(&dice);
         let world = Self {
-            bucket: Bucket::new(&dice),
+            log_bucket: bucket.for_fast_log(),
+            bucket,
             switch: Switch::new(&dice, plan.network_delay_max_ms),
             disasters: AtomicUsize::new(0),
             job: Job::new(plan.workload.clone(), &dice),
@@ -68,7 +72,10 @@ impl World {
         };
         let (process, store) = world.tool();
         let owner = tarn_volume::Owner { uid: 0, gid: 0 };
-        tarn_volume::create(process, store, None, owner, &|_| {}).await.expect("nothing fails yet");
+        let log = world.plan.fast_log.map(|_| "s3://fast/log");
+        tarn_volume::create(process, store, None, owner, log, &|_| {})
+            .await
+            .expect("nothing fails yet");
         *world.bucket.service.lock() = world.plan.service;
         Arc::new(world)
     }
@@ -81,8 +88,10 @@ impl World {
 
     fn store_for(&self, process: &Arc<Process>, role: Role) -> Store {
         let may_write = role == Role::Writer;
-        let wire = Wire { bucket: self.bucket.clone(), process: process.id, may_write };
-        Store::new(process.clone(), Arc::new(wire))
+        let [main, log] = [&self.bucket, &self.log_bucket].map(|bucket| {
+            Arc::new(Wire { bucket: bucket.clone(), process: process.id, may_write })
+        });
+        Store::new(process.clone(), main).reaching_logs(Box::new(move |_| Ok(log.clone())))
     }
 
     /// Starts a process, at a new address unless one is given.
@@ -123,7 +132,10 @@ impl World {
         let began = chronicle::position();
         let mounted = process.run(Filesystem::mount(setup, options)).await?;
         // Nobody can mount while the store is down.
-        if !matches!(mounted, Err(MountError::StoreUnreachable(_))) {
+        if !matches!(
+            mounted,
+            Err(MountError::StoreUnreachable(_) | MountError::Log(StoreError::Log { .. }))
+        ) {
             let answer = mounted.as_ref().map(|_| Answer::Done).map_err(|_| Errno(libc::EIO));
             let returned = Returned { call: Call::Mount, answer, began, batch: None };
             chronicle::record(process.id, Fact::Returned(returned));

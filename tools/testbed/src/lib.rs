@@ -1,6 +1,7 @@
 //! A store and mounts of one volume, each its own process, for tests. Everything here panics on
 //! failure, and cleans up when dropped.
 
+mod fast_log;
 mod forked;
 mod handicaps;
 mod mount;
@@ -15,6 +16,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{array, env, thread};
 
+pub use fast_log::FAST_LOG;
 pub use forked::Forked;
 pub use handicaps::{in_container, unprivileged, without_handles};
 pub use mount::{Mount, Placement};
@@ -34,14 +36,20 @@ pub struct Testbed {
     /// None if the store is an outside one.
     store: Option<Child>,
     endpoint: String,
+    /// A second store, for fast logs.
+    log: Option<Box<Testbed>>,
 }
 
 impl Testbed {
     /// A quick store that holds an empty [`VOLUME`]. `tarn` is the binary.
     ///
     /// It has the habits of the profile in `TARN_TEST_PROFILE`, if that is set. If
-    /// `TARN_TEST_ENDPOINT` names another S3 server, that is the store instead.
+    /// `TARN_TEST_ENDPOINT` names another S3 server, that is the store instead. If
+    /// `TARN_TEST_FAST_LOG` is set, the volume has one.
     pub fn with_volume(tarn: &str) -> Self {
+        if env::var_os("TARN_TEST_FAST_LOG").is_some() {
+            return Self::with_fast_log(tarn);
+        }
         let testbed = match env::var("TARN_TEST_ENDPOINT") {
             Ok(endpoint) => Self::outside(tarn, endpoint),
             Err(_) => Self::new(tarn, &["--latency-ms", "0-2"]),
@@ -52,18 +60,20 @@ impl Testbed {
 
     /// An empty store, started with `flags`.
     pub fn new(tarn: &str, flags: &[&str]) -> Self {
+        let profile = env::var("TARN_TEST_PROFILE").unwrap_or("uniform".into());
+        Self::start(tarn, &[flags, &["--profile", &profile]].concat(), KEYS)
+    }
+
+    fn start(tarn: &str, flags: &[&str], keys: [(&str, &str); 3]) -> Self {
         let scratch = TempDir::with_prefix("tarn-test-").unwrap();
         let mut store = Command::new(tarn);
         store.args(["store", "--no-sync", "--listen", "127.0.0.1:0"]).args(flags);
-        if let Ok(profile) = env::var("TARN_TEST_PROFILE") {
-            store.args(["--profile", &profile]);
-        }
-        store.arg("--dir").arg(scratch.path().join("store")).envs(KEYS);
+        store.arg("--dir").arg(scratch.path().join("store")).envs(keys);
         let mut store = store.stdout(Stdio::piped()).spawn().unwrap();
         let mut greeting = String::new();
         BufReader::new(store.stdout.as_mut().unwrap()).read_line(&mut greeting).unwrap();
         let endpoint = greeting.trim().strip_prefix("listening on ").unwrap().to_owned();
-        Self { tarn: tarn.into(), scratch, store: Some(store), endpoint }
+        Self { tarn: tarn.into(), scratch, store: Some(store), endpoint, log: None }
     }
 
     /// The store's URL.
@@ -96,6 +106,7 @@ impl Testbed {
         let mut command = Command::new(&self.tarn);
         command.current_dir(self.scratch()).envs(KEYS);
         command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_ALLOW_HTTP", "true");
+        command.envs(self.log.iter().flat_map(|log| log.variables_as_log()));
         command
     }
 

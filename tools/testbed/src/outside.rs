@@ -10,7 +10,7 @@ impl Testbed {
     /// Clears away the last test's volume, so only one test can use the server at a time.
     pub(crate) fn outside(tarn: &str, endpoint: String) -> Self {
         let scratch = TempDir::with_prefix("tarn-test-").unwrap();
-        let testbed = Self { tarn: tarn.into(), scratch, store: None, endpoint };
+        let testbed = Self { tarn: tarn.into(), scratch, store: None, endpoint, log: None };
         // The head may list mounts that were killed, and `tarn destroy` would wait a minute for them.
         let head = VOLUME.replace("s3:/", &testbed.endpoint) + "/head";
         let [(_, user), (_, secret), (_, region)] = KEYS;

@@ -1,7 +1,7 @@
 //! What is in the store, counted on its own disk so that Tarn has no say in the answer.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::Testbed;
 
@@ -15,25 +15,25 @@ pub struct Stored {
 }
 
 impl Testbed {
-    /// What `tarn store` holds now.
+    /// What `tarn store` holds now. It skips whatever is deleted meanwhile.
     pub fn stored(&self) -> Stored {
-        let mut stored = Stored::default();
-        stored.add(&self.scratch().join("store"));
-        stored
+        let files = self.files_of_objects();
+        let sizes: Vec<_> =
+            files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).collect();
+        Stored { objects: sizes.len() as u64, bytes: sizes.iter().sum() }
+    }
+
+    /// The files in which `tarn store` keeps its objects. `a/b` in `bucket` is `bucket.d/a.d/b.o`.
+    pub fn files_of_objects(&self) -> Vec<PathBuf> {
+        objects_under(&self.scratch().join("store"))
     }
 }
 
-impl Stored {
-    /// Skips whatever is deleted meanwhile.
-    fn add(&mut self, directory: &Path) {
-        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-            let Ok(metadata) = entry.metadata() else { continue };
-            if metadata.is_dir() {
-                self.add(&entry.path());
-            } else if entry.path().extension().is_some_and(|extension| extension == "o") {
-                self.objects += 1;
-                self.bytes += metadata.len();
-            }
-        }
-    }
+fn objects_under(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let objects = |path: PathBuf| match path.extension().is_some_and(|it| it == "o") {
+        true => vec![path],
+        false => objects_under(&path),
+    };
+    paths.flat_map(objects).collect()
 }

@@ -80,6 +80,10 @@ impl Mount {
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
         let sighting = supervisor::first_sighting(&setup).await?;
         let head = &sighting.current.head;
+        if setup.may_store || !head.is_all_folded() {
+            // Once it is in the head, a mount that cannot use the log could not even be sealed.
+            setup.store.check_log().await.map_err(MountError::Log)?;
+        }
         setup.network.trust(&head.secret);
         let host = setup.host.clone();
         let network = Some(setup.network.clone());

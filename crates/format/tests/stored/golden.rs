@@ -27,6 +27,21 @@ fn the_head() {
 }
 
 #[test]
+fn only_a_head_with_a_fast_log_needs_format_2() {
+    let log = FastLog { url: "s3://fast/logs".into(), nonce: 0xabc };
+    assert_eq!(
+        log.directory("s3://bucket/volume"),
+        "s3://fast/logs/0000000000000abc-c2401e84419d5226"
+    );
+    let head = Head { log: Some(log), ..samples::head() };
+    for stored in golden("head-with-fast-log", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x02\0\0\0"));
+    }
+    assert!(samples::head().encode().starts_with(b"TARN\x01\0\0\0"));
+}
+
+#[test]
 fn a_segment_with_every_key_and_value_and_both_codecs() {
     for stored in golden("segment", samples::segment()) {
         let segment = segment::decode(VOLUME, SEGMENT, &stored).unwrap();
@@ -62,6 +77,6 @@ fn the_names_of_objects() {
 
 #[test]
 fn a_head_of_a_later_format_is_told_from_a_damaged_one() {
-    let later = Bytes::from_static(b"TARN\x02\0\0\0anything at all");
-    assert!(matches!(Head::decode(&later), Err(HeadError::NewerFormat(2))));
+    let later = Bytes::from_static(b"TARN\x63\0\0\0anything at all");
+    assert!(matches!(Head::decode(&later), Err(HeadError::NewerFormat(99))));
 }

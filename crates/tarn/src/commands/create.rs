@@ -15,13 +15,17 @@ use crate::{progress, runtime};
 #[command(after_help = "\
 Examples:
   tarn create s3://workspaces/ws-42
-  tarn create s3://workspaces/ws-42 --from ~/project")]
+  tarn create s3://workspaces/ws-42 --from ~/project
+  tarn create s3://workspaces/ws-42 --log s3://logs--use1-az4--x-s3/ws-42")]
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME
     url: VolumeUrl,
     /// Fill it with a copy of this tree
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    /// Commit to this quicker bucket, which alone then holds the last few seconds of work
+    #[arg(long, value_name = "URL")]
+    log: Option<VolumeUrl>,
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
@@ -29,11 +33,13 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot create {}", args.url)))
 }
 
-async fn create(Args { url, from }: &Args) -> Result<(), Failure> {
+async fn create(Args { url, from, log }: &Args) -> Result<(), Failure> {
     let Volume { host, store, .. } = Volume::at(url)?;
     let owner = Owner { uid: geteuid().as_raw(), gid: getegid().as_raw() };
     let (bar, show) = progress::bar();
-    let created = tarn_volume::create(host, store, from.as_deref(), owner, &show).await;
+    let log = log.as_ref().map(VolumeUrl::to_string);
+    let created =
+        tarn_volume::create(host, store, from.as_deref(), owner, log.as_deref(), &show).await;
     bar.finish_and_clear();
     let inodes = HumanCount(created?.manifest.totals.inodes);
     match from {

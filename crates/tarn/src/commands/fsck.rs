@@ -41,6 +41,9 @@ fn show(report: &Report) -> Result<(), Failure> {
     output::print(report.leaks.iter().map(|(object, size)| {
         format!("Leaked: {object} ({}), which the next sweep deletes", HumanBytes(*size))
     }))?;
+    output::print(report.log_trouble.iter().map(|trouble| {
+        format!("Warning: no file depends on it, but nothing can be written while {trouble}")
+    }))?;
     output::print(report.problems.iter().map(|problem| format!("Problem: {problem}")))?;
     let [files, directories, orphans, objects, unfolded] =
         [report.files, report.directories, report.orphans, report.objects, report.unfolded_batches]

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use sd_notify::NotifyState;
+use tarn_format::Head;
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
+use tarn_store::{Store, StoreError};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -148,7 +150,8 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         volume.store = volume.store.frugal();
     }
     let directory = mount_point::prepare(&args.dir)?;
-    for file in S3Config::from_env().files_of_keys() {
+    let config = S3Config::from_env();
+    for file in [config.files_of_keys(), config.for_fast_log().files_of_keys()].concat() {
         outside(&directory, &file)?;
     }
     let disk_cache = match args.cache_dir.clone().or_else(default_cache_dir) {
@@ -175,12 +178,20 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     let control = Control::listen(mount.entry())?;
     let mut setup = volume.setup(&args.network, disk_cache).await?;
     if args.read_only {
-        setup.may_store = setup.store.with_patience(PERMISSION_PATIENCE).may_write().await?;
+        setup.may_store = may_store(&setup.store).await?;
     }
     let options =
         Options { read_only: args.read_only, async_close: args.async_close, rejoin: args.rejoin };
     let filesystem = Filesystem::mount(setup, options).await?;
     Ok(Started { mount, filesystem, control, metrics, pid_file })
+}
+
+/// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
+async fn may_store(store: &Store) -> Result<bool, StoreError> {
+    let store = store.with_patience(PERMISSION_PATIENCE);
+    let (may_write, _) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
+    // Only the head could say that there is a second bucket to ask.
+    if may_write && store.fast_log().is_some() { store.may_write().await } else { Ok(may_write) }
 }
 
 /// Listens from now on, so that a signal during start-up still ends in an orderly unmount.

@@ -2,6 +2,7 @@
 
 mod churn;
 mod copies;
+mod fast_log;
 mod hints;
 mod history;
 mod import;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, ObjectId, Place, VolumeId};
+use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
 use tarn_store::{Object, Store, StoreError};
 use tarn_upkeep::find_leaks;
 
@@ -57,7 +57,18 @@ impl References {
         depth: Depth,
         report: &mut Report,
     ) -> Result<(), StoreError> {
-        let listing = store.list("", None).await?;
+        let mut listing = store.list("", None).await?;
+        let lanes = match store.list_log().await {
+            Ok(lanes) => Some(lanes),
+            // A volume that is all folded is whole without its fast log.
+            Err(error) if head.is_all_folded() => {
+                report.log_trouble = Some(error.to_string());
+                None
+            }
+            Err(error) => return Err(error),
+        };
+        let members = if lanes.is_some() { &head.members[..] } else { &[] };
+        listing.extend(lanes.into_iter().flatten());
         let sizes: BTreeMap<_, _> = (listing.iter())
             .filter_map(|listed| Some((ObjectId::parse(&listed.key)?, listed.size)))
             .collect();
@@ -68,7 +79,7 @@ impl References {
 
         let garbage: BTreeSet<_> = head.garbage.iter().collect();
         let mut readable = Vec::new();
-        for (object, expected) in self.expected_sizes(head) {
+        for (object, expected) in self.expected_sizes(head, members) {
             match sizes.get(&object) {
                 None => report.problems.push(Problem::Missing(object)),
                 Some(size) if !expected.contains(size) => {
@@ -118,8 +129,13 @@ impl References {
         Ok(())
     }
 
-    /// Every object that must exist, with the sizes that it may have.
-    fn expected_sizes(&self, head: &Head) -> BTreeMap<ObjectId, RangeInclusive<u64>> {
+    /// Every object that must exist, with the sizes that it may have. Seals are expected only in
+    /// the lanes of `members`.
+    fn expected_sizes(
+        &self,
+        head: &Head,
+        members: &[Member],
+    ) -> BTreeMap<ObjectId, RangeInclusive<u64>> {
         let mut expected = BTreeMap::new();
         expected.extend(self.packs.iter().map(|(&pack, &size)| (pack, size..=size)));
         let frames = head.manifest.runs.iter().map(|run| run.contents).chain(head.manifest.hint);
@@ -127,7 +143,7 @@ impl References {
             let sizes = expected.entry(place.object).or_insert(0..=u64::MAX);
             *sizes = place.range().end.max(*sizes.start())..=*sizes.end();
         }
-        for member in &head.members {
+        for member in members {
             if let Some(end) = member.end.filter(|end| end.sealed) {
                 let slot = end.last_slot.saturating_add(1);
                 expected.insert(ObjectId::Segment { writer: member.writer, slot }, 0..=0);

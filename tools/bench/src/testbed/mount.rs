@@ -31,13 +31,13 @@ impl Testbed {
         match volume.target {
             Target::Disk => Ok(Mount::at(volume.location.clone().into())),
             Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::Baseline => self.mount_tarn(volume, &[]),
+            Target::Tarn | Target::FastLog | Target::Baseline => self.mount_tarn(volume, &[]),
         }
     }
 
     /// The same, but a mount of Tarn can then tell its [`Mount::kernel_requests`].
     pub(crate) fn mount_with_metrics(&self, volume: &Volume) -> Result<Mount> {
-        if !matches!(volume.target, Target::Tarn | Target::Baseline) {
+        if !matches!(volume.target, Target::Tarn | Target::FastLog | Target::Baseline) {
             return self.mount(volume);
         }
         // Few other sockets use this loopback address, so the port stays free.
@@ -56,7 +56,7 @@ impl Testbed {
             command.args(["mount", &volume.location]).arg(root);
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
             command.arg("--log-file").arg(self.tarn_log()).args(flags);
-            if volume.target == Target::Tarn {
+            if volume.target != Target::Baseline {
                 command.args(&self.options.mount_flags);
             }
             output(&mut command)?;

@@ -16,7 +16,7 @@ use crate::figures::Column;
 use crate::parallel;
 use crate::process::{Daemon, wait_until};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(next_help_heading = "The store", about = None)]
 #[group(id = "store")]
 pub(super) struct Options {
@@ -65,6 +65,14 @@ impl Store {
         let mut store = Self { endpoint, bucket, settings: None, daemon, asker };
         store.settings = store.ask("settings").ok();
         Ok(store)
+    }
+
+    /// Starts a second store, which imitates S3 Express.
+    pub(super) fn for_fast_logs(tarn: &Path, scratch: &Path) -> Result<Self> {
+        let (bucket, profile) = ("fast".into(), Some("express".into()));
+        let scratch = scratch.join("fast-logs");
+        fs::create_dir(&scratch)?;
+        Self::start(&Options { bucket, profile, ..Options::default() }, Some(tarn), &scratch)
     }
 
     pub(super) fn settings(&self) -> Option<&serde_json::Value> {

@@ -33,9 +33,14 @@ impl Testbed {
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {
         let name = self.fresh_prefix(target.name());
         let location = match target {
-            Target::Tarn | Target::Baseline => {
+            Target::Tarn | Target::FastLog | Target::Baseline => {
                 let url = format!("s3://{}/{name}", self.store.bucket);
-                output(self.command(target)?.args(["create", &url, "--from"]).arg(source))?;
+                let mut create = self.command(target)?;
+                create.args(["create", &url, "--from"]).arg(source);
+                if let Some(log) = self.log_store.as_ref().filter(|_| target == Target::FastLog) {
+                    create.args(["--log", &format!("s3://{}/{name}", log.bucket)]);
+                }
+                output(&mut create)?;
                 url
             }
             Target::Disk => {
@@ -71,7 +76,7 @@ impl Testbed {
     /// The address of the mount that hands out a Tarn volume's leases.
     pub(crate) fn steward(&self, volume: &Volume) -> Result<String> {
         ensure!(
-            matches!(volume.target, Target::Tarn | Target::Baseline),
+            matches!(volume.target, Target::Tarn | Target::FastLog | Target::Baseline),
             "only Tarn has a steward"
         );
         let json =
@@ -92,6 +97,11 @@ impl Testbed {
     pub(crate) fn traffic(&self, volume: &Volume) -> Result<Option<Traffic>> {
         match volume.target {
             Target::Disk => Ok(None),
+            Target::FastLog => {
+                let log = self.log_store.as_ref().context("there is no store for the log")?;
+                let both = self.store.traffic(&volume.name)?.zip(log.traffic(&volume.name)?);
+                Ok(both.map(|(main, log)| main + log))
+            }
             _ => self.store.traffic(&volume.name),
         }
     }

@@ -2,6 +2,7 @@
 
 mod handover;
 mod intrusion;
+mod stores;
 
 use std::process::Stdio;
 use std::sync::mpsc::{self, Sender};
@@ -50,7 +51,7 @@ impl<'a> Victim<'a> {
 
 pub(super) struct Nemesis<'a> {
     pub victims: Vec<Victim<'a>>,
-    pub store: &'a Store,
+    pub stores: &'a [Store],
     pub volume: &'a Volume,
     pub recorder: &'a Recorder,
     pub last_steward: Mutex<String>,
@@ -107,7 +108,6 @@ impl Nemesis<'_> {
     }
 
     fn strike(&self, strike: Strike, mut random: Rng) -> Result<()> {
-        let seconds = |count| move || sleep(Duration::from_secs(count));
         match strike {
             Strike::Kill(target, fate) => {
                 let chosen = self.choose(target, &mut random);
@@ -129,7 +129,10 @@ impl Nemesis<'_> {
             }
             Strike::Handover(party, blow) => self.hand_over(strike, party, blow, random),
             Strike::Chain(first, delay_ms, second) => thread::scope(|scope| {
-                if matches!(first, Strike::Flaky(..) | Strike::Slow(..) | Strike::Limited(..)) {
+                if matches!(
+                    first,
+                    Strike::Flaky(..) | Strike::Slow(..) | Strike::Limited(..) | Strike::Only(..)
+                ) {
                     self.steward_address();
                 }
                 let (fork, delay) = (random.fork(), random.u64(delay_ms / 2..=delay_ms * 3 / 2));
@@ -156,22 +159,10 @@ impl Nemesis<'_> {
                 direction,
                 length,
             ),
-            Strike::Outage(setting, length) => {
-                let switch = |on| self.store.set(setting, on);
-                self.hold(strike, FaultKind::Outage, &[], switch, seconds(length))
+            Strike::Outage(..) | Strike::Flaky(..) | Strike::Slow(..) | Strike::Limited(..) => {
+                self.disturb_stores(strike, strike, None)
             }
-            Strike::Flaky(setting, rate, length) => {
-                let switch = |on| self.store.set(setting, if on { rate } else { 0.0 });
-                self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
-            }
-            Strike::Slow(latency, length) => {
-                let switch = |on: bool| self.store.set_latency(on.then_some(latency));
-                self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
-            }
-            Strike::Limited(rate, length) => {
-                let switch = |on: bool| self.store.set_limit(on.then_some(rate));
-                self.hold(strike, FaultKind::Nuisance, &[], switch, seconds(length))
-            }
+            Strike::Only(side, trouble) => self.disturb_stores(strike, *trouble, Some(side)),
             Strike::Cleanup => self.clean_up(),
             Strike::KillDuringCleanup => {
                 let chosen = self.choose(Target::Steward, &mut random);
@@ -201,8 +192,11 @@ impl Nemesis<'_> {
                 false => network::heal(victim.index()),
             })
         };
-        let kind =
-            if matches!(remote, Remote::Store) { FaultKind::StoreCut } else { FaultKind::Cut };
+        let kind = if matches!(remote, Remote::Store | Remote::Log) {
+            FaultKind::StoreCut
+        } else {
+            FaultKind::Cut
+        };
         self.hold(strike, kind, victims, switch, || sleep(Duration::from_secs(length)))
     }
 

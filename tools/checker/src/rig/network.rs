@@ -11,6 +11,7 @@ use crate::scenario::{Direction, Remote};
 /// Where the store, the surveyor and Tarn's other commands are.
 pub(super) const HUB_ADDRESS: &str = "192.0.2.1";
 pub(super) const STORE_PORT: u16 = 9000;
+pub(super) const LOG_PORT: u16 = 9001;
 
 pub(super) fn address(node: u32) -> String {
     format!("192.0.2.{}", node + 10)
@@ -40,9 +41,11 @@ pub(super) fn build(nodes: u32) -> Result<()> {
 /// Drops packets where they arrive, so that no sender is told, as in a real partition.
 pub(super) fn cut(node: u32, remote: Remote, direction: Direction, steward: u32) -> Result<()> {
     let steward = address(steward);
+    let stores = format!("{{ {STORE_PORT}, {LOG_PORT} }}");
     let rule = |field: char| match remote {
-        Remote::Store => format!("tcp {field}port {STORE_PORT} drop;"),
-        Remote::Peers => format!("tcp {field}port {STORE_PORT} accept; meta protocol ip drop;"),
+        Remote::Store => format!("tcp {field}port {stores} drop;"),
+        Remote::Log => format!("tcp {field}port {LOG_PORT} drop;"),
+        Remote::Peers => format!("tcp {field}port {stores} accept; meta protocol ip drop;"),
         Remote::Steward => format!("ip {field}addr {steward} drop;"),
         Remote::OtherPeers => format!("ip {field}addr != {{ {steward}, {HUB_ADDRESS} }} drop;"),
         Remote::Everyone => "meta protocol ip drop;".into(),

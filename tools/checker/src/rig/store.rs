@@ -8,15 +8,21 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::Options;
-use super::network::{HUB_ADDRESS, STORE_PORT};
+use super::network::{HUB_ADDRESS, LOG_PORT, STORE_PORT};
 use crate::process;
+use crate::scenario::Side;
 
 const ENDPOINT: &str = "http://192.0.2.1:9000";
+const LOG_ENDPOINT: &str = "http://192.0.2.1:9001";
+const LOG_KEY: &str = "fast";
 const BUCKET: &str = "checker";
 const VOLUME: &str = "volume";
 
 /// What every process in a rig must inherit.
-pub(crate) const ENVIRONMENT: [(&str, &str); 7] = [
+pub(crate) const ENVIRONMENT: [(&str, &str); 10] = [
+    ("TARN_LOG_ENDPOINT_URL", LOG_ENDPOINT),
+    ("TARN_LOG_ACCESS_KEY_ID", LOG_KEY),
+    ("TARN_LOG_SECRET_ACCESS_KEY", "tarn-secret"),
     ("AWS_ENDPOINT_URL", ENDPOINT),
     ("AWS_ACCESS_KEY_ID", "tarn"),
     ("AWS_SECRET_ACCESS_KEY", "tarn-secret"),
@@ -30,23 +36,45 @@ pub(super) fn volume_url() -> String {
     format!("s3://{BUCKET}/{VOLUME}")
 }
 
-pub(super) struct Store(Child);
+pub(super) fn log_url() -> String {
+    format!("s3://fast/{VOLUME}")
+}
+
+/// One `tarn store`.
+pub(super) struct Store {
+    pub side: Side,
+    process: Child,
+    endpoint: &'static str,
+}
 
 impl Store {
-    pub(super) fn start(options: &Options, directory: &Path, log: &Path) -> Result<Self> {
-        let log = File::create(log)?;
+    pub(super) fn start(
+        side: Side,
+        options: &Options,
+        scratch: &Path,
+        evidence: &Path,
+    ) -> Result<Self> {
         let mut command = Command::new(&options.tarn);
+        let (name, endpoint, port, profile) = match side {
+            Side::Main => ("store", ENDPOINT, STORE_PORT, options.profile.as_str()),
+            Side::Log => {
+                command.env("AWS_ACCESS_KEY_ID", LOG_KEY);
+                ("log-store", LOG_ENDPOINT, LOG_PORT, "express")
+            }
+        };
+        let log = File::create(evidence.join(name).with_extension("log"))?;
         // No scenario cuts the power of the store's machine.
-        command.args(["store", "--no-sync", "--listen", &format!("{HUB_ADDRESS}:{STORE_PORT}")]);
-        command.args(["--profile", &options.profile]);
-        let store =
-            Self(command.arg("--dir").arg(directory).stdout(log.try_clone()?).stderr(log).spawn()?);
-        curl("_tarn/settings", &["--retry", "5", "--retry-connrefused"])?;
+        command.args(["store", "--no-sync", "--listen", &format!("{HUB_ADDRESS}:{port}")]);
+        command.args(["--profile", profile, "--dir"]).arg(scratch.join(name));
+        let process = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        let store = Self { side, process, endpoint };
+        curl(&format!("{endpoint}/_tarn/settings"), &["--retry", "5", "--retry-connrefused"])?;
         Ok(store)
     }
 
     pub(super) fn set(&self, setting: &str, value: impl std::fmt::Display) -> Result<()> {
-        curl("_tarn/settings", &["--data", &format!(r#"{{"{setting}": {value}}}"#)]).map(drop)
+        let change = format!(r#"{{"{setting}": {value}}}"#);
+        curl(&format!("{}/_tarn/settings", self.endpoint), &["--data", &change]).map(drop)
     }
 
     /// `None` restores the default, here and in `set_limit`.
@@ -82,19 +110,19 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
+        self.process.kill().ok();
+        self.process.wait().ok();
     }
 }
 
 fn signed(suffix: &str, flags: &[&str]) -> Result<String> {
     let signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "tarn:tarn-secret"];
     let unsigned_body = ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"];
-    curl(&format!("{BUCKET}{suffix}"), &[&signing[..], &unsigned_body, flags].concat())
+    curl(&format!("{ENDPOINT}/{BUCKET}{suffix}"), &[&signing[..], &unsigned_body, flags].concat())
 }
 
-fn curl(path: &str, flags: &[&str]) -> Result<String> {
+fn curl(url: &str, flags: &[&str]) -> Result<String> {
     let mut command = Command::new("curl");
     command.args(["--silent", "--show-error", "--fail-with-body"]).args(flags);
-    process::run(command.arg(format!("{ENDPOINT}/{path}")), Duration::from_secs(60))
+    process::run(command.arg(url), Duration::from_secs(60))
 }

@@ -37,8 +37,18 @@ pub(crate) enum Remote {
     Steward,
     /// Every peer but the steward.
     OtherPeers,
+    /// Both stores, if there are two.
     Store,
+    /// The store that holds the fast log.
+    Log,
     Everyone,
+}
+
+/// One of the two stores of a volume with a fast log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Side {
+    Main,
+    Log,
 }
 
 /// Which packets a cut drops.
@@ -87,6 +97,8 @@ pub(crate) enum Strike {
     Slow(&'static str, u64),
     /// The store takes only this many reads, and this many writes, a second.
     Limited(u32, u64),
+    /// One of the last four, in only one of two stores.
+    Only(Side, &'static Strike),
     Cleanup,
     /// Kills `tarn gc` and the steward in the middle of a pass.
     KillDuringCleanup,

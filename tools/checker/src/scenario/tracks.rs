@@ -4,8 +4,9 @@ use super::strike::Cache::{Corrupted, Deleted, Full, Kept, Old};
 use super::strike::Direction::{Both, Inbound, Outbound};
 use super::strike::Party::{Leaver, Others, Successor};
 use super::strike::Scope::{Caller, Daemon, Everything};
+use super::strike::Side::{Log, Main};
 use super::strike::Strike::{
-    self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Limited,
+    self, Chain, Cleanup, Cut, Flaky, Handover, Intrusion, Kill, KillDuringCleanup, Limited, Only,
     Outage, Pause, Restart, Slow, Terminate,
 };
 use super::strike::Target::{All, Any, Most, MostWithSteward, Steward};
@@ -187,4 +188,38 @@ pub(super) const MAJORITIES: &[Strike] = &[
     Pause(Most, Daemon, 40),
     Pause(MostWithSteward, Everything, 40),
     Cut(Most, Remote::Everyone, Both, 40),
+];
+/// One of a volume's two stores is away, and the other works.
+pub(super) const ONE_SIDED_OUTAGES: &[Strike] = &[
+    Only(Log, &Outage("down", 8)),
+    Only(Main, &Outage("silent", 8)),
+    Chain(&Only(Log, &Outage("silent", 2)), 1_000, &Kill(All, Deleted)),
+    Chain(&Only(Main, &Outage("silent", 2)), 1_000, &Kill(All, Deleted)),
+];
+pub(super) const ONE_SIDED_FLAKINESS: &[Strike] = &[
+    Only(Log, &Flaky("lost_reply_rate", 0.2, 6)),
+    Only(Log, &Flaky("late_write_rate", 0.2, 6)),
+    Only(Main, &Flaky("lost_reply_rate", 0.2, 6)),
+    Only(Log, &Slow("100-600", 6)),
+];
+/// The steward changes, or a mount must be sealed, while one of two stores is in trouble.
+pub(super) const ONE_SIDED_CHANGES: &[Strike] = &[
+    Chain(&Only(Log, &Outage("silent", 8)), 2_000, &Kill(Steward, Deleted)),
+    Chain(&Only(Log, &Outage("down", 8)), 2_000, &Restart(Steward)),
+    Chain(&Only(Log, &Outage("silent", 8)), 2_000, &Pause(Any, Daemon, 5)),
+    Chain(&Only(Main, &Outage("down", 8)), 2_000, &Kill(Steward, Deleted)),
+    Chain(&Only(Log, &Slow("500-1500", 15)), 3_000, &Kill(Steward, Kept)),
+    Chain(&Only(Main, &Slow("500-1500", 15)), 3_000, &Kill(Any, Deleted)),
+    Chain(&Only(Log, &Flaky("lost_reply_rate", 0.6, 12)), 2_000, &Kill(Steward, Kept)),
+    Chain(&Only(Log, &Flaky("throttle_rate", 0.8, 12)), 2_000, &Restart(Steward)),
+    Cut(Steward, Remote::Log, Both, 10),
+    Chain(&Cut(Steward, Remote::Log, Both, 10), 2_000, &Kill(Any, Deleted)),
+];
+/// Either store is away for longer than a lease, and a zombie meets its seal in the log.
+pub(super) const ONE_SIDED_LAPSES: &[Strike] = &[
+    Only(Log, &Outage("down", 40)),
+    Only(Main, &Outage("down", 40)),
+    Cut(Steward, Remote::Log, Both, 40),
+    Pause(Any, Daemon, 40),
+    Pause(Steward, Everything, 40),
 ];

@@ -78,7 +78,9 @@ pub enum Outage {
 pub(crate) struct Bucket {
     pub(crate) objects: MemoryBackend,
     dice: Dice,
-    pub(crate) service: Mutex<Service>,
+    pub(crate) service: Arc<Mutex<Service>>,
+    /// How many times quicker it is than its service says.
+    quickness: u32,
     /// For one process, or for all.
     pub(crate) outages: Mutex<Vec<(Option<ProcessId>, Outage)>>,
     written_at: Mutex<BTreeMap<String, Instant>>,
@@ -118,7 +120,20 @@ impl Bucket {
         Arc::new(Self {
             objects: MemoryBackend::new(),
             dice: dice.clone(),
-            service: Mutex::default(),
+            service: Arc::default(),
+            quickness: 1,
+            outages: Mutex::default(),
+            written_at: Mutex::default(),
+        })
+    }
+
+    /// A second bucket for a fast log, which is as unreliable as this one.
+    pub(crate) fn for_fast_log(&self) -> Arc<Self> {
+        Arc::new(Self {
+            objects: MemoryBackend::with_opaque_versions(),
+            dice: self.dice.clone(),
+            service: self.service.clone(),
+            quickness: 6,
             outages: Mutex::default(),
             written_at: Mutex::default(),
         })
@@ -130,7 +145,8 @@ impl Bucket {
 
     fn delay(&self) -> Duration {
         let longest = self.service.lock().delay_max_ms;
-        self.dice.millis(longest / 4, longest) * if self.happens(|it| it.slow) { 10 } else { 1 }
+        let usual = self.dice.millis(longest / 4, longest) / self.quickness;
+        usual * if self.happens(|it| it.slow) { 10 } else { 1 }
     }
 
     /// What an outage adds to the delay, each way.

@@ -5,13 +5,22 @@ const THREADS: u64 = 4;
 
 #[test]
 fn random_plans_keep_every_promise() {
+    check_seeds(SEEDS, Plan::from_seed, "");
+}
+
+#[test]
+fn random_plans_keep_every_promise_with_a_fast_log() {
+    check_seeds(SEEDS / 2, Plan::with_fast_log_from_seed, " --fast-log");
+}
+
+fn check_seeds(seeds: u64, plan_of: fn(u64) -> Plan, flags: &str) {
     let check = |seed| {
-        let violations = run(&Plan::from_seed(seed), seed).violations;
-        assert!(violations.is_empty(), "see `tarn-simulator show {seed}`: {violations:#?}");
+        let violations = run(&plan_of(seed), seed).violations;
+        assert!(violations.is_empty(), "see `tarn-simulator show {seed}{flags}`: {violations:#?}");
     };
     std::thread::scope(|scope| {
         for first in 0..THREADS {
-            scope.spawn(move || (first..SEEDS).step_by(THREADS as usize).for_each(check));
+            scope.spawn(move || (first..seeds).step_by(THREADS as usize).for_each(check));
         }
     });
 }

@@ -70,8 +70,7 @@ impl Nemesis<'_> {
                 self.cut(strike, victims, remote, Direction::Both, length)
             }
             (_, Blow::Outage(length)) => {
-                let switch = |on| self.store.set("silent", on);
-                self.hold(strike, FaultKind::Outage, &[], switch, seconds(length))
+                self.disturb_stores(strike, Strike::Outage("silent", length), None)
             }
         }
     }

@@ -1,0 +1,51 @@
+//! `tarn move-log`
+
+use tarn_s3::VolumeUrl;
+use tarn_volume::{Moved, Unfolded};
+
+use crate::failure::Failure;
+use crate::runtime;
+use crate::volume::Volume;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The volume must not be mounted. The TARN_LOG_* variables are those of the new log.
+
+Examples:
+  tarn move-log s3://workspaces/ws-42 --to s3://logs--use1-az4--x-s3/ws-42
+  tarn move-log s3://workspaces/ws-42 --remove
+  tarn move-log s3://workspaces/ws-42 --remove --accept-loss")]
+pub(crate) struct Args {
+    /// The volume, as s3://BUCKET/VOLUME
+    url: VolumeUrl,
+    /// Keep its log under this prefix from now on
+    #[arg(long, value_name = "URL", required_unless_present = "remove")]
+    to: Option<VolumeUrl>,
+    /// Keep its log in the volume's own bucket
+    #[arg(long, conflicts_with = "to")]
+    remove: bool,
+    /// The old log is lost: give up the last seconds of work before its mounts died
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    runtime::on_few_cores(move_log(&args))
+        .map_err(|failure| failure.during(format!("cannot move the log of {}", args.url)))
+}
+
+async fn move_log(Args { url, to, accept_loss, .. }: &Args) -> Result<(), Failure> {
+    let Volume { host, store, .. } = Volume::at(url)?;
+    let to = to.as_ref().map(VolumeUrl::to_string);
+    let unfolded = if *accept_loss { Unfolded::Abandon } else { Unfolded::Refuse };
+    let Moved { old_log, abandoned_lanes } =
+        tarn_volume::move_log(host, store, to.as_deref(), unfolded).await?;
+    eprintln!("{url} now keeps its log in {}.", to.as_deref().unwrap_or("its own bucket"));
+    if abandoned_lanes > 0 {
+        eprintln!("It is back at its last fold. What its mounts saved after that is lost.");
+    }
+    if let Some(old) = old_log {
+        eprintln!("Nothing needs {}/ any more.", old.directory(&url.to_string()));
+    }
+    Ok(())
+}

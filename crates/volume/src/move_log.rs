@@ -1,0 +1,70 @@
+//! Giving a paused volume another fast log, or none.
+
+use tarn_format::{FastLog, Head};
+use tarn_host::HostRef;
+use tarn_store::Store;
+
+use crate::VolumeError;
+use crate::head::{is_abandoned, read_head};
+
+/// What to do if the old log holds commits that have not been folded into the main bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfolded {
+    /// Fail, and change nothing.
+    Refuse,
+    /// Go back to the last fold, since the old log has been lost. Confirmed writes may vanish.
+    Abandon,
+}
+
+/// What became of the old log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Moved {
+    /// Its objects are left where they are, since its seals may still have writers to stop.
+    pub old_log: Option<FastLog>,
+    /// How many lanes may have held commits that are now lost.
+    pub abandoned_lanes: usize,
+}
+
+/// Has a volume that is not mounted keep its lanes under `url`, or else in its own bucket.
+pub async fn move_log(
+    host: HostRef,
+    store: Store,
+    url: Option<&str>,
+    unfolded: Unfolded,
+) -> Result<Moved, VolumeError> {
+    let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
+    let old = Head::decode(&stored.bytes)?;
+    // The new log has no seals, so every writer's lease must have run out.
+    if !old.members.is_empty() && !is_abandoned(stored.age) {
+        return Err(VolumeError::Mounted(old.members.into_iter().map(|it| it.address).collect()));
+    }
+    let abandoned_lanes = old.members.iter().filter(|member| !member.is_folded()).count();
+    if abandoned_lanes > 0 && (unfolded == Unfolded::Refuse || old.log.is_none()) {
+        return Err(VolumeError::Unfolded);
+    }
+    let log = match url {
+        Some(url) => Some(store.start_log(url).await?),
+        None => None,
+    };
+    let mut next = Head {
+        revision: old.revision + 1,
+        nonce: host.random(),
+        steward: None,
+        members: Vec::new(),
+        stray_validity: false,
+        log,
+        ..old.clone()
+    };
+    // A sweep then looks for the packs that those writers left.
+    next.manifest.totals.sealed_lanes += abandoned_lanes as u64;
+    // A process that knows the old log must not join the new mounts without reading this head.
+    next.secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
+    let found = store.replace(Head::KEY, &stored.version, next.encode()).await?;
+    match found.as_ref().map(Head::decode) {
+        // If our reply was lost, a mount may have swapped our head before we looked again.
+        Some(Ok(found)) if found.secret == next.secret => {
+            Ok(Moved { old_log: old.log, abandoned_lanes })
+        }
+        _ => Err(VolumeError::Overtaken),
+    }
+}

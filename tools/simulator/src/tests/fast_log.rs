@@ -1,0 +1,83 @@
+//! A fast log that is emptied while it holds confirmed commits.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join;
+use tarn_format::{Ino, Kind};
+use tarn_fs::Errno;
+use tarn_store::Backend;
+use tokio::time::{sleep, timeout};
+
+use super::mount;
+use crate::client::Client;
+use crate::history::Call;
+use crate::plan::Side;
+use crate::run::simulate;
+use crate::world::{Role, World};
+use crate::{Plan, workload};
+
+const SEEDS: u64 = 200;
+
+fn name(number: u64) -> (Ino, String) {
+    (Ino::ROOT, number.to_string())
+}
+
+async fn empty_log(world: &World) {
+    let keys: Vec<_> = world.log_bucket.objects.snapshot().into_keys().collect();
+    world.log_bucket.objects.delete(&keys).await.unwrap();
+}
+
+/// Whether `client` claims that a file is not there. It may block or fail instead.
+async fn denies(client: &Client, number: u64) -> bool {
+    let answer = timeout(Duration::from_secs(60), client.call(Call::Lookup(name(number)))).await;
+    matches!(answer, Ok(Err(Errno(libc::ENOENT))))
+}
+
+/// The steward makes files until it is killed. The log is emptied before that, or at any step of the
+/// recovery. The judge is not asked, since it would rightly find the volume unusable.
+#[test]
+fn no_mount_passes_off_an_older_state_as_the_present_one() {
+    let mut losses_noticed = 0;
+    for seed in 0..SEEDS {
+        let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+        let (mut denials, confirmed) = (0, Cell::new(None));
+        let outcome = simulate(&plan, seed, async |world| {
+            let steward = mount(world).await;
+            let role = if seed % 2 == 0 { Role::Writer } else { Role::Visitor };
+            let survivor = world.mount(&world.add_node(role, None)).await.unwrap().unwrap();
+            // It hears of no commit, so it must learn of them from the log.
+            survivor.process.pause();
+            let work = async {
+                for number in 0.. {
+                    let made = steward.call(Call::Make(name(number), Kind::File)).await;
+                    if made.is_ok() && workload::sync(&steward).await.is_ok() {
+                        confirmed.set(Some(number));
+                    }
+                    sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let crash = async {
+                let _ = timeout(Duration::from_secs(1), work).await;
+                world.kill(&world.node(steward.process.id).unwrap());
+                survivor.process.resume();
+            };
+            let loss = async {
+                sleep(world.dice.millis(0, 8000)).await;
+                empty_log(world).await;
+            };
+            let ask = async {
+                crash.await;
+                let last = confirmed.get().unwrap_or(u64::MAX);
+                denials += u32::from(last != u64::MAX && denies(&survivor, last).await);
+                if let Some(Ok(newcomer)) = world.mount(&world.add_node(role, None)).await {
+                    denials += u32::from(last != u64::MAX && denies(&newcomer, last).await);
+                }
+            };
+            join(loss, ask).await;
+        });
+        assert_eq!(denials, 0, "{}seed {seed}", outcome.transcript());
+        losses_noticed += outcome.mentions("the fast log is missing").min(1);
+    }
+    assert!(losses_noticed > 0);
+}
