@@ -19,7 +19,7 @@ use crate::{Filesystem, Handle, Result, extents};
 const COST_CROWDED: usize = 1 << 17;
 /// From this cost on, the call that is under way is cut short, so that it can be committed.
 const COST_FULL: usize = 3 << 16;
-/// No edit may raise the cost above this. Such a commit takes about a quarter of a second.
+/// No edit may raise the cost above this. Such a commit takes about half a second.
 const COST_MAX: usize = 1 << 18;
 /// The commit itself allows for more, since other mounts may have fragmented the file meanwhile.
 pub(crate) const REPLACED_FRAGMENTS_MAX: usize = COST_MAX + COST_MAX / 2;

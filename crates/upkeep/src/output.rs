@@ -130,6 +130,8 @@ impl Output {
         });
         writer.push(key, value);
         if writer.is_full() {
+            // A full run is several times as large as a pack, so only one is sent at a time.
+            self.wait_until_uploading(0).await?;
             self.close_run().await?;
         }
         Ok(())

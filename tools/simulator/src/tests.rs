@@ -1,10 +1,10 @@
 //! Tests that script each call themselves.
 
-mod backlog;
 mod commits;
 mod fast_log;
 mod handovers;
 mod joins;
+mod limits;
 mod newcomers;
 mod operations;
 mod orphans;

@@ -1,16 +1,17 @@
-//! Writers that are quicker than folding.
+//! Limits that a real mount would take too long to reach, or reaches only if folding stalls.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join;
-use tarn_format::Ino;
-use tarn_fs::{Errno, XattrMode};
+use tarn_format::{Head, Ino, Kind};
+use tarn_fs::{Errno, OpenMode, XattrMode};
 use tokio::time::sleep;
 
 use super::{make_file, mount};
 use crate::Plan;
 use crate::client::Client;
+use crate::history::Call;
 use crate::machine::store::Outage;
 use crate::run::simulate;
 
@@ -80,4 +81,40 @@ fn a_writer_gets_an_error_if_no_fold_ever_comes() {
     });
     assert!(matches!(outcome, Some((700..800, Some(Errno(libc::EIO))))), "{outcome:?}");
     assert!(!has_lapsed);
+}
+
+#[test]
+fn a_volume_with_too_many_runs_takes_no_new_names_until_it_has_fewer() {
+    let mut answers = Vec::new();
+    simulate(&Plan::calm(), 0, async |world| {
+        // Copies of one run stand in for 16 GiB of metadata.
+        let mut head = world.head().await;
+        head.manifest.runs = vec![head.manifest.runs[0].clone(); 512];
+        world.bucket.objects.overwrite(Head::KEY, head.encode());
+        let client = mount(world).await;
+        let make = || client.find(Call::Make((Ino::ROOT, "file".into()), Kind::File));
+        answers.push(make().await.err());
+        client.call(Call::CollectGarbage).await.unwrap();
+        answers.push(make().await.err());
+    });
+    assert_eq!(answers, [Some(Errno(libc::ENOSPC)), None]);
+}
+
+#[test]
+fn a_mount_has_only_so_many_handles() {
+    let mut outcome = None;
+    simulate(&Plan::calm(), 0, async |world| {
+        let client = mount(world).await;
+        let filesystem = client.filesystem.clone();
+        let open_all = async move {
+            for count in 0..=1 << 20 {
+                if let Err(error) = filesystem.open(Ino::ROOT, OpenMode::default()).await {
+                    return Some((count, error));
+                }
+            }
+            None
+        };
+        outcome = client.process.run(open_all).await.flatten();
+    });
+    assert_eq!(outcome, Some((1 << 20, Errno(libc::ENFILE))));
 }
