@@ -20,6 +20,7 @@ mod locks;
 mod names;
 mod open;
 mod orphans;
+mod paths;
 mod pieces;
 mod read;
 mod rename;

@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use bytes::Bytes;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tarn_fs::{Filesystem, Handle};
@@ -37,10 +38,12 @@ pub(crate) use self::open::{Open, Opened};
 pub(crate) use self::read::Read;
 pub(crate) use self::sqlite::SHARED_MEMORY_SUFFIX;
 pub(crate) use self::write::Write;
+use crate::caller::Caller;
 use crate::double_vision::Sightings;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
+use crate::place::NodeId;
 
 pub(crate) struct Adapter {
     pub(crate) filesystem: Arc<Filesystem>,
@@ -79,6 +82,15 @@ impl Adapter {
             lock_waits: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         }
+    }
+
+    pub(crate) async fn bulk_stat(
+        &self,
+        caller: Caller,
+        directory: NodeId,
+        buffer: Vec<u8>,
+    ) -> tarn_fs::Result<Bytes> {
+        crate::bulk_stat::answer(&self.filesystem, caller, self.nodes.ino(directory), &buffer).await
     }
 
     /// Does what no request asks for. It never returns.

@@ -16,6 +16,7 @@
 //! They act on it through `notifier` and `own_calls`, and see its callers through `threads`.
 
 mod adapter;
+mod bulk_stat;
 mod bypass;
 mod caller;
 mod convert;
@@ -31,6 +32,7 @@ mod requests;
 mod threads;
 mod write_calls;
 
+pub use bulk_stat::{Stamp, bulk_stat};
 pub use meter::Timings;
-pub use mount::table::{MountEntry, Unmount, resolve};
+pub use mount::table::{MountEntry, Unmount, mount_points, resolve};
 pub use mount::{Mount, MountOptions, Serving};

@@ -23,6 +23,7 @@ use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
 use self::replies::{Reply, Xattr};
 use crate::adapter::{Adapter, Open, Read, Write};
+use crate::bulk_stat::BULK_STAT;
 use crate::convert;
 use crate::meter::Operation;
 use crate::place::NodeId;
@@ -274,6 +275,17 @@ impl Filesystem for Requests {
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
     ) {
         self.dispatcher().acknowledge(reply, self.adapter().release_directory(Handle(handle.0)));
+    }
+
+    fn ioctl(
+        &self, request: &Request, ino: INodeNo, _: FileHandle, _: IoctlFlags, number: u32,
+        input: &[u8], _: u32, reply: ReplyIoctl,
+    ) {
+        if number != BULK_STAT {
+            return reply.error(Errno::ENOTTY);
+        }
+        let work = self.adapter().bulk_stat(caller(request), NodeId(ino.0), input.to_vec());
+        self.dispatcher().answer(Operation::Stat, reply, work);
     }
 
     // Extended attributes.

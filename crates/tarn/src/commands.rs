@@ -5,6 +5,7 @@ mod create;
 mod destroy;
 mod export;
 mod fsck;
+mod fsmonitor;
 mod gc;
 mod mount;
 mod move_log;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Top(top::Args),
     /// Print the paths that any mount of a volume changes
     Watch(watch::Args),
+    /// Tell git which paths have changed, as its core.fsmonitor hook
+    Fsmonitor(fsmonitor::Args),
     /// Compact a volume and delete what it no longer needs, as its mounts do by themselves
     Gc(gc::Args),
     /// Check a volume from the store alone, changing nothing
@@ -58,6 +61,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),
             Self::Watch(args) => watch::run(args),
+            Self::Fsmonitor(args) => fsmonitor::run(args),
             Self::Gc(args) => gc::run(args),
             Self::Fsck(args) => fsck::run(args),
             Self::Export(args) => export::run(args),

@@ -104,6 +104,12 @@ impl MountEntry {
     }
 }
 
+/// Every directory or file on which anything is mounted.
+pub fn mount_points() -> io::Result<Vec<PathBuf>> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    Ok(rows(&table).filter_map(|fields| Some(unescape(fields.get(4)?).into())).collect())
+}
+
 /// The fields of each mount, the latest first.
 fn rows(table: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
     table.rsplit(|byte| *byte == b'\n').map(|line| line.split(|byte| *byte == b' ').collect())

@@ -57,6 +57,7 @@ replies! {
     |reply: ReplyEmpty, (): ()| reply.ok();
     |reply: ReplyDirectory, (): ()| reply.ok();
     |reply: ReplyData, bytes: Bytes| reply.data(&bytes);
+    |reply: ReplyIoctl, bytes: Bytes| reply.ioctl(0, &bytes);
     |reply: ReplyWrite, length: u32| reply.written(length);
     |reply: ReplyCopyFileRange, length: u32| reply.copied(length.into());
     |reply: ReplyLseek, offset: u64| reply.offset(offset);

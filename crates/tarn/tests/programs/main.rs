@@ -2,6 +2,7 @@
 
 mod archives;
 mod builds;
+mod fsmonitor;
 mod git;
 mod packages;
 mod sqlite;
