@@ -14,6 +14,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use serde_json::Value;
 use tarn_testbed::{Mount, Testbed, VOLUME, succeed, wait_until};
 
 use crate::attacker::{Attack, Attacker, Scale, become_user};
@@ -45,13 +46,14 @@ pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
     let [steward, member] = testbed.mounts();
     let mounts = [&member, &steward];
     steward.run(&format!("install -d -m 1777 {SHARED}"));
-    let identities = mounts.map(|mount| testbed.vitals(mount)["writer"].clone());
+    let writers = mounts.map(|mount| testbed.vitals(mount)["writer"].take());
 
     let watcher =
         (watched == Watched::Yes).then(|| member.spawn(&format!("{TARN} watch . >/dev/null")));
     let siege = Siege {
         testbed: &testbed,
         mounts,
+        writers: &writers,
         harm: OnceLock::new(),
         is_over: false.into(),
         rounds: Default::default(),
@@ -59,11 +61,10 @@ pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
     let saved = siege.run(attack, scale, note);
     drop(watcher);
     let warm = Inventory::take(member.path());
-    for (mount, identity) in mounts.into_iter().zip(identities) {
-        let status = testbed.status(mount.path());
-        assert_eq!(status["sealed"], serde_json::json!([]), "{status}");
-        assert_eq!(status["this_mount"]["writer"], identity, "{status}");
-        assert!(status["this_mount"]["lapse"].is_null(), "{status}");
+    siege.check_seals().unwrap();
+    for (mount, writer) in mounts.into_iter().zip(&writers) {
+        let vitals = testbed.vitals(mount);
+        assert!(vitals["writer"] == *writer && vitals["lapse"].is_null(), "{vitals}");
         check_daemon(mount).unwrap();
         note(&format!("a daemon's peak was {} MiB", mount.peak_memory_bytes().unwrap() >> 20));
     }
@@ -92,6 +93,8 @@ pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
 struct Siege<'a> {
     testbed: &'a Testbed,
     mounts: [&'a Mount<'a>; 2],
+    /// Their ids.
+    writers: &'a [Value; 2],
     /// The first thing that went wrong.
     harm: OnceLock<String>,
     is_over: AtomicBool,
@@ -190,13 +193,13 @@ impl Siege<'_> {
         }
     }
 
-    /// It asks the steward, since a mount that is stuck would not say so.
+    /// It asks the steward, since a mount that is stuck would not say so. `tarn gc` is a mount too,
+    /// but is judged by whether it succeeds.
     fn check_seals(&self) -> Result<(), String> {
         let sealed = self.testbed.status(VOLUME)["sealed"].take();
-        match sealed.as_array().unwrap().is_empty() {
-            true => Ok(()),
-            false => Err(format!("a mount was sealed: {sealed}")),
-        }
+        let is_ours = |seal: &&Value| self.writers.contains(&seal["writer"]);
+        let ours = sealed.as_array().unwrap().iter().find(is_ours);
+        ours.map_or(Ok(()), |seal| Err(format!("a mount was sealed: {seal}")))
     }
 
     fn every(&self, pause: Duration, check: impl Fn() -> Result<(), String>) {
