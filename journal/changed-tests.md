@@ -100,3 +100,10 @@ These were read, and tried with their rules removed only where that is said.
 | The two long tests in `posix/scale.rs` shorten a file of over a million fragments in steps of at most 250,000 | **Awaits a second look.** One commit could cut off two million, which held the mount's lock for seconds. [The limit](limits.md) is now 262,144, so the tests ask for less at once. `EFBIG` must now come from the truncation itself, where it could come from the later `fsync`. |
 | The simulator's reference keeps what other mounts append between a truncation and its commit | **Not yet checked.** It used to demand that those bytes be lost, which was [the bug](overwritten-by-another-mount.md). It still predicts every byte. |
 | `a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append` accepts the two appends in either order | **Awaits a second look.** It had not failed, but an append is now committed after a second, so a stall of the test would rightly put it first. A pinned append overwrites the other, which fails in both orders. |
+| `rejoin.rs` and the test of `status` make their mount lapse by taking its lock, where a seal was enough | **Not yet checked.** A seal alone no longer lapses a mount. Every assertion about a lapsed mount is kept, and `stalls.rs` requires that one which is only sealed carries on. |
+| Four tests of seals that no head records became `a_seal_that_no_head_records_costs_its_writer_nothing` | **Not yet checked.** It tries ten cases for each seed, and allows no lapse and no lost lock where one of the four expected a lapse. It no longer requires that a deposed steward sends no seal: the progress judge accuses a seal that hits an unharmed mount. |
+| `a_silent_reader_is_waited_out_and_starts_afresh` became `…_and_resumes` | **Not yet checked.** The same plan, with the new line of the log as its evidence. |
+| `a_steward_that_is_cut_off_stands_aside_again_after_an_outage` requires that only the old steward is sealed, where it counted one seal | **Not yet checked.** A mount that resumes and then lapses is sealed a second time. Two earlier outages were added, since the takeover now comes before the old ones. |
+| The simulator's judges follow a lost change that is made again, and a lock whose taker was itself suspended | **Not yet checked.** A change that is made again must give its old answer at its new place in the history, and nothing may be acknowledged before it. A lost lock or unlock is left to the judge of locks if its mount resumes. |
+| The simulator expects a lapse after a long pause only of a mount that changed something in the 29 s before | **Not yet checked.** That is the new rule. `stalls.rs` requires both outcomes. |
+| The history checker requires that a mount which never wrote outlives a 40 s pause, where it required the opposite, and excuses nothing after an outage | **Not yet checked.** The second is stricter. Mounts that write are judged as before. |

@@ -51,14 +51,14 @@ pub struct Timing;
 impl Timing {
     /// How long a swap of the head entitles mounts to answer from cache, and so how long a silent
     /// mount holds up the others.
-    pub const VALIDITY: Duration = Duration::from_secs(3);
+    pub const VALIDITY: Duration = Duration::from_secs(2);
     /// How long a writer survives with no renewal.
     pub const LEASE: Duration = Duration::from_secs(30);
 
     /// Added to every wait for another machine's clock, which may run slower than ours.
     pub(crate) const DRIFT: Duration = Duration::from_millis(50);
     /// How often a steward whose mounts are in use swaps the head.
-    pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
+    pub(crate) const RENEWAL: Duration = Duration::from_millis(750);
     /// How often an idle steward does, only to keep the lease.
     pub(crate) const IDLE_RENEWAL: Duration = Duration::from_secs(6);
     /// How often a mount that is in use asks for more validity.
@@ -69,7 +69,11 @@ impl Timing {
     /// How long after its last operation a mount counts as in use.
     pub(crate) const LINGER: Duration = Duration::from_secs(3);
     /// How long the head must stand still before a mount that gets no validity takes over.
-    pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+    pub(crate) const PATIENCE: Duration = Duration::from_millis(1250);
+    /// How long a mount may leave a question unanswered before it is suspended.
+    pub(crate) const GRACE: Duration = Duration::from_millis(1500);
+    /// A delay of up to this much says nothing about a process or a network.
+    pub(crate) const HICCUP: Duration = Duration::from_millis(500);
     /// How long `mount` keeps trying a store, or a live steward, that does not answer.
     pub(crate) const FIRST_CONTACT: Duration = Duration::from_secs(4);
     /// How long it waits for its turn at a store that is throttling.

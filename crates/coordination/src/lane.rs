@@ -5,18 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::segment::{self, Segment};
 use tarn_format::{ObjectId, WriterId};
 use tarn_host::{HostRef, Moment};
 use tarn_store::{Created, Store, StoreError, Urgency};
+use tokio::sync::watch;
 
 use crate::message::Stored;
 
@@ -25,7 +23,8 @@ pub(crate) const WINDOW: u64 = 16;
 /// A live writer would outrun a sealer that tried fewer slots at once than its own window.
 const SEALS_AT_ONCE: u64 = 2 * WINDOW;
 const REQUESTS_AT_ONCE: usize = 64;
-const MANDATE_POLL: Duration = Duration::from_millis(10);
+/// A lane resumes this far beyond its seal, clear of every seal and segment that may still land.
+pub(crate) const RESUMPTION_GAP: u64 = 2 * SEALS_AT_ONCE;
 
 /// What was found in each slot; `None` is a seal.
 pub(crate) type Slots = BTreeMap<u64, Option<Segment>>;
@@ -36,7 +35,7 @@ pub(crate) struct Lane {
     pub(crate) writer: WriterId,
     pub(crate) host: HostRef,
     /// Until when nobody can be expected to have replaced the steward that wants the lane sealed.
-    pub(crate) mandate: Arc<Mutex<Moment>>,
+    pub(crate) mandate: watch::Receiver<Moment>,
 }
 
 /// The slots above a lane's seal that may hold spare seals, or segments that came too late.
@@ -120,10 +119,8 @@ impl Lane {
     }
 
     async fn fill(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {
-        // A late seal is safe, but may end the lane of a mount that a successor has taken back.
-        while self.host.now() >= *self.mandate.lock() {
-            tokio::time::sleep(MANDATE_POLL).await;
-        }
+        // A late seal is safe, but would suspend a mount that a successor has taken back.
+        let _ = self.mandate.clone().wait_for(|until| self.host.now() < *until).await;
         self.visit(slots, |key| async move {
             Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {
                 Created::Won => Bytes::new(),

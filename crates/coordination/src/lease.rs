@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{Entry, Key, KeyRange, Kind, Part, Value};
+use tarn_format::{Change, Entry, Key, KeyRange, Kind, Part, Value};
 
 /// What a lease allows. An exclusive lease is also a shared one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +80,16 @@ impl Claim {
 /// construction, and no reader needs its latest value.
 pub(crate) fn is_leased(key: &Key) -> bool {
     !matches!(key.part(), Some(Part::Tally(_) | Part::Chunk(_) | Part::Pack(_)))
+}
+
+/// Whether this change can put a key back exactly as it was, so that comparing values would miss
+/// that it had been used. A lock file that is made and removed is the case that matters. Attributes
+/// cannot come back, since every change to them sets their time.
+pub(crate) fn leaves_no_trace((key, value): &Change) -> bool {
+    match key.part() {
+        Some(Part::Entry(_)) => value.is_none(),
+        part => part == Some(Part::Locks),
+    }
 }
 
 pub(crate) fn overlap(left: &KeyRange, right: &KeyRange) -> bool {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tarn_format::{DurableBatch, Epoch, Head, Ino, LooseBatch, Manifest, Seat, WriterId};
+use tarn_format::{DurableBatch, Epoch, Head, Ino, Key, LooseBatch, Manifest, Seat, WriterId};
 use tarn_host::Link;
 
 use crate::MountError;
@@ -20,7 +20,7 @@ use crate::lease::{Claim, Lease, Surrender};
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 9;
+const PROTOCOL_VERSION: u32 = 10;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +59,9 @@ pub(crate) struct Join {
     /// False for a visitor.
     pub(crate) may_store: bool,
     pub(crate) heartbeat: Heartbeat,
+    /// Present if it knows that it has been suspended, and so brings nothing and asks to resume.
+    /// It is the last slot that it knew its lane to hold.
+    pub(crate) suspended_at: Option<u64>,
 }
 
 /// How far a mount's view has got, so that it can be sent only the rest.
@@ -137,8 +140,10 @@ pub(crate) enum ToSteward {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToMount {
     Welcome(Box<Welcome>),
-    /// The answer to a [`Join`] from a writer whose lane has been sealed.
-    Evicted,
+    /// The receiver's lane is sealed, or about to be. It may join again and ask to resume.
+    Suspended,
+    /// The answer to a [`Join`] from a writer whose id is no longer kept for it.
+    Expired,
     /// The steward wants a heartbeat now, welcomed or not.
     RollCall,
     /// Both durations count from when the heartbeat was `sent`.
@@ -206,6 +211,9 @@ pub(crate) struct Welcome {
     pub(crate) previews: Vec<Preview>,
     pub(crate) roster: Roster,
     pub(crate) share_lane: bool,
+    /// For a mount that resumes: the keys that [left no trace](crate::lease::leaves_no_trace) when
+    /// others changed them during its suspension. `None` if the steward does not know them all.
+    pub(crate) missed: Option<Vec<Key>>,
 }
 
 /// How far one writer has got: in its batches, and in its lane.
@@ -221,6 +229,10 @@ pub(crate) struct Mark {
 pub(crate) struct Roster {
     pub(crate) steward: WriterId,
     pub(crate) members: Vec<(WriterId, String)>,
+    /// The writers that may yet resume. Their locks stand in nobody's way.
+    pub(crate) suspended: Vec<WriterId>,
+    /// Those of them that have asked to resume, so that their locks count again.
+    pub(crate) resuming: Vec<WriterId>,
     /// Whether others, who have been sealed, may not know that yet and still rely on their locks.
     pub(crate) has_strays: bool,
 }

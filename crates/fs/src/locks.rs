@@ -121,8 +121,12 @@ impl Filesystem {
         let held = self.locks.0.lock().get(&(ino, request.owner)).map(|(life, _)| *life);
         let Some(life) = held else { return Ok(()) };
         // The lock goes even if that fails, or a file that cannot be saved would block everybody.
-        let committed = self.commit_inode(ino).await;
-        let unlocked = self.mount.transact(|transaction| {
+        // Programs do not try an unlock again, so neither step gives up during an outage.
+        let mut committed = self.commit_inode(ino).await;
+        while committed.is_err() && self.mount.outlast_outage().await {
+            committed = self.commit_inode(ino).await;
+        }
+        let unlock = |transaction: &mut Transaction<'_>| {
             let mut locks = Locks::load(transaction, ino, request)?;
             // Unlocking the middle of a range makes two locks of one. The caller is told if there
             // is no room for that, and keeps the lock.
@@ -130,8 +134,11 @@ impl Filesystem {
                 Ok(()) => self.store_locks(transaction, ino, locks).map(Ok),
                 refusal => Ok(refusal),
             }
-        });
-        let unlocked = unlocked.await;
+        };
+        let mut unlocked = self.mount.transact(unlock).await;
+        while unlocked.is_err() && self.mount.outlast_outage().await {
+            unlocked = self.mount.transact(unlock).await;
+        }
         if unlocked.is_err() && self.require_writer(life).is_ok() {
             // Nobody will try again, and only the end of this writer frees the lock now.
             self.mount.lapse("it could not give up a lock");
@@ -173,7 +180,7 @@ impl Filesystem {
         locks.store(transaction, ino);
         let (mut held, key) = (self.locks.0.lock(), (ino, locks.owner()));
         require(held.get(&key).is_none_or(|(life, _)| *life == transaction.life()), libc::EIO)?;
-        let stake = transaction.confirm_with_stake()?;
+        let stake = transaction.confirm_with_lock(ino)?;
         match locks.owner_holds_any() {
             true => held.insert(key, (transaction.life(), stake)),
             false => held.remove(&key),

@@ -15,7 +15,7 @@ use tarn_chunks::Reader;
 use tarn_coordination::ChunkSource;
 use tarn_format::{ChunkId, Identity, ObjectId, PackBuilder, Place, frame};
 use tarn_host::HostRef;
-use tarn_store::{Created, Store, Urgency};
+use tarn_store::{Created, Store, StoreError, Urgency};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::open::OpenFile;
@@ -190,7 +190,14 @@ impl Spiller {
             (self.store.clone(), self.reader.clone(), oneshot::channel());
         let upload = async move {
             let (body, places) = encode(&reader, pack, &chunks);
-            match store.create(&pack.to_string(), body.clone(), Urgency::Foreground).await {
+            let created = loop {
+                match store.create(&pack.to_string(), body.clone(), Urgency::Foreground).await {
+                    // The file is still open, and must outlast an outage of any length.
+                    Err(StoreError::Unavailable(_)) if !done.is_closed() => {}
+                    created => break created,
+                }
+            };
+            match created {
                 Ok(Created::Won) => {
                     let size = body.len() as u64;
                     match is_streaming {

@@ -37,19 +37,23 @@ fn close(file: File) -> io::Result<()> {
     }
 }
 
-/// Pauses `zombie` after its last act until it is sealed, and waits for it to register again.
-fn seal(
+/// Pauses `zombie` after its last act until a lock of its has been given away, so that it lapses,
+/// and waits for it to register again.
+fn lapse(
     testbed: &Testbed,
     steward: &Mount<'_>,
     zombie: &Mount<'_>,
     last_act: impl FnOnce() -> io::Result<()>,
 ) {
     let before = testbed.vitals(zombie)["writer"].as_u64();
-    assert!(!zombie.join("contested").exists());
+    let [held, wanted] = [zombie, steward].map(|mount| {
+        File::options().append(true).create(true).open(mount.join("contested")).unwrap()
+    });
+    held.lock().unwrap();
     last_act().unwrap();
     zombie.signal(Signal::STOP);
-    fs::create_dir(steward.join("contested")).unwrap();
-    fs::remove_dir(steward.join("contested")).unwrap();
+    wanted.lock().unwrap();
+    drop(wanted);
     zombie.signal(Signal::CONT);
     wait_until("the zombie has a new identity", || {
         let now = testbed.vitals(zombie);
@@ -68,7 +72,7 @@ fn a_descriptor_that_has_read_what_a_lapse_takes_back_reads_no_more() {
     let [early, late] = [(); 2].map(|()| File::open(zombie.join("file")).unwrap());
     let read = |file: &File| file.read_at(&mut [0; 100], 0);
     assert_eq!(read(&early).unwrap(), 5);
-    seal(&testbed, &steward, &zombie, || {
+    lapse(&testbed, &steward, &zombie, || {
         writer.write_all_at(b"lost", 5)?;
         read(&late).map(|length| assert_eq!(length, 9))
     });
@@ -83,7 +87,7 @@ fn without_the_flag_a_lapse_is_for_good() {
     let (steward, zombie) = (testbed.mount(), testbed.mount());
     fs::write(zombie.join("file"), [b's'; 4096]).unwrap();
     let old = open_to_write(&zombie, "file").unwrap();
-    seal(&testbed, &steward, &zombie, || old.write_all_at(&[b'l'; 4096], 0));
+    lapse(&testbed, &steward, &zombie, || old.write_all_at(&[b'l'; 4096], 0));
     assert!(fs::read(zombie.join("file")).unwrap() == [b's'; 4096], "the lost write shows");
     drop(old);
     assert_eio(fs::write(zombie.join("new"), "new"));
@@ -102,7 +106,7 @@ fn the_page_cache_keeps_no_lost_write() {
         close(open_to_write(&zombie, name).unwrap()).unwrap();
         open_to_write(&zombie, name).unwrap()
     });
-    seal(&testbed, &steward, &zombie, || {
+    lapse(&testbed, &steward, &zombie, || {
         [&held, &closed].iter().try_for_each(|file| file.write_all_at(&[b'l'; 4096], 0))
     });
 
@@ -125,7 +129,7 @@ fn new_descriptors_work_and_old_ones_never_do() {
         }
         let [dirty, clean] = ["dirty", "clean"].map(|name| open_to_write(&zombie, name).unwrap());
         let [reader, directory] = ["dirty", "."].map(|name| File::open(zombie.join(name)).unwrap());
-        seal(&testbed, &steward, &zombie, || dirty.write_all_at(&[b'l'; 4096], 0));
+        lapse(&testbed, &steward, &zombie, || dirty.write_all_at(&[b'l'; 4096], 0));
 
         fs::write(zombie.join(round), round).unwrap();
         assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), round);
@@ -160,7 +164,7 @@ fn a_lost_lock_is_not_mistaken_for_a_held_one() {
     fs::write(zombie.join("file"), "").unwrap();
     let holder = File::open(zombie.join("file")).unwrap();
     holder.lock().unwrap();
-    seal(&testbed, &steward, &zombie, || Ok(()));
+    lapse(&testbed, &steward, &zombie, || Ok(()));
 
     let rival = File::open(steward.join("file")).unwrap();
     rival.try_lock().unwrap();
@@ -178,7 +182,7 @@ fn an_fsync_does_not_vouch_for_a_lost_rename() {
     let testbed = Testbed::with_volume(TARN);
     let (steward, zombie) = (testbed.mount(), testbed.mount_with(|it| it.arg("--rejoin")));
     fs::write(zombie.join("draft"), "text").unwrap();
-    seal(&testbed, &steward, &zombie, || fs::rename(zombie.join("draft"), zombie.join("final")));
+    lapse(&testbed, &steward, &zombie, || fs::rename(zombie.join("draft"), zombie.join("final")));
     // The mount may have stored the rename by itself before it was paused.
     let synced = File::open(zombie.path()).unwrap().sync_all();
     assert_eq!(synced.is_ok(), steward.join("final").exists());

@@ -134,10 +134,10 @@ impl Upkeep {
     }
 }
 
-/// A sealed writer may rely on its locks for as long as it has validity.
+/// A sealed writer may rely on its locks for as long as it has validity, and gets them back if it
+/// resumes, which it can for as long as it is listed.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    !head.stray_validity
-        && locks.iter().all(|lock| head.live_members().all(|member| member.writer != lock.writer))
+    !head.stray_validity && locks.iter().all(|lock| head.member(lock.writer).is_none())
 }
 
 impl Swept {

@@ -56,6 +56,9 @@ pub(crate) struct Load {
     /// Adds a thread that looks at those files only in ways for which the kernel asks nothing.
     #[arg(long)]
     pub blind: bool,
+    /// Keeps each mount's changes and locks in its own area, so that none conflicts with another's.
+    #[arg(long)]
+    pub apart: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -69,6 +72,7 @@ impl Load {
             self.racing.then_some("--racing"),
             self.tailing.then_some("--tailing"),
             self.blind.then_some("--blind"),
+            self.apart.then_some("--apart"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
     }
@@ -107,7 +111,7 @@ impl Client {
         let is_writer = self.node < nodes;
         let probed = if is_writer { format!("area{}/probe", self.node) } else { String::new() };
         let play = |mut role: Role, random| {
-            let mut workload = Workload::new(self.node, nodes, random);
+            let mut workload = Workload::new(self.node, nodes, load.apart, random);
             let mut caller = Caller::new(Path::new("."), &recorder);
             while running.load(Ordering::Relaxed) {
                 role(&mut workload, &mut caller);

@@ -102,6 +102,9 @@ pub(crate) enum FaultKind {
     Cut,
     /// The nodes lost the store, and kept their peers.
     StoreCut,
+    /// A pause or a cut within the lease, of nodes whose changes conflict with nobody's. They must
+    /// come back by themselves, so it excuses no error.
+    Stall,
     /// The store answered nobody.
     Outage,
     /// A stored object was damaged.

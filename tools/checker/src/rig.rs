@@ -131,6 +131,7 @@ pub(crate) fn play(
         }
         let nemesis = Nemesis {
             victims,
+            are_apart: scenario.load.apart,
             stores: &stores,
             volume: &surveyor.volume,
             recorder: &recorder,

@@ -49,7 +49,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 15] = [
+pub(crate) const SHORT_SET: [&str; 16] = [
     "calm",
     "kills",
     "zombie",
@@ -65,6 +65,7 @@ pub(crate) const SHORT_SET: [&str; 15] = [
     "blackouts",
     "logs",
     "fast-log",
+    "stalls",
 ];
 
 const USUAL: Scenario = Scenario {
@@ -81,6 +82,7 @@ const USUAL: Scenario = Scenario {
         racing: false,
         tailing: false,
         blind: false,
+        apart: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -172,6 +174,20 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[&[Pause(All, Daemon, 40), Pause(All, Everything, 40)]],
         calm_seconds: 22,
         must_test: &[Promise::Fenced],
+        ..USUAL
+    },
+    Scenario {
+        name: "stalls",
+        load: Load { apart: true, pace: 20, ..USUAL.load },
+        tracks: &[STALLS],
+        calm_seconds: 4,
+        ..USUAL
+    },
+    Scenario {
+        name: "long-stalls",
+        mounts: 12,
+        load: Load { apart: true, pace: 100, ..USUAL.load },
+        tracks: &[LONG_STALLS],
         ..USUAL
     },
     Scenario { name: "long-outage", tracks: &[&[Outage("down", 60)]], calm_seconds: 25, ..USUAL },

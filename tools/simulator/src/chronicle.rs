@@ -4,7 +4,7 @@
 //! survive, which only saves it a search: a wrong hint makes a run fail, never pass.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::{self, Write};
 use std::sync::Once;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span;
 
-use crate::history::{Event, Fact, Glimpse, ProcessId};
+use crate::history::{Event, Fact, Glimpse, ProcessId, Returned};
 
 /// The process that the simulator's own events belong to.
 pub(crate) const NOBODY: ProcessId = 0;
@@ -39,6 +39,8 @@ pub(crate) struct Chronicle {
     last_batch: Option<BatchId>,
     /// The part of a glimpse that has been logged so far.
     listed: BTreeMap<WriterId, u64>,
+    /// The calls whose changes each process has yet to make again.
+    to_redo: BTreeMap<ProcessId, VecDeque<Returned>>,
     awaited: Vec<(&'static str, oneshot::Sender<ProcessId>)>,
 }
 
@@ -76,6 +78,15 @@ pub(crate) fn record(process: ProcessId, fact: Fact) {
 pub(crate) fn has_lapsed_since(process: ProcessId, position: usize) -> bool {
     let is_lapse = |event: &Event| event.process == process && matches!(event.fact, Fact::Lapsed);
     CURRENT.with_borrow(|chronicle| chronicle.history[position..].iter().any(is_lapse))
+}
+
+/// Whether `process` has made a change in the last `period`.
+pub(crate) fn has_changed_within(process: ProcessId, period: Duration) -> bool {
+    CURRENT.with_borrow(|chronicle| {
+        let events = chronicle.history.iter().rev().filter(|event| event.process == process);
+        (events.take_while(|event| chronicle.now() - event.at < period))
+            .any(|event| matches!(event.fact, Fact::Returned(Returned { batch: Some(_), .. })))
+    })
 }
 
 pub(crate) fn has_joined_since(position: usize) -> bool {
@@ -126,11 +137,49 @@ impl Chronicle {
         self.history.push(Event { at: self.now(), process, fact });
     }
 
+    /// A writer has resumed after its batch `survived`. It will use the later names again, so the
+    /// batches that were lost are put down to a writer that does not exist.
+    fn resume(&mut self, process: ProcessId, survived: BatchId) {
+        let nobody = WriterId(u32::MAX - self.history.len() as u32);
+        let rename_if_lost = |batch: &mut BatchId| {
+            let is_lost = batch.writer == survived.writer && batch.sequence > survived.sequence;
+            batch.writer = if is_lost { nobody } else { batch.writer };
+            is_lost
+        };
+        let mut lost = VecDeque::new();
+        for (position, event) in self.history.iter_mut().enumerate() {
+            match &mut event.fact {
+                Fact::Carried(batch) => _ = rename_if_lost(batch),
+                Fact::Returned(call) => {
+                    let is_lost = call.batch.as_mut().is_some_and(rename_if_lost);
+                    if is_lost && !call.call.is_locking() {
+                        let repeats = call.repeats.or(Some(position));
+                        lost.push_back(Returned { repeats, ..call.clone() });
+                    }
+                }
+                _ => {}
+            }
+        }
+        lost.extend(self.to_redo.remove(&process).unwrap_or_default());
+        self.to_redo.insert(process, lost);
+        self.record(process, Fact::Resumed);
+    }
+
+    fn redo(&mut self, process: ProcessId) {
+        let Some(call) = self.to_redo.entry(process).or_default().pop_front() else {
+            return self.violations.push(format!("redo: process {process} made up a change"));
+        };
+        let (began, batch) = ((self.history.len(), self.now()), self.last_batch.take());
+        self.record(process, Fact::Returned(Returned { began, batch, ..call }));
+    }
+
     fn hear(&mut self, Fields { text, writer, sequence }: Fields) {
         let process = self.running;
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
             "made a change" => return self.last_batch = Some(batch),
+            "made a lost change again" => return self.redo(process),
+            "resuming after the batches that survived" => self.resume(process, batch),
             "carrying a batch" => return self.record(process, Fact::Carried(batch)),
             "published a batch" => {
                 let last = self.published.entry(batch.writer).or_default();
@@ -147,7 +196,10 @@ impl Chronicle {
             text if text.contains("so every operation will read") => {
                 self.record(process, Fact::Unattended)
             }
-            text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),
+            text if text.starts_with("this mount has lapsed") => {
+                self.to_redo.remove(&process);
+                self.record(process, Fact::Lapsed)
+            }
             text if text.starts_with("this mount writes again") => {
                 self.record(process, Fact::Revived)
             }

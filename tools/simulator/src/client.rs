@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
     AttributeChanges, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position, Result,
-    Stat,
+    Stat, Timing,
 };
 
 use crate::chronicle;
@@ -94,6 +94,11 @@ impl Client {
 
     pub(crate) fn has_lapsed(&self) -> bool {
         self.filesystem.vitals().lapse.is_some()
+    }
+
+    /// Whether it has changed something so lately that it must hold a write lease.
+    pub(crate) fn is_writing(&self) -> bool {
+        chronicle::has_changed_within(self.process.id, Timing::LEASE - Duration::from_secs(1))
     }
 
     /// The wait that ends a close, which answers for the mount's changes `before` a position.
@@ -202,7 +207,7 @@ impl Client {
         let work = async move {
             let answer = work(client.clone()).await;
             let batch = chronicle::take_batch();
-            let returned = Returned { call, answer: answer.clone(), began, batch };
+            let returned = Returned { call, answer: answer.clone(), began, batch, repeats: None };
             chronicle::record(client.process.id, Fact::Returned(returned));
             answer
         };
@@ -211,7 +216,7 @@ impl Client {
 
     /// Records an answer that came along with another.
     fn note(&self, call: Call, answer: Answer, began: (usize, Duration)) {
-        let returned = Returned { call, answer: Ok(answer), began, batch: None };
+        let returned = Returned { call, answer: Ok(answer), began, batch: None, repeats: None };
         chronicle::record(self.process.id, Fact::Returned(returned));
     }
 

@@ -19,7 +19,7 @@ use crate::world::{Node, Role, World};
 
 /// A store outage up to this long must cost nothing but time.
 const OUTAGE_HARMLESS: Duration = Duration::from_secs(10);
-/// After a pause this long a mount must have lapsed, however slow its clock.
+/// After a pause this long a mount that was writing must have lapsed, however slow its clock.
 const PAUSE_FATAL: Duration = Timing::LEASE.saturating_add(Duration::from_secs(1));
 /// How long an ambush waits for its cue.
 const AMBUSH: Duration = Duration::from_secs(12);
@@ -142,7 +142,7 @@ impl World {
         Some(speaker)
     }
 
-    async fn inflict(self: &Arc<Self>, node: &Node, fault: Fault, duration: Duration) {
+    pub(crate) async fn inflict(self: &Arc<Self>, node: &Node, fault: Fault, duration: Duration) {
         let process = node.process.id;
         tracing::info!("{fault:?} strikes process {process} for {duration:?}");
         chronicle::record(NOBODY, Fact::Disturbed);
@@ -163,10 +163,10 @@ impl World {
                 self.replace(node, duration).await;
             }
             Fault::Pause => {
-                let had_mounted = node.client().is_some();
+                let is_writing = node.client().is_some_and(|client| client.is_writing());
                 node.process.pause();
                 sleep(duration).await;
-                if duration >= PAUSE_FATAL && had_mounted && node.role == Role::Writer {
+                if duration >= PAUSE_FATAL && is_writing {
                     chronicle::record(process, Fact::Lapsed);
                 }
                 node.process.resume();

@@ -97,6 +97,8 @@ pub(crate) struct Returned {
     pub(crate) began: (usize, Duration),
     /// The batch that took its change, if it made one.
     pub(crate) batch: Option<BatchId>,
+    /// If this is no call, but a lost change being made again: where the call itself returned.
+    pub(crate) repeats: Option<usize>,
 }
 
 /// The batches that a visitor has found in the store.
@@ -121,6 +123,8 @@ pub(crate) enum Fact {
     Glimpsed(Glimpse),
     /// The mount has been welcomed. Under a new id, it starts from what is durable.
     Joined(WriterId),
+    /// The mount has been welcomed back after a suspension, and starts from what is durable.
+    Resumed,
     /// A seal has been sent to this writer's lane.
     Sealing(WriterId),
     /// The mount has said that it has lapsed, or has been paused for so long that it must have.
@@ -148,6 +152,11 @@ pub(crate) struct Event {
 }
 
 impl Call {
+    /// Whether it changes nothing but locks.
+    pub(crate) fn is_locking(&self) -> bool {
+        matches!(self, Self::Lock(..) | Self::Unlock(..))
+    }
+
     /// The inodes that it names.
     pub(crate) fn inodes(&self) -> Vec<Ino> {
         match self {
@@ -187,10 +196,11 @@ impl fmt::Debug for Data {
 
 impl fmt::Display for Fact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self::Returned(Returned { call, answer, began, batch }) = self else {
+        let Self::Returned(Returned { call, answer, began, batch, repeats }) = self else {
             return write!(formatter, "{self:?}");
         };
         write!(formatter, "{call:x?} since {:.3} gave {answer:x?}", began.1.as_secs_f64())?;
+        repeats.map_or(Ok(()), |position| write!(formatter, " again, after #{position},"))?;
         batch.map_or(Ok(()), |id| write!(formatter, " in batch {}.{}", id.writer, id.sequence))
     }
 }

@@ -59,7 +59,9 @@ impl Chronicle {
     fn acknowledgements(&self) -> Vec<(usize, usize, &Returned)> {
         let (mut pending, mut acknowledged) = (Vec::new(), Vec::new());
         for (position, life, returned) in self.calls() {
-            pending.extend(returned.batch.map(|_| (life, position, returned)));
+            let made = returned.repeats.unwrap_or(position);
+            pending.retain(|(_, earlier, _)| *earlier != made);
+            pending.extend(returned.batch.map(|_| (life, made, returned)));
             if let Some(before) = returned.acknowledges() {
                 let covered = pending.extract_if(.., |it| it.0 == life && it.1 < before);
                 acknowledged.extend(covered.map(|(_, made, change)| (position, made, change)));

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 17] = [
+const COUNTED: [&str; 21] = [
     "as a Visitor",
     "the volume is paused",
     "will read the lanes",
@@ -21,6 +21,10 @@ const COUNTED: [&str; 17] = [
     "joined the volume",
     "this mount is now the steward",
     "sealing a mount's lane",
+    "resuming after the batches",
+    "has made again all",
+    "has changed what its unsaved",
+    "has been given to another",
     "this mount has lapsed",
     "could not mount",
     "could not say goodbye",

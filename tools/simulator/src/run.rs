@@ -48,6 +48,16 @@ pub fn run(plan: &Plan, seed: u64) -> Outcome {
 
 /// Runs `script` in a new world, and judges the history.
 pub(crate) fn simulate(plan: &Plan, seed: u64, script: impl AsyncFnOnce(&Arc<World>)) -> Outcome {
+    simulate_for(DEADLINE, plan, seed, script)
+}
+
+/// The same for a script that may take until `deadline`.
+pub(crate) fn simulate_for(
+    deadline: Duration,
+    plan: &Plan,
+    seed: u64,
+    script: impl AsyncFnOnce(&Arc<World>),
+) -> Outcome {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
@@ -56,7 +66,7 @@ pub(crate) fn simulate(plan: &Plan, seed: u64, script: impl AsyncFnOnce(&Arc<Wor
     let mut chronicle = runtime.block_on(async {
         chronicle::begin();
         let world = World::new(plan.clone(), Dice::new(seed)).await;
-        if timeout(DEADLINE, script(&world)).await.is_err() {
+        if timeout(deadline, script(&world)).await.is_err() {
             chronicle::violation("progress: a call never returned".into());
         }
         let chronicle = chronicle::end();

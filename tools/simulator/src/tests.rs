@@ -9,6 +9,7 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod seals;
+mod stalls;
 mod standing_aside;
 mod vigils;
 

@@ -137,7 +137,8 @@ impl World {
             Err(MountError::StoreUnreachable(_) | MountError::Log(StoreError::Log { .. }))
         ) {
             let answer = mounted.as_ref().map(|_| Answer::Done).map_err(|_| Errno(libc::EIO));
-            let returned = Returned { call: Call::Mount, answer, began, batch: None };
+            let returned =
+                Returned { call: Call::Mount, answer, began, batch: None, repeats: None };
             chronicle::record(process.id, Fact::Returned(returned));
         }
         let client =

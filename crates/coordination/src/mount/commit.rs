@@ -12,7 +12,7 @@ use tarn_host::Moment;
 
 use super::outbox::Pending;
 use super::pacing::Role;
-use super::state::State;
+use super::state::{State, Writer};
 use super::{Mount, Shared};
 use crate::Unavailable;
 use crate::lease::Mode;
@@ -29,6 +29,8 @@ const SEGMENT_BYTES_MAX: usize = 4 << 20;
 /// A point in a writer's history that can be waited for.
 struct Barrier {
     writer: WriterId,
+    /// How often it had been suspended. Each suspension puts its changes in other batches.
+    suspensions: u64,
     /// The batches up to this ticket must be durable.
     ticket: u64,
     /// The writer's own batches up to this one must have been announced.
@@ -38,11 +40,11 @@ struct Barrier {
 impl Mount {
     /// Waits until everything that this mount has done or seen is durable, and shown everywhere.
     pub async fn flush(&self) -> Result<(), Unavailable> {
-        let barrier = self.shared.with_state(|state| match state.lost.is_empty() {
+        self.pass(|state| match state.lost.is_empty() {
             true => Ok(self.shared.barrier_after_everything(state)),
             false => Err(Unavailable::Lapsed),
-        })?;
-        self.pass(barrier).await
+        })
+        .await
     }
 
     /// Succeeds only if this mount may still write, which takes a steward's recent word: a lane
@@ -55,7 +57,7 @@ impl Mount {
 
     /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
     pub async fn settle(&self, ino: Ino) -> Result<(), Unavailable> {
-        let barrier = self.shared.with_state(|state| {
+        self.pass(|state| {
             if state.lost.contains(&ino) {
                 return Err(Unavailable::Lapsed);
             }
@@ -69,10 +71,9 @@ impl Mount {
             let ticket = pending.map_or(0, |pending| pending.ticket);
             // The last change may be another mount's, made on top of this one's.
             let sequence = writer.outbox.sequence_through(ticket);
-            let barrier = Barrier { writer: writer.id, ticket, sequence };
-            Ok(barrier.outcome(state).is_none().then_some(barrier))
-        })?;
-        self.pass(barrier).await
+            Ok(Barrier::unless_passed(state, ticket, sequence))
+        })
+        .await
     }
 
     /// Starts the commit of what has been done so far within `delay`, and does not wait.
@@ -85,27 +86,46 @@ impl Mount {
         });
     }
 
-    /// A visitor cannot store what it carries, so it gives no answer until others have. False if
-    /// it has dropped any of that instead, which makes the answer void.
-    pub(super) async fn await_carried(&self) -> bool {
-        let barrier = self.shared.with_state(|state| self.shared.barrier_after_everything(state));
-        self.wait_at(barrier).await.is_ok()
-    }
-
-    /// All that a visitor has shown is durable already.
-    async fn pass(&self, barrier: Option<Barrier>) -> Result<(), Unavailable> {
-        self.wait_at(barrier.filter(|_| self.shared.setup.may_store)).await
-    }
-
-    /// The wait is bounded: a mount that cannot store a batch, or reach a steward, lapses.
-    async fn wait_at(&self, barrier: Option<Barrier>) -> Result<(), Unavailable> {
-        let Some(barrier) = barrier else { return Ok(()) };
-        let _waiting = self.shared.waiting();
-        self.shared.until(|state| barrier.outcome(state)).await
+    /// Waits at the barrier that `find` returns, and at the one that it returns after a suspension.
+    async fn pass(
+        &self,
+        find: impl Fn(&mut State) -> Result<Option<Barrier>, Unavailable>,
+    ) -> Result<(), Unavailable> {
+        let shared = &self.shared;
+        let (mut barrier, mut writer) = (None::<Barrier>, None);
+        let mut check = |state: &mut State| {
+            if *writer.get_or_insert(state.writer_id()) != state.writer_id() {
+                return Some(Err(Unavailable::Lapsed));
+            } else if state.is_finding_its_changes() {
+                return None;
+            } else if barrier.as_ref().is_none_or(|barrier| !barrier.is_current(state)) {
+                match find(state) {
+                    // All that a visitor has shown is durable already.
+                    Ok(Some(found)) if shared.setup.may_store => barrier = Some(found),
+                    outcome => return Some(outcome.map(drop)),
+                }
+            }
+            barrier.as_ref()?.outcome(state)
+        };
+        if let Some(outcome) = shared.with_state(&mut check) {
+            return outcome;
+        }
+        let _waiting = shared.waiting();
+        shared.wait(check).await?
     }
 }
 
 impl Barrier {
+    fn unless_passed(state: &State, ticket: u64, sequence: u64) -> Option<Self> {
+        let Writer { id: writer, suspensions, .. } = *state.writer.as_ref()?;
+        Some(Self { writer, suspensions, ticket, sequence })
+            .filter(|it| it.outcome(state).is_none())
+    }
+
+    fn is_current(&self, state: &State) -> bool {
+        state.writer.as_ref().is_some_and(|writer| writer.suspensions == self.suspensions)
+    }
+
     fn outcome(&self, state: &State) -> Option<Result<(), Unavailable>> {
         let Some(writer) = state.writer.as_ref().filter(|writer| writer.id == self.writer) else {
             return Some(Err(Unavailable::Lapsed));
@@ -126,6 +146,15 @@ impl Barrier {
 }
 
 impl Shared {
+    /// A visitor cannot store what it carries, so it gives no answer until others have. False if
+    /// it has dropped any of that instead, which makes the answer void.
+    pub(super) async fn await_carried(self: &Arc<Self>) -> bool {
+        let barrier = self.with_state(|state| self.barrier_after_everything(state));
+        let Some(barrier) = barrier else { return true };
+        let _waiting = self.waiting();
+        self.until(|state| barrier.outcome(state)).await.is_ok()
+    }
+
     fn barrier_after_everything(self: &Arc<Self>, state: &mut State) -> Option<Barrier> {
         state.writer.as_mut()?.lane.pacing.note_awaited(state.now);
         self.close_batch(state);
@@ -133,8 +162,7 @@ impl Shared {
         let writer = state.writer.as_ref()?;
         let sequence = writer.outbox.open_id().sequence - 1;
         let ticket = writer.outbox.closed().next_back().map_or(0, |last| last.ticket);
-        let barrier = Barrier { writer: writer.id, ticket, sequence };
-        barrier.outcome(state).is_none().then_some(barrier)
+        Barrier::unless_passed(state, ticket, sequence)
     }
 
     pub(super) fn close_batch(&self, state: &mut State) {
@@ -168,7 +196,7 @@ impl Shared {
     /// Returns when there will be more to send.
     pub(super) fn dispatch_due(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
         let close_at = state.writer.as_ref()?.outbox.close_at;
-        if close_at.is_some_and(|at| at <= state.now || state.session.is_none()) {
+        if close_at.is_some_and(|at| at <= state.now || !state.is_in_touch()) {
             self.close_batch(state);
         }
         if state.should_offer() {
@@ -180,9 +208,9 @@ impl Shared {
     }
 
     fn fill_lane(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
+        let steward_stores_offers = state.is_in_touch()
+            && state.session.as_ref().is_some_and(|session| !session.hosts_steward);
         let (now, writer) = (state.now, state.writer.as_mut()?);
-        let steward_stores_offers =
-            state.session.as_ref().is_some_and(|session| !session.hosts_steward);
         let role = match state.session.is_some() && state.shares_lane {
             false => Role::Private,
             true if steward_stores_offers => Role::Overflow,
@@ -230,6 +258,15 @@ impl Shared {
 }
 
 impl State {
+    /// Whether, after a suspension, it cannot yet be said which batches hold this writer's changes.
+    fn is_finding_its_changes(&self) -> bool {
+        self.must_redo()
+            || self.writer.as_ref().is_some_and(|writer| {
+                writer.is_suspended
+                    && (writer.outbox.redo.has_changes() || !writer.unannounced.is_empty())
+            })
+    }
+
     /// Whether no other mount can read `directory`'s times without a lease from this one, which
     /// would come after every durable batch. Then a close need not wait for anybody to be shown them.
     fn is_alone_in(&self, directory: Ino) -> bool {

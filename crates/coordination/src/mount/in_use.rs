@@ -10,7 +10,8 @@ use tarn_format::Ino;
 #[derive(Default)]
 pub(super) struct Registry {
     inodes: Arc<Mutex<Inodes>>,
-    stakes: Arc<()>,
+    /// Those of the present life. A lapse leaves the earlier ones with a table of their own.
+    stakes: Mutex<Arc<Mutex<Stakes>>>,
 }
 
 #[derive(Debug, Default)]
@@ -27,10 +28,15 @@ pub struct InUse {
     inodes: Arc<Mutex<Inodes>>,
 }
 
-/// Something that would be lost with this mount's lane, such as a lock. While any exists, a
-/// sealed mount lapses, where otherwise it would quietly register again.
+/// How many stakes there are in the locks of each file and, under `None`, in files open to write.
+type Stakes = BTreeMap<Option<Ino>, usize>;
+
+/// A lock, or a file that is open for writing. While any exists its mount holds a write lease.
 #[derive(Debug)]
-pub struct Stake(#[expect(dead_code, reason = "held to be counted")] Arc<()>);
+pub struct Stake {
+    locked: Option<Ino>,
+    stakes: Arc<Mutex<Stakes>>,
+}
 
 impl Registry {
     pub(super) fn keep(&self, ino: Ino) -> Option<InUse> {
@@ -51,22 +57,43 @@ impl Registry {
         spared
     }
 
-    pub(super) fn stake(&self) -> Stake {
-        Stake(self.stakes.clone())
+    pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
+        let stakes = self.stakes.lock().clone();
+        *stakes.lock().entry(locked).or_default() += 1;
+        Stake { locked, stakes }
+    }
+
+    pub(super) fn forfeit_stakes(&self) {
+        *self.stakes.lock() = Arc::default();
     }
 
     pub(super) fn has_stakes(&self) -> bool {
-        Arc::strong_count(&self.stakes) > 1
+        !self.stakes.lock().lock().is_empty()
+    }
+
+    /// The files on which programs hold locks.
+    pub(super) fn locked(&self) -> BTreeSet<Ino> {
+        self.stakes.lock().lock().keys().flatten().copied().collect()
     }
 }
 
 impl Drop for InUse {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut count) = self.inodes.lock().open.entry(self.ino) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+        count_down(&mut self.inodes.lock().open, self.ino);
+    }
+}
+
+impl Drop for Stake {
+    fn drop(&mut self) {
+        count_down(&mut self.stakes.lock(), self.locked);
+    }
+}
+
+fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) {
+    if let Entry::Occupied(mut count) = counts.entry(key) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
         }
     }
 }

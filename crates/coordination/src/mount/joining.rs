@@ -1,19 +1,20 @@
 //! Presenting a mount to a steward, and catching up from its welcome.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Ino, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::Shared;
 use super::holdings::Holdings;
+use super::own_lane::OwnLane;
 use super::session::Session;
 use super::state::{State, Writer};
 use super::view::View;
 use crate::lease::{Mode, is_leased};
-use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
+use crate::message::{Heartbeat, Join, Mark, Progress, Sender, ToSteward, Welcome};
 use crate::previews::{News, Preview, Previews};
 
 /// The most that is not durable when a mount joins, since it may all have to go in one message.
@@ -63,6 +64,7 @@ impl Shared {
             (leases, offers) = (writer.retained.leases().collect(), writer.offer_afresh());
         }
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
+        let suspended = state.writer.as_ref().filter(|writer| writer.is_suspended);
         let heartbeat = state.first_heartbeat();
         let join = Join {
             writer: state.writer_id().or(reserved),
@@ -70,12 +72,13 @@ impl Shared {
             epoch: state.epoch,
             number: link_number,
             segments: lane.iter().flat_map(|lane| lane.unfolded_after(0)).collect(),
-            progress: state.progress().filter(|_| self.setup.may_store),
+            progress: state.progress().filter(|_| self.setup.may_store && suspended.is_none()),
             leases,
             offers,
             lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,
+            suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
         (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })
@@ -103,9 +106,11 @@ impl Shared {
             "a steward welcomes a writer under its own id, or not at all"
         );
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
+        if writer.is_suspended {
+            writer.resume(&mut state.view, &welcome, &self.in_use.locked());
+        }
         state.view.add_previews(welcome.previews);
         writer.note_folded(&welcome.marks, &self.setup);
-        writer.lane.note_welcome(state.now, welcome.epoch);
         writer
             .lane
             .unfolded_after(joining.settled_slot)
@@ -170,6 +175,21 @@ impl State {
 }
 
 impl Writer {
+    /// Carries on from where the head says that this writer's lane and its batches now stand.
+    fn resume(&mut self, view: &mut View, welcome: &Welcome, locked: &BTreeSet<Ino>) {
+        let mark = welcome.marks.iter().find(|mark| mark.writer == self.id);
+        let Mark { sequence, slot, .. } = *mark.expect("a writer is welcomed once it is listed");
+        tracing::info!(writer = self.id.0, sequence, "resuming after the batches that survived");
+        // Steps that are left over from an earlier suspension have missed more than this one's.
+        let missed = welcome.missed.as_ref().filter(|_| !self.outbox.redo.is_pending());
+        self.outbox.restart(BatchId { writer: self.id, sequence: sequence + 1 });
+        self.outbox.redo.resume(self.id, sequence, locked);
+        view.missed =
+            missed.filter(|_| self.outbox.redo.is_pending()).map(|it| it.iter().cloned().collect());
+        self.unannounced.retain(|(announced, _)| *announced <= sequence);
+        (self.lane, self.is_suspended) = (OwnLane::after(slot), false);
+    }
+
     /// What a steward must have before it frees the keys that this writer does not declare: all that
     /// was on offer, and its secrets too if the link broke in the middle of a release.
     fn offer_afresh(&mut self) -> Vec<LooseBatch> {

@@ -14,6 +14,7 @@ mod outbox;
 mod own_lane;
 mod pacing;
 mod recall;
+mod redo;
 mod revival;
 mod run;
 mod session;
@@ -59,7 +60,7 @@ const CLOSE_DEADLINE: Duration = Duration::from_secs(60);
 /// A mount's view of the volume, and its right to change it. Dropping it is a crash.
 pub struct Mount {
     shared: Arc<Shared>,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 struct Shared {
@@ -110,6 +111,7 @@ impl Mount {
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
             Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
+            Task::spawn(&host, shared.clone().redo_whatever_is_lost()),
         ];
         let mount = Self { shared, _tasks: tasks };
         let joined = mount.shared.until(|state| match &state.mount_failure {
@@ -168,6 +170,19 @@ impl Mount {
                 self.shared.lapse(state, reason);
             }
         });
+    }
+
+    /// Waits, for however long it takes, until this mount can write or has lapsed. Returns whether
+    /// it had to wait, in which case an operation that has just failed is worth trying again.
+    pub async fn outlast_outage(&self) -> bool {
+        let is_over =
+            |state: &State| state.lapse.is_some() || (state.is_valid() && state.has_room());
+        let (_waiting, mut has_waited) = (self.shared.waiting(), false);
+        let check = |state: &mut State| {
+            has_waited |= !is_over(state);
+            (is_over(state) || state.is_leaving).then_some(has_waited && !state.is_leaving)
+        };
+        self.shared.until(check).await
     }
 
     /// Keeps `ino` from being swept, even with no links. `None` if it is too late for that.
@@ -244,13 +259,15 @@ impl Drop for Mount {
 }
 
 impl Shared {
-    /// Locks the state and reads the clock, noticing first of all whether the lease has run out.
+    /// Locks the state and reads the clock, noticing first of all whether this process has been
+    /// stopped for a whole lease. The ticker comes here every second, whatever the store does.
     fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
-        state.now = self.setup.host.now();
-        let has_run_out = state.lease_until.is_some_and(|until| state.now > until);
-        if has_run_out && state.lapse.is_none() && self.setup.may_store {
-            self.lapse(&mut state, &format!("its lease went unrenewed for {:?}", Timing::LEASE));
+        let before = std::mem::replace(&mut state.now, self.setup.host.now());
+        if state.now - before > Timing::LEASE && self.holds_write_lease(&state, before) {
+            let reason =
+                format!("it was stopped for {:?} while it was writing", state.now - before);
+            self.lapse(&mut state, &reason);
         }
         action(&mut state)
     }

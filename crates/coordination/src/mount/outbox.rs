@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Batch, BatchId, InlineChunk, Ino, Key, KeyRange, LooseBatch, WriterId};
+use tarn_format::{Batch, BatchId, InlineChunk, Ino, Key, KeyRange, LooseBatch};
 use tarn_host::Moment;
 
+use super::redo::Redo;
 use crate::Timing;
 use crate::lease::is_leased;
 
@@ -18,7 +19,7 @@ use crate::lease::is_leased;
 const BATCH_BYTES_MAX: usize = 2 << 20;
 
 /// What one or more operations change.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Record {
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
@@ -47,6 +48,8 @@ pub(super) struct Outbox {
     tickets_issued: u64,
     /// The last ticket that may have been given up before it was durable.
     abandoned_through: u64,
+    /// This writer's part of all that, transaction by transaction.
+    pub(super) redo: Redo,
 }
 
 pub(super) struct Pending {
@@ -62,9 +65,10 @@ pub(super) struct Pending {
 }
 
 impl Outbox {
-    pub(super) fn new(writer: WriterId) -> Self {
+    /// An empty outbox, whose first batch will be `open_id`.
+    pub(super) fn new(open_id: BatchId) -> Self {
         Self {
-            open_id: BatchId { writer, sequence: 1 },
+            open_id,
             open: Record::default(),
             open_bytes: 0,
             close_at: None,
@@ -72,7 +76,13 @@ impl Outbox {
             closed_bytes: 0,
             tickets_issued: 0,
             abandoned_through: 0,
+            redo: Redo::default(),
         }
+    }
+
+    /// Gives up every batch, and keeps only what is needed to make this writer's changes again.
+    pub(super) fn restart(&mut self, open_id: BatchId) {
+        *self = Self { redo: std::mem::take(&mut self.redo), ..Self::new(open_id) };
     }
 
     pub(super) fn open_id(&self) -> BatchId {
@@ -130,6 +140,9 @@ impl Outbox {
     /// Takes out a batch that has become durable. False if it was not here.
     pub(super) fn remove(&mut self, batch: BatchId) -> bool {
         let position = self.closed.iter().position(|pending| pending.loose.batch.id == batch);
+        if position.is_some() && batch.writer == self.open_id.writer {
+            self.redo.note_durable(batch.sequence);
+        }
         let removed = position.and_then(|position| self.closed.remove(position));
         removed.inspect(|pending| self.closed_bytes -= pending.bytes).is_some()
     }
@@ -195,6 +208,6 @@ impl Outbox {
     pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
         let closed =
             self.closed.iter().flat_map(|pending| &pending.loose.batch.changes).map(|(key, _)| key);
-        self.open.changes.keys().chain(closed).map(Key::ino)
+        self.open.changes.keys().chain(closed).map(Key::ino).chain(self.redo.inodes())
     }
 }

@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{DurableBatch, Epoch, LooseBatch, ObjectId, WriterId, segment};
+use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
 use tarn_store::Created;
 
 use super::Shared;
 use super::pacing::{Pacing, Role};
 use super::state::{State, Writer};
-use crate::Timing;
 use crate::lane::WINDOW;
 use crate::message::{Stored, ToSteward};
 
@@ -24,10 +23,6 @@ pub(super) struct OwnLane {
     pub(super) pacing: Pacing,
     /// Settled slots that are not known to be folded, for the next steward.
     unfolded: VecDeque<Stored>,
-    /// The epoch in which its writer was last welcomed.
-    epoch: Option<Epoch>,
-    /// When to look for a seal that an earlier steward may have left.
-    probe_at: Option<Moment>,
 }
 
 struct Flight {
@@ -37,6 +32,16 @@ struct Flight {
 }
 
 impl OwnLane {
+    /// A lane whose next segment goes in the slot after `settled_slot`.
+    pub(super) fn after(settled_slot: u64) -> Self {
+        Self { settled_slot, ..Self::default() }
+    }
+
+    /// Whether `slot` is awaited. A PUT can outlive the suspension that gave it up.
+    fn is_in_flight(&self, slot: u64) -> bool {
+        (1..=self.in_flight.len() as u64).contains(&slot.saturating_sub(self.settled_slot))
+    }
+
     /// When a segment of so many `batches` may leave; `None` while the window is full.
     pub(super) fn opens_at(&self, role: Role, batches: usize) -> Option<Moment> {
         self.has_room().then(|| self.pacing.next_at(role, self.is_sending(), batches))
@@ -58,13 +63,6 @@ impl OwnLane {
         self.unfolded.iter().filter(move |stored| stored.slot > slot).cloned()
     }
 
-    pub(super) fn note_welcome(&mut self, now: Moment, epoch: Epoch) {
-        if self.epoch.replace(epoch).is_some_and(|last| last != epoch) {
-            // By then no earlier steward is sending seals any more.
-            self.probe_at = Some(now + Timing::VALIDITY);
-        }
-    }
-
     /// Takes out the batches of the slots up to `slot`.
     pub(super) fn take_folded(&mut self, slot: u64) -> impl Iterator<Item = DurableBatch> + use<> {
         let later = self.unfolded.split_off(self.unfolded.partition_point(|it| it.slot <= slot));
@@ -73,18 +71,6 @@ impl OwnLane {
 }
 
 impl Shared {
-    /// A steward may seal a lane and be replaced before the head records that. Its writer is then
-    /// taken back, and would lapse at its next commit, perhaps hours later. An empty segment finds
-    /// such a seal while there may be nothing to lose, and takes the slot from one that is late.
-    pub(super) fn probe_lane(self: &Arc<Self>, state: &mut State) {
-        let (now, Some(writer)) = (state.now, &mut state.writer) else { return };
-        let may_send = self.setup.may_store && !state.is_leaving && writer.lane.has_room();
-        if may_send && writer.lane.probe_at.take_if(|at| *at <= now).is_some() {
-            tracing::debug!("probing this mount's lane for a seal");
-            self.append_segment(now, writer, Vec::new(), Role::Overflow);
-        }
-    }
-
     pub(super) fn append_segment(
         self: &Arc<Self>,
         now: Moment,
@@ -131,7 +117,11 @@ impl Shared {
             }
             Created::Taken(_) => {
                 tracing::debug!("found a seal at {object}");
-                self.with_state(|state| self.evicted(state, writer));
+                self.with_state(|state| {
+                    if state.writer.as_ref().is_some_and(|it| it.lane.is_in_flight(slot)) {
+                        self.suspend(state, writer);
+                    }
+                });
             }
         }
     }
@@ -143,9 +133,8 @@ impl Shared {
         slot: u64,
         batches: Vec<DurableBatch>,
     ) {
-        let Some(Writer { lane, outbox, .. }) =
-            state.writer.as_mut().filter(|writer| writer.id == id)
-        else {
+        let is_awaited = |writer: &&mut Writer| writer.id == id && writer.lane.is_in_flight(slot);
+        let Some(Writer { lane, outbox, .. }) = state.writer.as_mut().filter(is_awaited) else {
             return;
         };
         lane.in_flight[(slot - lane.settled_slot - 1) as usize].batches = Some(batches);

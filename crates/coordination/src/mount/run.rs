@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::{BatchId, Ino};
+use tarn_format::Ino;
 use tarn_host::Moment;
 use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::outbox::Outbox;
+use super::redo::Setback;
 use super::state::State;
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
@@ -23,6 +25,8 @@ use crate::{Timing, Unavailable};
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
 /// How often a stalled operation says what it is waiting for.
 const COMPLAINT: Duration = Duration::from_secs(5);
+/// An operation fails once it has complained this often, which takes a lease and a resumption.
+const WAITS_MAX: u32 = (Timing::LEASE.as_secs() / COMPLAINT.as_secs()) as u32 + 2;
 const PINS_MAX: usize = 3;
 
 /// What an attempt needs before the next one.
@@ -54,15 +58,59 @@ impl Mount {
     /// the state locked; only the last run counts. Dropping the future before it ends does nothing.
     pub async fn transact<T, E: From<Unavailable>>(
         &self,
+        operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.shared.run(State::is_valid, operation).await
+    }
+
+    /// Decides whether a read that failed is worth trying again from the start. It is if the
+    /// object was missing and the index has changed since: upkeep may have moved its contents.
+    pub async fn recover_from(
+        &self,
+        error: &ReadError,
+        read_in: Generation,
+    ) -> Result<(), Unavailable> {
+        self.shared.recover_from(error, read_in).await
+    }
+}
+
+impl Shared {
+    /// Takes the steps that each suspension leaves, while every other operation waits.
+    pub(super) async fn redo_whatever_is_lost(self: Arc<Self>) {
+        loop {
+            self.until(|state| state.must_redo().then_some(())).await;
+            let is_due = |state: &State| state.has_validity() && state.must_redo();
+            let mut writer = None;
+            let step = self.run(is_due, |transaction| {
+                writer = Some(transaction.writer());
+                transaction.writer.outbox.redo.step(transaction)
+            });
+            let reason = match step.await {
+                Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
+                Err(Setback::Conflict(reason)) => reason,
+                Err(Setback::Unavailable(_)) => "its unsaved changes could not be made again",
+            };
+            self.with_state(|state| {
+                if state.writer_id() == writer {
+                    self.lapse(state, reason);
+                }
+            });
+        }
+    }
+
+    /// Runs a transaction, at a moment when the state `is_ready` for it.
+    async fn run<T, E: From<Unavailable>>(
+        self: &Arc<Self>,
+        is_ready: impl Fn(&State) -> bool + Copy,
         mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let shared = &self.shared;
+        let shared = self;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
         let mut first_look = None;
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                (look, shared.attempt(state, look, &pins, &mut operation))
+                (look, shared.attempt(state, is_ready(state), look, &pins, &mut operation))
             });
             let lack = match outcome {
                 Ok(result) if shared.setup.may_store => return result,
@@ -80,11 +128,11 @@ impl Mount {
                 pins.clear();
             }
             match lack {
-                Lack::Validity => shared.wait_for_steward(look, State::is_valid).await?,
+                Lack::Validity => shared.wait_for_steward(look, is_ready).await?,
                 Lack::Quiet => {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
                 }
-                Lack::Room => shared.until(|state| state.has_room().then_some(())).await,
+                Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Fold => shared.wait_for_steward(look, |state| !state.view.is_full()).await?,
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
@@ -96,7 +144,7 @@ impl Mount {
                     while timeout(COMPLAINT, &mut granted).await.is_err() {
                         // A dead mount's leases never move if its lane is damaged.
                         waits += 1;
-                        if COMPLAINT * waits > Timing::LEASE {
+                        if waits == WAITS_MAX {
                             return Err(Unavailable::Unreachable.into());
                         }
                         tracing::warn!(
@@ -108,15 +156,13 @@ impl Mount {
         }
     }
 
-    /// Decides whether a read that failed is worth trying again from the start. It is if the
-    /// object was missing and the index has changed since: upkeep may have moved its contents.
-    pub async fn recover_from(
+    async fn recover_from(
         &self,
         error: &ReadError,
         read_in: Generation,
     ) -> Result<(), Unavailable> {
         if matches!(error, ReadError::Missing(_)) {
-            let shared = &self.shared;
+            let shared = self;
             let _waiting = shared.waiting();
             // The steward speaks of a new index before it deletes anything, so ask it something.
             let (asked_at, look) = shared.with_state(|state| {
@@ -138,12 +184,11 @@ impl Mount {
         tracing::error!("{error}");
         Err(Unavailable::Unreadable)
     }
-}
 
-impl Shared {
     fn attempt<T, E: From<Unavailable>>(
         self: &Arc<Self>,
         state: &mut State,
+        is_ready: bool,
         look: Look,
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -153,7 +198,7 @@ impl Shared {
             return Ok(Err(Unavailable::Unreachable.into()));
         }
         let (writer, holdings) = match (&state.writer, &state.session, state.vigil_since(look)) {
-            (Some(writer), Some(session), _) if state.is_valid() => (writer, &session.holdings),
+            (Some(writer), Some(session), _) if is_ready => (writer, &session.holdings),
             (_, _, Some(vigil)) => (&vigil.nobody, &vigil.holdings),
             _ => return Err(Lack::Validity),
         };
@@ -196,19 +241,34 @@ impl Shared {
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
         let used_at = session.unanswered_since.unwrap_or(state.now);
+        let record = effects.record;
+        let has_changes = succeeded && !record.changes.is_empty();
+        if has_changes {
+            let (sequence, fresh) = (writer.outbox.open_id().sequence, writer.fresh_keys());
+            writer.outbox.redo.log(&state.view, sequence, &effects.leases, &fresh, record.clone());
+            writer.changed_at = Some(state.now);
+            tracing::trace!(writer = writer.id.0, sequence, "made a change");
+        }
+        // While a step is pending, the transaction can only have been that step.
+        if let Some(files) = succeeded.then(|| writer.outbox.redo.finish_step()).flatten() {
+            writer.changed_files.extend(files);
+            if !writer.outbox.redo.is_pending() {
+                tracing::info!("this mount has made again all that it had not stored");
+                state.view.missed = None;
+                self.progress.notify_waiters();
+            }
+        }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);
         }
-        let record = effects.record;
-        if succeeded && !record.changes.is_empty() {
+        if has_changes {
             record.changes.keys().for_each(|key| _ = state.watches.remove(key));
             state.view.write(writer.outbox.open_id(), record.changes.clone().into_iter());
             record
                 .chunks
                 .iter()
                 .for_each(|(chunk, frame)| state.view.add_frame(chunk.id, frame.clone()));
-            let BatchId { writer: id, sequence } = writer.outbox.open_id();
-            tracing::trace!(writer = id.0, sequence, "made a change");
+            let id = writer.id;
             let made =
                 (0..effects.inodes_created).map(|new| Ino::new(id, writer.inodes_created + new));
             made.chain(effects.changed_file).for_each(|ino| session.holdings.make_private(ino));
@@ -233,26 +293,24 @@ impl Shared {
         look: Look,
         is_ready: impl Fn(&State) -> bool,
     ) -> Result<(), Unavailable> {
+        self.wait(|state| (is_ready(state) || self.has_looked(state, look)).then_some(())).await
+    }
+
+    /// Waits until `check` gives a value, for longer than any stall that a lease outlasts.
+    pub(super) async fn wait<T>(
+        &self,
+        mut check: impl FnMut(&mut State) -> Option<T>,
+    ) -> Result<T, Unavailable> {
         // Counting waits, not time, gives a mount that has just woken from a pause a fair chance.
-        let mut waits = 0;
-        loop {
-            let ready =
-                self.until(|state| (is_ready(state) || self.has_looked(state, look)).then_some(()));
-            if timeout(COMPLAINT, ready).await.is_ok() {
-                return Ok(());
+        for _ in 0..WAITS_MAX {
+            if let Ok(value) = timeout(COMPLAINT, self.until(&mut check)).await {
+                return Ok(value);
             }
             tracing::warn!(
                 "an operation is still waiting for the steward, or the steward for the store"
             );
-            waits += 1;
-            let has_lease =
-                self.with_state(|state| state.lease_until.is_some_and(|until| state.now < until));
-            if (self.setup.may_store && !has_lease && waits >= 2)
-                || COMPLAINT * waits > Timing::LEASE
-            {
-                return Err(Unavailable::Unreachable);
-            }
         }
+        Err(Unavailable::Unreachable)
     }
 
     pub(super) fn waiting(&self) -> Waiting<'_> {
@@ -265,8 +323,11 @@ impl Shared {
 }
 
 impl State {
-    fn has_room(&self) -> bool {
-        self.writer.as_ref().is_none_or(|writer| writer.outbox.bytes() < UNDURABLE_BYTES_MAX)
+    /// Whether more changes may be made, as far as getting them stored goes.
+    pub(super) fn has_room(&self) -> bool {
+        let bytes = |outbox: &Outbox| outbox.bytes().max(outbox.redo.logged_bytes());
+        self.writer.as_ref().is_none_or(|writer| bytes(&writer.outbox) < UNDURABLE_BYTES_MAX)
+            && self.is_in_touch()
     }
 
     /// Asks for all of an operation's leases, those already held too: they may go meanwhile.

@@ -58,7 +58,7 @@ pub(super) struct Session {
 impl Session {
     /// A steward answers every heartbeat, so even an idle mount can tell.
     pub(super) fn hears_steward(&self, now: Moment) -> bool {
-        now - self.heard_at < Timing::IDLE_HEARTBEAT * 3 / 2
+        self.unanswered_since.is_none_or(|since| now - since < Timing::HICCUP)
     }
 }
 
@@ -95,8 +95,8 @@ impl Shared {
     fn handle_message(self: &Arc<Self>, state: &mut State, message: ToMount) -> ControlFlow<()> {
         let now = state.now;
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else {
-            if let (ToMount::Evicted, Some(writer)) = (message, state.writer_id()) {
-                self.evicted(state, writer);
+            if matches!(message, ToMount::Suspended | ToMount::Expired) {
+                self.handle_farewell(state, message);
             }
             return ControlFlow::Break(());
         };
@@ -109,15 +109,11 @@ impl Shared {
                     tracing::debug!("validity ran out on its way here");
                 }
                 session.valid_until = session.valid_until.max(sent + validity);
-                session.renewed_for = sent;
+                (session.renewed_for, state.answered_at) = (sent, sent);
                 if state.revision.is_none_or(|(known, _)| known != revision) {
                     state.revision = Some((revision, now));
                 }
-                // A first lease counts from a join that may have waited long. Rather than begin
-                // with one that is about to lapse, a newcomer waits for the next.
-                if state.lease_until.is_some() || sent + lease > now + Timing::LEASE / 2 {
-                    state.lease_until = state.lease_until.max(Some(sent + lease));
-                }
+                state.lease_until = state.lease_until.max(Some(sent + lease));
                 state.revive_if_allowed();
                 self.progress.notify_waiters();
             }
@@ -182,7 +178,9 @@ impl Shared {
 
     fn handle_farewell(&self, state: &mut State, message: ToMount) {
         match (message, state.writer_id()) {
-            (ToMount::Evicted, Some(writer)) => return self.evicted(state, writer),
+            (ToMount::Suspended, Some(writer)) => return self.suspend(state, writer),
+            (ToMount::Expired, Some(writer)) => return self.expire(state, writer),
+            (ToMount::Suspended | ToMount::Expired, None) => return,
             (ToMount::Goodbye, _) => state.writer = None,
             (ToMount::Redirect(successor), _) => {
                 state.epoch = state.epoch.max(successor.epoch);
@@ -245,8 +243,11 @@ impl Shared {
     }
 
     pub(super) fn handle_roster(&self, state: &mut State, roster: Roster) {
-        let peers =
-            roster.members.iter().cloned().map(|(writer, address)| Peer { writer, address });
+        // A dead mount may have left this one its address, and a read would then wait for itself.
+        let (me, here) = (state.writer_id(), self.setup.network.address());
+        let peers = (roster.members.iter())
+            .filter(|(writer, address)| Some(*writer) == me || *address != here)
+            .map(|(writer, address)| Peer { writer: *writer, address: address.clone() });
         self.reader.set_peers(
             state.writer_id().unwrap_or_default(),
             roster.steward,

@@ -1,13 +1,13 @@
 //! What a mount knows, and the three ways in which it can lose some of it.
 //!
-//! A broken link costs its validity. A sealed lane also costs the leases and the writer's id. A
-//! lapse also costs what was not yet durable, and so the right to write.
+//! A broken link costs its validity. A suspension also costs its leases, and the work of making
+//! again what it had not stored. A lapse costs those changes, and so the right to write.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tarn_chunks::Reader;
-use tarn_format::{Epoch, Head, Ino, Key, KeyRange, Seat, WriterId};
+use tarn_format::{BatchId, Epoch, Head, Ino, Key, KeyRange, Seat, WriterId};
 use tarn_host::Moment;
 use tokio::sync::{mpsc, oneshot};
 
@@ -27,7 +27,7 @@ use crate::previews::News;
 use crate::{MountError, Timing};
 
 /// A mount in use that has less validity than this has missed a renewal.
-const VALIDITY_LOW: Duration = Duration::from_millis(1400);
+const VALIDITY_LOW: Duration = Duration::from_millis(900);
 /// A steward that leaves a heartbeat unanswered for longer may have renewed the head and not said
 /// so. Every wait for it runs from when that renewal is first seen.
 const ANSWER: Duration = Duration::from_millis(100);
@@ -55,6 +55,8 @@ pub(super) struct State {
     /// Whether the last steward to say had small batches ride in its lane.
     pub(super) shares_lane: bool,
 
+    /// When the last heartbeat that any steward answered had been sent.
+    pub(super) answered_at: Moment,
     /// `None` until the first renewal.
     pub(super) lease_until: Option<Moment>,
     /// Why this mount may no longer write.
@@ -94,6 +96,20 @@ pub(super) struct Writer {
     pub(super) changed_files: Vec<Ino>,
     /// The news of each batch that not every mount has had.
     pub(super) unannounced: VecDeque<(u64, News)>,
+    /// Whether it knows that its lane is sealed, and has yet to be welcomed back.
+    pub(super) is_suspended: bool,
+    /// How often it has been suspended.
+    pub(super) suspensions: u64,
+    /// When it last changed anything.
+    pub(super) changed_at: Option<Moment>,
+}
+
+/// A writer, between one suspension or resumption and the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Identity {
+    pub(super) writer: WriterId,
+    pub(super) is_suspended: bool,
+    suspensions: u64,
 }
 
 impl Writer {
@@ -102,11 +118,14 @@ impl Writer {
             id,
             seat,
             inodes_created: 0,
-            outbox: Outbox::new(id),
+            outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
             lane: OwnLane::default(),
             retained: Holdings::default(),
             changed_files: Vec::new(),
             unannounced: VecDeque::new(),
+            is_suspended: false,
+            suspensions: 0,
+            changed_at: None,
         }
     }
 
@@ -131,6 +150,7 @@ impl State {
             revision: None,
             roster: Roster::default(),
             shares_lane: false,
+            answered_at: now,
             lease_until: None,
             lapse: None,
             lost: BTreeSet::new(),
@@ -156,6 +176,11 @@ impl State {
         self.writer.as_ref().map(|writer| writer.id)
     }
 
+    pub(super) fn identity(&self) -> Option<Identity> {
+        let Writer { id: writer, is_suspended, suspensions, .. } = *self.writer.as_ref()?;
+        Some(Identity { writer, is_suspended, suspensions })
+    }
+
     pub(super) fn send(&self, message: &ToSteward) {
         if let Some(session) = &self.session {
             session.sender.send(message);
@@ -171,7 +196,26 @@ impl State {
 
     /// Whether this mount may answer from what it knows.
     pub(super) fn is_valid(&self) -> bool {
+        self.has_validity() && !self.must_redo()
+    }
+
+    pub(super) fn has_validity(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
+    }
+
+    /// Whether the view lacks changes that programs have been told of.
+    pub(super) fn must_redo(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.outbox.redo.is_pending())
+    }
+
+    /// Whether the steward has been answering. If not, this mount may soon be suspended, so it
+    /// makes no more changes and stores those that it has made at once.
+    pub(super) fn is_in_touch(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let interval =
+                if self.is_in_use() { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
+            self.now - session.renewed_for < interval + Timing::HICCUP
+        })
     }
 
     pub(super) fn is_in_use(&self) -> bool {
@@ -229,26 +273,59 @@ impl Shared {
         self.progress.notify_waiters();
     }
 
-    /// Carries on as a new writer, unless something depended on being the old one.
-    pub(super) fn evicted(&self, state: &mut State, writer: WriterId) {
-        let Some(writer) = state.writer.as_ref().filter(|current| current.id == writer) else {
+    /// Stops using the lane and the leases of `writer`, which is sealed, and asks to resume.
+    pub(super) fn suspend(&self, state: &mut State, writer: WriterId) {
+        if !self.setup.may_store || state.is_leaving {
+            return self.expire(state, writer);
+        }
+        let is_news = |current: &Writer| current.id == writer && !current.is_suspended;
+        if !state.writer.as_ref().is_some_and(is_news) {
             return;
-        };
-        if state.lapse.is_none() && (writer.outbox.has_own() || self.in_use.has_stakes()) {
-            self.lapse(
-                state,
-                "it was sealed while it had unsaved changes, locks or files open for writing",
-            );
+        }
+        tracing::warn!(%writer, "this mount has been suspended, and will ask to resume");
+        self.disconnect(state);
+        let writer = state.writer.as_mut().expect("just seen");
+        writer.outbox.redo.suspend(&state.view, writer.seat);
+        writer.outbox.restart(writer.outbox.open_id());
+        writer.lane = OwnLane::after(writer.lane.settled_slot());
+        (writer.retained, writer.changed_files) = Default::default();
+        (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
+        self.signal(Signal::Restart);
+    }
+
+    /// Carries on as a new writer, since the id of `writer` is no longer kept for it.
+    pub(super) fn expire(&self, state: &mut State, writer: WriterId) {
+        if state.writer_id() != Some(writer) {
+            return;
+        }
+        // A mount that was given up early, being taken for dead, loses only what it still holds.
+        let ended = state.lease_until.unwrap_or(state.now);
+        let renewed_at = Moment(ended.0.saturating_sub(Timing::LEASE));
+        let as_of = if ended < state.now { renewed_at } else { state.now + Timing::LEASE };
+        if self.holds_write_lease(state, as_of) {
+            self.lapse(state, "it was suspended, and did not come back within its lease");
         } else {
-            tracing::info!(writer = %writer.id, "this mount's lane has ended, and it had nothing to lose");
+            tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
             self.start_afresh(state);
         }
+    }
+
+    /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open
+    /// for writing, or it changed something in the lease's length before `as_of`.
+    pub(super) fn holds_write_lease(&self, state: &State, as_of: Moment) -> bool {
+        let has_changed = |writer: &Writer| {
+            writer.outbox.redo.has_changes()
+                || writer.changed_at.is_some_and(|at| as_of - at < Timing::LEASE)
+        };
+        state.lapse.is_none()
+            && (self.in_use.has_stakes() || state.writer.as_ref().is_some_and(has_changed))
     }
 
     pub(super) fn lapse(&self, state: &mut State, reason: &str) {
         let until = if state.may_revive { "has rejoined" } else { "is mounted again" };
         tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
         state.lapse = Some(reason.into());
+        self.in_use.forfeit_stakes();
         state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
         self.start_afresh(state);
     }

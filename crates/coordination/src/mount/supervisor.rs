@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tarn_format::{Epoch, Head, WriterId};
+use tarn_format::{Epoch, Head, LaneEnd};
 use tarn_host::Moment;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use self::errand::Errand;
 use self::linking::Attempt;
 use super::Shared;
+use super::state::Identity;
 use super::takeover::{self, Sighting, Trouble};
 use crate::head::{self, Precedence, Versioned};
 use crate::message::{Sender, Whereabouts};
@@ -59,6 +60,7 @@ struct Supervisor {
     trouble: Option<Trouble>,
     /// Newcomers that a firewall keeps apart would otherwise depose each other without end.
     has_held_office: bool,
+    last_term: Option<(Moment, Moment)>,
     looked_at: Moment,
     look_at: Moment,
 }
@@ -82,6 +84,7 @@ pub(super) async fn supervise(
         early: Vec::new(),
         trouble: None,
         has_held_office: false,
+        last_term: None,
         looked_at: now,
         look_at: now,
     };
@@ -91,6 +94,9 @@ pub(super) async fn supervise(
         supervisor.early.retain(|(arrived, _)| now - *arrived < Timing::PATIENCE);
         let (is_served, has_left) = (supervisor.shared)
             .with_state(|state| (state.is_served(), state.is_leaving && state.writer.is_none()));
+        if let (Some(_), Some((_, ended))) = (&supervisor.steward, &mut supervisor.last_term) {
+            *ended = now;
+        }
         let must_look = supervisor.steward.is_none() && !is_served && !has_left;
         if !must_look {
             supervisor.trouble = None;
@@ -177,19 +183,19 @@ impl Supervisor {
         }
     }
 
-    /// Acts on a read of the head that began while this mount was `writer`. Only such a one can show
-    /// that it is no longer listed.
+    /// Acts on a read of the head that began while this mount had `identity`. Only if it still has
+    /// can the read show that its lane has ended.
     fn take_in(
         &mut self,
         read: Result<(Versioned, Option<Duration>), MountError>,
-        writer: Option<WriterId>,
+        identity: Option<Identity>,
     ) {
         let now = self.now();
         self.looked_at = now;
         self.look_after(LOOK_INTERVAL);
         match read {
             Ok((current, age)) if current.head.volume == self.shared.reader.volume() => {
-                self.consider(Sighting::new(current, age, now), writer);
+                self.consider(Sighting::new(current, age, now), identity);
             }
             failed => {
                 let error = failed.err().unwrap_or(MountError::NoVolume);
@@ -200,13 +206,21 @@ impl Supervisor {
         }
     }
 
-    fn consider(&mut self, sighting: Sighting, writer: Option<WriterId>) {
+    fn consider(&mut self, sighting: Sighting, identity: Option<Identity>) {
         let (shared, now) = (self.shared.clone(), self.now());
         let head = sighting.current.head.clone();
-        if let Some(writer) =
-            writer.filter(|writer| !head.live_members().any(|member| member.writer == *writer))
+        if let Some(Identity { writer, .. }) = identity
+            && shared.with_state(|state| state.identity()) == identity
         {
-            return shared.with_state(|state| shared.evicted(state, writer));
+            match head.member(writer).map(|member| member.end) {
+                Some(None) => {}
+                Some(Some(LaneEnd { sealed: true, .. })) => {
+                    if identity.is_some_and(|it| !it.is_suspended) {
+                        return shared.with_state(|state| shared.suspend(state, writer));
+                    }
+                }
+                _ => return shared.with_state(|state| shared.expire(state, writer)),
+            }
         }
         if !shared.setup.may_store && head.steward.is_none() {
             return self.begin_vigil(&head);
@@ -215,11 +229,16 @@ impl Supervisor {
             .steward
             .as_ref()
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
+        // A mount that could not hold the office lets the others go first next time.
+        let has_failed = self.last_term.is_some_and(|(began, ended): (Moment, Moment)| {
+            ended - began < Timing::LINGER * 2 && now - ended < Timing::LEASE
+        });
+        let reluctance = if has_failed { Timing::VALIDITY } else { Duration::ZERO };
         let trouble = self.trouble();
         let grounds = shared.with_state(|state| {
             state.epoch = state.epoch.max(sighting.current.head.epoch);
             trouble.note(sighting, state);
-            takeover::grounds(trouble, state, &shared.setup.network.address())
+            takeover::grounds(trouble, state, &shared.setup.network.address(), reluctance)
         });
         let is_unreachable = trouble.steward_is_unreachable(now, Timing::FIRST_CONTACT);
         match (grounds, steward) {

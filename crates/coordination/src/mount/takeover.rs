@@ -17,7 +17,7 @@ use crate::steward::{Succession, enrol};
 const SECOND_LOOK: Duration = Duration::from_millis(450);
 /// A steward is called alive only this soon after a renewal, since it may have stopped again.
 const JUST_NOW: Duration = Duration::from_millis(400);
-const DEFERENCE: Duration = Duration::from_millis(400);
+const DEFERENCE: Duration = Duration::from_millis(300);
 const LEAVER_DEFERENCE: Duration = Duration::from_secs(1);
 /// The store's clock counts whole seconds.
 const AGE_ERROR: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub(super) struct Sighting {
 
 /// What a mount has observed since it stopped being served.
 pub(super) struct Trouble {
-    began: Moment,
+    pub(super) began: Moment,
     pub(super) sighting: Option<Sighting>,
     pub(super) store_failed_at: Option<Moment>,
     /// When the present steward was first reached.
@@ -127,11 +127,16 @@ impl Trouble {
 }
 
 /// Why this mount should take over now, if it should.
-pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Option<Succession> {
+pub(super) fn grounds(
+    trouble: &Trouble,
+    state: &State,
+    own_address: &str,
+    reluctance: Duration,
+) -> Option<Succession> {
     let sighting = trouble.sighting.as_ref()?;
     let head = &sighting.current.head;
     let age = sighting.age(state.now);
-    if age > Timing::LEASE {
+    if age > Timing::LEASE && state.lease_until.is_none() {
         return Some(Succession::Abandonment);
     }
     let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
@@ -166,7 +171,7 @@ pub(super) fn grounds(trouble: &Trouble, state: &State, own_address: &str) -> Op
         true => DEFERENCE,
         false => Duration::ZERO,
     };
-    let patience = Timing::PATIENCE + deference;
+    let patience = Timing::PATIENCE + deference + reluctance;
     let is_dead = match urged_since {
         Some(since) => state.now - still_since.max(since) >= patience,
         // A renewal that is overdue is sent as soon as the store is back.

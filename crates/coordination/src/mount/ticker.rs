@@ -35,14 +35,7 @@ pub(super) async fn tick(shared: Arc<Shared>) {
 impl Shared {
     /// Returns when to come back.
     fn do_what_is_due(self: &Arc<Self>, state: &mut State) -> Moment {
-        let oldest = state
-            .writer
-            .as_ref()
-            .and_then(|writer| writer.outbox.closed().next())
-            .map(|pending| pending.since);
-        if oldest.is_some_and(|since| state.now - since > Timing::LEASE) {
-            self.lapse(state, &format!("a commit could not be stored in {:?}", Timing::LEASE));
-        }
+        let is_storing = state.writer.as_ref().is_some_and(|writer| !writer.outbox.is_empty());
         let is_in_use = state.is_in_use();
         let interval = if is_in_use { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
         let is_due =
@@ -53,17 +46,25 @@ impl Shared {
                 && state.now - session.heard_at >= WATCHFUL
                 && session.unanswered_since.is_none()
         };
-        if state.session.as_ref().is_some_and(|it| is_due(it.heartbeat) || is_uneasy(it)) {
+        // A steward that nobody hears must learn of that before it renews the head again.
+        let is_deaf = |it: &Session| it.heartbeat.hears_steward && !it.hears_steward(state.now);
+        let has_news = |it: &Session| is_due(it.heartbeat) || is_uneasy(it) || is_deaf(it);
+        if state.session.as_ref().is_some_and(has_news) {
             self.send_heartbeat(state);
         }
         self.answer_recalls(state);
-        self.probe_lane(state);
         if !state.is_served() {
             self.signal(Signal::Starving);
         }
         let heartbeat_at =
             state.session.as_ref().map(|session| Moment(session.heartbeat.sent) + interval);
-        let check_at = state.now + if is_in_use || oldest.is_some() { WATCHFUL } else { interval };
+        let is_asking = state.session.as_ref().is_some_and(|it| it.unanswered_since.is_some());
+        let check_at = state.now
+            + match (is_in_use || is_storing, is_asking) {
+                (true, _) => WATCHFUL,
+                (false, true) => Timing::HICCUP,
+                (false, false) => interval,
+            };
         [self.dispatch_due(state), heartbeat_at].into_iter().flatten().fold(check_at, Moment::min)
     }
 

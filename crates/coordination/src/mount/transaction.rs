@@ -196,7 +196,19 @@ impl Transaction<'_> {
     /// Confirms the attempt, and takes a stake in this mount's right to write.
     pub fn confirm_with_stake(&mut self) -> Result<Stake, Incomplete> {
         self.effects.writes = true;
-        self.confirm().map(|()| self.in_use.stake())
+        self.confirm().map(|()| self.in_use.stake(None))
+    }
+
+    /// The same for a lock on `file`, which the mount must still have if it is ever to resume.
+    pub fn confirm_with_lock(&mut self, file: Ino) -> Result<Stake, Incomplete> {
+        self.effects.writes = true;
+        self.confirm().map(|()| self.in_use.stake(Some(file)))
+    }
+
+    /// Makes all the changes of an earlier transaction.
+    pub(super) fn repeat(&mut self, record: &Record) {
+        record.changes.keys().for_each(|key| self.lease(key, Mode::Exclusive));
+        (self.effects.writes, self.effects.record) = (true, record.clone());
     }
 
     /// A future that ends when `key`, which has been read, may have changed, or a writer has gone.
@@ -218,9 +230,15 @@ impl Transaction<'_> {
 
     /// Whether `writer`'s locks still count. If it may be a stray, the attempt waits for it.
     pub fn is_member(&mut self, writer: WriterId) -> bool {
-        let is_member = self.roster.members.iter().any(|(member, _)| *member == writer);
+        let is_member = self.roster.members.iter().any(|(member, _)| *member == writer)
+            || self.roster.resuming.contains(&writer);
         self.effects.awaits_strays |= !is_member && self.roster.has_strays;
         is_member
+    }
+
+    /// Whether `writer` may yet resume, and would then like to find its locks as it left them.
+    pub fn is_suspended(&self, writer: WriterId) -> bool {
+        self.roster.suspended.contains(&writer)
     }
 
     /// The mount's present life.

@@ -4,6 +4,7 @@ use tarn_format::{BatchId, DurableBatch, Member, Seat, WriterId};
 use tarn_host::Task;
 
 use super::peer::{Peer, PeerLink, Standing};
+use super::suspension::Missed;
 use super::{End, Event, Steward};
 use crate::message::{Join, Mark, Receiver, Sender, ToMount, Welcome};
 
@@ -32,7 +33,7 @@ impl Steward {
         if applicant.join.epoch > self.committed.head.epoch {
             return Err(End::Deposed);
         }
-        let Join { writer, epoch, number, .. } = applicant.join;
+        let Join { writer, epoch, number, suspended_at, .. } = applicant.join;
         let peer = writer.and_then(|writer| self.peers.get(&writer));
         match writer {
             // Its sender may have taken leases or stored batches since it said that it had none.
@@ -43,8 +44,14 @@ impl Steward {
             }
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
             None => self.lobby.push_back(applicant),
-            Some(writer) if peer.is_some_and(Peer::is_live) => self.attach(writer, applicant)?,
-            Some(_) => applicant.sender.send(&ToMount::Evicted),
+            Some(_) if peer.is_none_or(|peer| peer.standing == Standing::Ended) => {
+                applicant.sender.send(&ToMount::Expired)
+            }
+            Some(writer) => match suspended_at {
+                Some(slot) => self.handle_resumption(writer, slot, applicant)?,
+                None if peer.is_some_and(Peer::is_live) => self.attach(writer, applicant)?,
+                None => applicant.sender.send(&ToMount::Suspended),
+            },
         }
         Ok(())
     }
@@ -72,7 +79,7 @@ impl Steward {
         Ok(())
     }
 
-    fn attach(
+    pub(super) fn attach(
         &mut self,
         writer: WriterId,
         Applicant { join, sender, mut receiver, is_host }: Applicant,
@@ -105,6 +112,9 @@ impl Steward {
             lapse: join.lapse,
             may_store: join.may_store,
             valid_until: peer.valid_until,
+            in_arrears: peer.recalled_at().is_some(),
+            missed: (peer.missed.take())
+                .filter(|missed| join.suspended_at.is_some_and(|slot| missed.goes_back_to(slot))),
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
@@ -119,6 +129,7 @@ impl Steward {
         // Whatever has been folded since a mount last heard of the index can no longer be sent.
         let progress = self.peer(writer).progress.take();
         let progress = progress.filter(|progress| progress.revision >= self.index_revision);
+        let missed = self.peer(writer).missed.take().map(Missed::into_keys);
         let lacks = |durable: &&DurableBatch| {
             let BatchId { writer, sequence } = durable.batch.id;
             let last = progress.as_ref().and_then(|progress| progress.applied.get(&writer));
@@ -136,6 +147,7 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.roster(),
             share_lane: self.traffic.shares_lane(),
+            missed,
         };
         self.broadcast(&ToMount::Roster(welcome.roster.clone()));
         self.peer(writer).standing = Standing::Present;

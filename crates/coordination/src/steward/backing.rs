@@ -5,28 +5,33 @@
 
 use std::time::Duration;
 
-use tarn_host::Moment;
+use tarn_format::Epoch;
+use tarn_host::{Moment, Task};
 
 use super::peer::{Peer, Standing};
-use super::{HICCUP, Steward, Succession};
+use super::{End, Event, HICCUP, Steward, Succession};
 use crate::Timing;
+use crate::head::{self, Precedence};
 use crate::message::ToMount;
 
 /// Whoever spoke this recently need not be asked.
 const JUST_NOW: Duration = Duration::from_millis(100);
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// Time for a mount that is on the alert to take over. One that is idle takes longer to notice.
 const ABSTENTION: Duration = Duration::from_millis(3500);
 const IDLE_ABSTENTION: Duration = Duration::from_secs(5);
 /// More than another mount gets, since replacing the steward stalls everybody.
-const HOST_GRACE: Duration = Duration::from_secs(5);
+const HOST_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Backing {
     confirmed_at: Option<Moment>,
     /// When it called a roll that too few have answered.
     called_at: Option<Moment>,
-    /// How often the store had set it back by then. `None` once it has stood aside a second time.
-    setbacks: Option<u64>,
+    /// When a read of the head last failed. Nobody can replace it while the store is down.
+    store_failed_at: Moment,
+    looked_at: Moment,
+    look: Option<Task>,
 }
 
 impl Backing {
@@ -42,7 +47,9 @@ impl Steward {
         if let Some(called_at) = self.backing.called_at {
             // Visitors cannot take over, but they read the lanes for as long as the head stands.
             let is_in_the_way = self.holds_others_up() && self.rivals().next().is_none();
-            return now - called_at > self.abstention() && !is_in_the_way;
+            return self.backing.looked_at - called_at.max(self.backing.store_failed_at)
+                > self.abstention()
+                && !is_in_the_way;
         }
         let is_backed = self.backing.confirmed_at.is_some_and(|at| now - at < JUST_NOW)
             || self.has_support_since(now);
@@ -55,6 +62,9 @@ impl Steward {
     pub(super) fn advance_backing(&mut self) {
         let Some(called_at) = self.backing.called_at else { return };
         let waited = self.now - called_at;
+        if self.backing.look.is_none() && waited > JUST_NOW {
+            self.look();
+        }
         if self.has_support_since(called_at) {
             self.backing = Backing { confirmed_at: Some(self.now), ..Backing::default() };
             if (HICCUP..self.abstention()).contains(&waited) {
@@ -67,21 +77,27 @@ impl Steward {
         }
     }
 
-    /// Nobody can replace it while the store is down. So if the renewal that ends its abstention
-    /// shows any sign of that, it stands aside again, though only once.
-    pub(super) fn reconsider_after_renewal(&mut self, sent: Moment) {
-        let Some((called_at, setbacks)) = self.backing.called_at.zip(self.backing.setbacks) else {
-            return;
-        };
-        if self.now - sent > HICCUP || self.setup.store.setbacks() > setbacks {
-            self.call_roll();
-            // A renewal that was sent before it stood aside does not use the second time up.
-            self.backing.setbacks.take_if(|_| sent > called_at);
+    /// While it stands aside it watches the head, to learn whether it has been replaced.
+    fn look(&mut self) {
+        let setup = self.setup.clone();
+        self.backing.look = Some(self.job(async move {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+            let read = head::read(&setup, Precedence::First).await;
+            Event::Looked(read.ok().map(|(current, _)| current.head.epoch))
+        }));
+    }
+
+    pub(super) fn handle_look(&mut self, epoch: Option<Epoch>) -> Result<(), End> {
+        self.backing.look = None;
+        match epoch {
+            Some(epoch) if epoch > self.committed.head.epoch => return Err(End::Deposed),
+            Some(_) => self.backing.looked_at = self.now,
+            None => self.backing.store_failed_at = self.now,
         }
+        Ok(())
     }
 
     fn call_roll(&mut self) {
-        self.backing.setbacks = Some(self.setup.store.setbacks());
         if self.holds_others_up() {
             tracing::warn!("the steward stands aside, since its own mount is stuck");
         }
@@ -111,7 +127,10 @@ impl Steward {
     fn rivals(&self) -> impl Iterator<Item = &Peer> {
         self.others().filter(|peer| {
             let is_predecessor = self.succession == Succession::Silence(peer.record.writer);
-            peer.is_live() && peer.may_store && (peer.accounted_for || !is_predecessor)
+            peer.is_live()
+                && peer.may_store
+                && !peer.in_arrears
+                && (peer.accounted_for || !is_predecessor)
         })
     }
 
@@ -125,10 +144,11 @@ impl Steward {
         let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
             return false;
         };
+        let waited = |since: Moment| self.now - since.max(self.renewal.awake_since);
         let is_stuck = match host.standing {
             // Until it has joined nobody is served, so there is no reason to be lenient.
-            Standing::Absent => self.waited(host.heard_at) > Timing::VALIDITY,
-            _ => host.demands.values().any(|since| self.waited(*since) > HOST_GRACE),
+            Standing::Absent => waited(host.heard_at) > HOST_GRACE,
+            _ => host.demands.values().any(|since| waited(*since) > HOST_GRACE),
         };
         let is_visited = self.others().any(|peer| peer.is_live() && !peer.may_store);
         is_stuck && (is_visited || self.rivals().next().is_some())

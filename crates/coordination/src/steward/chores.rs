@@ -79,6 +79,10 @@ impl Chores {
         self.collectors.push(writer);
     }
 
+    pub(super) fn is_collecting(&self) -> bool {
+        self.collection.is_some() || !self.collectors.is_empty()
+    }
+
     pub(super) fn is_working(&self) -> bool {
         self.folding.is_some() || !matches!(self.sweep, Sweep::Idle)
     }
@@ -92,9 +96,7 @@ impl Chores {
 impl Steward {
     pub(super) fn advance_chores(&mut self) {
         self.finish_poll();
-        if self.chores.folding.is_none() {
-            self.dismiss_folded_members();
-        }
+        self.dismiss_folded_members();
         if !self.chores.index_is_settled() {
             return;
         }

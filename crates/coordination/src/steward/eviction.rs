@@ -13,10 +13,8 @@ use crate::Timing;
 use crate::lane::Lane;
 use crate::message::{Greeting, Stored, ToMount, Whereabouts, split};
 
-/// A closed port is probably a dead mount, but may be a firewall that has cut the steward off.
-const REFUSED_GRACE: Duration = Duration::from_millis(1500);
 /// Time enough for a writer to answer a summons, or for its port to be found closed.
-const SURVEY_DELAY: Duration = Duration::from_millis(250);
+const SURVEY_DELAY: Duration = Duration::from_millis(50);
 const LANE_RETRY: Duration = Duration::from_secs(1);
 
 /// What came of a summons.
@@ -61,49 +59,52 @@ impl Steward {
     }
 
     pub(super) fn handle_summoned(&mut self, writer: WriterId, outcome: Summoned) {
-        let Some(peer) =
-            self.peers.get_mut(&writer).filter(|peer| peer.standing == Standing::Absent)
-        else {
-            return;
-        };
-        match outcome {
+        let Some(peer) = self.peers.get_mut(&writer) else { return };
+        // A closed port is probably a dead mount, but may be a firewall that has cut us off.
+        let is_gone = !matches!(outcome, Summoned::Coming);
+        match (peer.standing, outcome) {
+            (Standing::Suspended, _) => peer.is_gone = is_gone,
             // A summons can overtake the end of the old link, or the welcome that was sent on it.
-            Summoned::Coming => {
-                peer.heard_at = self.now;
+            (Standing::Absent, Summoned::Coming) => {
+                (peer.heard_at, peer.is_gone) = (self.now, false);
                 self.summon(writer, HICCUP);
             }
-            Summoned::Gone if peer.accounted_for => {
-                (peer.grace, peer.is_gone) = (REFUSED_GRACE, true);
-                self.summon(writer, HICCUP);
-            }
-            Summoned::Refused if !peer.is_presumed_dead => {
-                (peer.grace, peer.is_gone) = (REFUSED_GRACE, true);
-            }
-            Summoned::Refused | Summoned::Gone => {
+            (Standing::Absent, Summoned::Gone) if peer.accounted_for => {
                 peer.is_gone = true;
-                self.evict(writer, "it is gone");
+                self.summon(writer, HICCUP);
             }
+            (Standing::Absent, Summoned::Refused) if !peer.is_presumed_dead => peer.is_gone = true,
+            (Standing::Absent, _) => {
+                peer.is_gone = true;
+                self.seal(writer, "it is gone");
+            }
+            _ => {}
         }
     }
 
     /// Silence counts only while the store is answering us: a fault that wide may be the network's.
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
         let peer = &self.peers[&writer];
+        if peer.in_arrears && peer.recalled_at().is_some_and(|since| self.now - since > HICCUP) {
+            // It has just dialled, so the fault is neither the network's nor ours.
+            return self.seal(writer, "it joined again, and still did not give back a lease");
+        }
         let overdue = peer.demands.iter().find(|(_, since)| self.waited(**since) > peer.grace);
-        if self.now - peer.heard_at > Timing::LEASE + Timing::VALIDITY {
-            self.evict(writer, "its lease has run out");
-        } else if let Some((&demand, _)) = overdue
-            && self.may_blame()
-        {
-            self.evict(writer, demand.neglect());
+        let reason = match overdue {
+            Some((demand, _)) => demand.neglect(),
+            None if self.waited(peer.heard_at) > Timing::LEASE => "its lease has run out",
+            None => return,
+        };
+        if self.may_blame() {
+            self.seal(writer, reason);
         }
     }
 
-    pub(super) fn evict(&mut self, writer: WriterId, reason: &str) {
+    pub(super) fn seal(&mut self, writer: WriterId, reason: &str) {
         tracing::info!(%writer, "sealing a mount's lane: {reason}");
         self.note_eviction(writer, reason);
         let peer = self.peer(writer);
-        peer.send(&ToMount::Evicted);
+        peer.send(&ToMount::Suspended);
         peer.standing = Standing::Sealing;
         peer.link = None;
         peer.demands.clear();
@@ -148,7 +149,7 @@ impl Steward {
             reader: self.reader.clone(),
             writer,
             host: self.setup.host.clone(),
-            mandate: self.renewal.mandate.clone(),
+            mandate: self.renewal.mandate.subscribe(),
         };
         (lane, self.ledger.mark(writer).slot + 1)
     }
@@ -188,7 +189,8 @@ impl Steward {
 
     /// Takes in the rest of a lane whose end the head records.
     pub(super) fn account_for(&mut self, writer: WriterId, slots: Vec<Stored>) -> Result<(), End> {
-        self.peer(writer).accounted_for = true;
+        let peer = self.peer(writer);
+        (peer.accounted_for, peer.job) = (true, None);
         self.take_slots(writer, slots)
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tarn_format::{LaneEnd, WriterId};
 
 use super::peer::{Peer, Standing};
+use super::suspension::Missed;
 use super::{End, Steward};
-use crate::Timing;
 use crate::message::{Roster, ToMount};
 
 impl Steward {
@@ -50,11 +50,10 @@ impl Steward {
             match peer.standing {
                 Standing::Joined if is_recorded && self.recovery.is_none() => self.welcome(writer),
                 Standing::Sealed if is_recorded && self.now >= peer.valid_until => {
-                    let next = if peer.is_gone { Standing::Ended } else { Standing::Suspended };
-                    self.end_membership(writer, next)
+                    self.end_membership(writer, Standing::Suspended)
                 }
-                Standing::Suspended if self.waited(peer.heard_at) > Timing::LEASE => {
-                    self.peer(writer).standing = Standing::Ended
+                Standing::Suspended if self.recovery.is_none() => {
+                    self.advance_suspension(writer)?
                 }
                 // Until the head lists it, its id may yet go to another mount: no seal may be made.
                 _ if !is_recorded || Some(writer) == self.host_writer => {}
@@ -68,7 +67,11 @@ impl Steward {
 
     pub(super) fn roster(&self) -> Roster {
         let counted = self.peers.values().filter(|peer| !peer.holds_nothing());
+        let suspended = self.peers.values().filter(|peer| peer.standing == Standing::Suspended);
+        let resuming = suspended.clone().filter(|peer| peer.resumption.is_some());
         Roster {
+            suspended: suspended.map(|peer| peer.record.writer).collect(),
+            resuming: resuming.map(|peer| peer.record.writer).collect(),
             steward: self.host_writer.unwrap_or_default(),
             members: counted
                 .map(|peer| (peer.record.writer, peer.record.address.clone()))
@@ -80,8 +83,19 @@ impl Steward {
     /// Frees all that `writer` held.
     fn end_membership(&mut self, writer: WriterId, standing: Standing) {
         let peer = self.peer(writer);
-        *peer =
-            Peer { standing, accounted_for: true, ..Peer::new(peer.record.clone(), peer.heard_at) };
+        *peer = Peer {
+            standing,
+            accounted_for: true,
+            last_join: peer.last_join,
+            is_gone: peer.is_gone,
+            resumption: peer.resumption.take(),
+            missed: peer
+                .record
+                .end
+                .filter(|end| end.sealed)
+                .map(|end| Missed::since(end.last_slot)),
+            ..Peer::new(peer.record.clone(), peer.heard_at)
+        };
         let seat = peer.record.seat;
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);

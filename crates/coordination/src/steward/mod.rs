@@ -20,6 +20,7 @@ mod relay;
 mod renewal;
 mod retirement;
 mod rounds;
+mod suspension;
 mod table;
 mod testimony;
 mod traffic;
@@ -28,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Manifest, Place, WriterId};
+use tarn_format::{Epoch, Manifest, Place, WriterId};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::Upkeep;
 use tokio::sync::mpsc;
@@ -55,8 +56,7 @@ use crate::head::{Swap, Versioned};
 use crate::message::{Message, Sender, Stored, ToMount, ToSteward};
 use crate::previews::Previews;
 
-/// A delay of up to this much says nothing about a process or a network.
-const HICCUP: Duration = Duration::from_millis(500);
+const HICCUP: Duration = crate::Timing::HICCUP;
 
 /// How a mount came to be steward.
 pub(crate) struct Term {
@@ -67,6 +67,8 @@ pub(crate) struct Term {
     /// When the last validity that any predecessor gave out ends.
     pub(crate) inherited_validity: Moment,
     pub(crate) succession: Succession,
+    /// When its mount noticed that it was not being served.
+    pub(crate) troubled_since: Moment,
     /// The hosting mount's id, if it has one yet.
     pub(crate) host_writer: Option<WriterId>,
     /// Whether its predecessor was sharing its lane.
@@ -97,6 +99,8 @@ enum Event {
         slots: Result<Vec<Stored>, ReadError>,
     },
     Swapped(Swap),
+    /// The epoch in the head, if that could be read.
+    Looked(Option<Epoch>),
     Chore(Finished),
     Deleted {
         succeeded: bool,
@@ -242,7 +246,7 @@ impl Steward {
             evictions: VecDeque::new(),
             committed: term.current,
         };
-        steward.begin_recovery();
+        steward.begin_recovery(term.troubled_since);
         steward
     }
 
@@ -262,7 +266,7 @@ impl Steward {
             let before = std::mem::replace(&mut self.now, self.setup.host.now());
             if self.now - before > nap + HICCUP {
                 // It was this process that fell silent, not the others.
-                self.renewal.steady_since = self.now;
+                (self.renewal.steady_since, self.renewal.awake_since) = (self.now, self.now);
             }
         }
     }
@@ -282,6 +286,7 @@ impl Steward {
             Event::Summoned { writer, outcome } => self.handle_summoned(writer, outcome),
             Event::LaneRead { writer, slots } => self.handle_lane_read(writer, slots)?,
             Event::Swapped(swap) => self.handle_swapped(swap)?,
+            Event::Looked(epoch) => self.handle_look(epoch)?,
             Event::Chore(finished) => self.handle_chore(finished),
             Event::Deleted { succeeded } => self.handle_deleted(succeeded),
             Event::HintSaved(hint) => self.handle_hint_saved(hint),

@@ -9,8 +9,10 @@ use tarn_format::{LooseBatch, Member};
 use tarn_host::{Moment, Task};
 
 use super::HICCUP;
+use super::admission::Applicant;
 use super::handover::Candidacy;
 use super::offers::Burden;
+use super::suspension::Missed;
 use crate::Timing;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Sender, Stored, ToMount};
@@ -37,6 +39,9 @@ pub(super) struct Peer {
     pub(super) valid_until: Moment,
     /// What it has been asked and has not answered, and since when.
     pub(super) demands: BTreeMap<Demand, Moment>,
+    /// Whether it joined again without answering a recall, and has answered none since. A mount
+    /// that can dial but not answer would otherwise never run out of time.
+    pub(super) in_arrears: bool,
     /// How long it may leave a demand unanswered before it is sealed.
     pub(super) grace: Duration,
     /// Whether a closed port is proof enough that it is gone.
@@ -47,6 +52,10 @@ pub(super) struct Peer {
     pub(super) lapse: Option<String>,
     /// False if it has said that it is a visitor.
     pub(super) may_store: bool,
+    /// Its request to resume, until its lane can be opened again.
+    pub(super) resumption: Option<Applicant>,
+    /// What it has missed since it was suspended, until it is welcomed back.
+    pub(super) missed: Option<Missed>,
     pub(super) candidacy: Candidacy,
     pub(super) burden: Burden,
     /// A summons to it, or the reading of its lane.
@@ -115,11 +124,14 @@ impl Peer {
             heard_at: now,
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
-            grace: Timing::VALIDITY,
+            in_arrears: false,
+            grace: Timing::GRACE,
             is_presumed_dead: false,
             is_gone: false,
             lapse: None,
             may_store: true,
+            resumption: None,
+            missed: None,
             candidacy: Candidacy::default(),
             burden: Burden::default(),
             job: None,
@@ -154,6 +166,12 @@ impl Peer {
     pub(super) fn is_silent(&self, now: Moment) -> bool {
         let interval = if self.is_in_use() { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
         self.is_live() && now - self.heard_at > interval + HICCUP
+    }
+
+    /// Since when it has left a recall unanswered.
+    pub(super) fn recalled_at(&self) -> Option<Moment> {
+        let recalls = self.demands.iter().filter(|(demand, _)| matches!(demand, Demand::Recall(_)));
+        recalls.map(|(_, since)| *since).min()
     }
 
     pub(super) fn demand(&mut self, demand: Demand, now: Moment) {

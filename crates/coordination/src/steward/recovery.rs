@@ -9,9 +9,10 @@ use tarn_host::Moment;
 
 use super::peer::{Peer, Standing};
 use super::{End, Steward};
+use crate::Timing;
 
-/// What is left of a predecessor's grace after the others have already waited for it.
-const PREDECESSOR_GRACE: Duration = Duration::from_millis(1000);
+/// The least that is left of a predecessor's grace after the others have already waited for it.
+const PREDECESSOR_GRACE: Duration = Duration::from_millis(300);
 /// Time for busy mounts to work off what has piled up, without a fold to compete with.
 const BACKLOG: Duration = Duration::from_secs(1);
 
@@ -41,7 +42,7 @@ pub(super) struct Recovery {
 
 impl Steward {
     /// Every listed writer must now join, and say which leases it holds, or be sealed.
-    pub(super) fn begin_recovery(&mut self) {
+    pub(super) fn begin_recovery(&mut self, troubled_since: Moment) {
         let succession = self.succession;
         let Head { members, .. } = self.committed.head.clone();
         for member in members {
@@ -52,7 +53,7 @@ impl Steward {
             let is_predecessor =
                 matches!(succession, Succession::Silence(silent) if silent == writer);
             if is_predecessor {
-                peer.grace = PREDECESSOR_GRACE;
+                peer.grace = (troubled_since + Timing::GRACE - self.now).max(PREDECESSOR_GRACE);
             }
             peer.is_presumed_dead =
                 is_predecessor || matches!(succession, Succession::Crash | Succession::Desertion);
@@ -66,8 +67,7 @@ impl Steward {
             } else if Some(writer) != self.host_writer
                 && matches!(succession, Succession::Abandonment)
             {
-                self.peer(writer).is_gone = true;
-                self.evict(writer, "its lease ran out long ago");
+                self.seal(writer, "its lease ran out long ago");
             } else if is_predecessor {
                 self.survey_lane(writer);
             }

@@ -35,6 +35,7 @@ impl Steward {
             ToSteward::Release { recall, ranges, grants_seen } => {
                 if let Some(recall) = recall {
                     peer.demands.remove(&Demand::Recall(recall));
+                    peer.in_arrears = false;
                 }
                 self.table.release(seat, recall, &ranges, grants_seen);
             }
@@ -78,6 +79,7 @@ impl Steward {
         if !published.is_empty() {
             published.iter().for_each(|durable| self.offers.remove(durable.batch.id));
             self.previews.retain(|batch| !self.ledger.is_published(batch));
+            self.peers.values_mut().for_each(|peer| peer.note_missed(&published));
             self.broadcast(&ToMount::Publish(published));
         }
         Ok(())

@@ -1,26 +1,27 @@
 //! Swapping the head, and the validity that each swap lets the steward give out.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_format::{Head, WriterId};
 use tarn_host::{Moment, Task};
+use tokio::sync::watch;
 
-use super::peer::{Demand, Standing};
+use super::peer::Standing;
 use super::{End, Event, Steward};
 use crate::Timing;
 use crate::head::{self, Precedence, Swap};
 use crate::message::ToMount;
 
 /// A mount that sits on a recall for this long gets no more validity until it answers.
-const RECALL_PATIENCE: Duration = Duration::from_millis(600);
+const RECALL_PATIENCE: Duration = Duration::from_millis(350);
 
 pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
     renewed_at: Moment,
     /// Until when no other mount has grounds to take over.
-    pub(super) mandate: Arc<Mutex<Moment>>,
+    pub(super) mandate: watch::Sender<Moment>,
+    /// Since when this process has been running without a pause.
+    pub(super) awake_since: Moment,
     /// Since when that authority has been unbroken.
     pub(super) steady_since: Moment,
     /// Whether the next swap has something new to record.
@@ -34,7 +35,8 @@ impl Renewal {
     pub(super) fn new(renewed_at: Moment, now: Moment) -> Self {
         Self {
             renewed_at,
-            mandate: Arc::new(Mutex::new(renewed_at + Timing::PATIENCE)),
+            mandate: watch::Sender::new((renewed_at + Timing::PATIENCE).max(now + Timing::HICCUP)),
+            awake_since: now,
             steady_since: now,
             head_has_changed: false,
             is_wanted: false,
@@ -129,11 +131,10 @@ impl Steward {
         if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;
         }
-        self.reconsider_after_renewal(sent);
+        self.renewal.mandate.send_replace((sent + Timing::PATIENCE).max(self.now + Timing::HICCUP));
         self.committed = *current;
         self.renewal.in_flight = None;
         self.renewal.renewed_at = sent;
-        *self.renewal.mandate.lock() = sent + Timing::PATIENCE;
         self.publish_committed_index();
         let writers: Vec<_> = self.peers.keys().copied().collect();
         writers.into_iter().for_each(|writer| self.answer_heartbeat(writer));
@@ -154,9 +155,7 @@ impl Steward {
             return;
         };
         let left_of = |term: Duration| (renewed_at + term - arrived).min(term);
-        let is_stalling = (peer.demands.iter()).any(|(demand, since)| {
-            matches!(demand, Demand::Recall(_)) && now - *since > RECALL_PATIENCE
-        });
+        let is_stalling = peer.recalled_at().is_some_and(|since| now - since > RECALL_PATIENCE);
         if is_stalling {
             tracing::debug!(%writer, "withholding validity until a recall is answered");
         }

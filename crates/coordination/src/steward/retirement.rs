@@ -56,11 +56,12 @@ impl Steward {
         self.retirement.is_some() && self.others().all(|peer| !peer.may_store)
     }
 
-    /// The mounts besides its own that have not ended.
+    /// The mounts besides its own that hold something, or have asked to resume.
     pub(super) fn others(&self) -> impl Iterator<Item = &Peer> {
-        self.peers
-            .values()
-            .filter(|peer| Some(peer.record.writer) != self.host_writer && !peer.holds_nothing())
+        self.peers.values().filter(|peer| {
+            Some(peer.record.writer) != self.host_writer
+                && (!peer.holds_nothing() || peer.resumption.is_some())
+        })
     }
 
     pub(super) fn handle_hint_saved(&mut self, hint: Option<Place>) {

@@ -12,6 +12,8 @@ pub(super) struct Locks {
     held: Vec<FileLock>,
     /// Those who have waited long, oldest first.
     queue: Vec<FileLock>,
+    /// Suspended mounts' locks, which they get back unless one has stood in somebody's way.
+    dormant: Vec<FileLock>,
     requested: FileLock,
     excludes_other_mounts: bool,
 }
@@ -24,7 +26,9 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        all.retain(|lock| transaction.is_member(lock.writer));
+        let mut dormant: Vec<_> =
+            all.extract_if(.., |lock| !transaction.is_member(lock.writer)).collect();
+        dormant.retain(|it| it.family != LockFamily::Queued && transaction.is_suspended(it.writer));
         let LockRequest { owner, pid, family, exclusive, excludes_other_mounts, first, last } =
             request;
         let (queue, held) = all.into_iter().partition(|lock| lock.family == LockFamily::Queued);
@@ -32,6 +36,7 @@ impl Locks {
             held,
             queue,
             excludes_other_mounts,
+            dormant,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -45,7 +50,7 @@ impl Locks {
     }
 
     pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        match [&self.held[..], &self.queue].concat() {
+        match [&self.held[..], &self.dormant, &self.queue].concat() {
             all if all.is_empty() => transaction.delete(Key::new(ino, Part::Locks)),
             all => transaction.put(Key::new(ino, Part::Locks), &all),
         }
@@ -116,6 +121,13 @@ impl Locks {
         self.remove_requested();
         let mut new = self.requested;
         self.dequeue(&new);
+        // A mount that resumes checks only that it has some lock on the file, so it loses all.
+        let is_in_the_way = |lock: &&FileLock| {
+            lock.family == new.family && (self.excludes_other_mounts || clash(lock, &new))
+        };
+        let ousted = self.dormant.iter().filter(is_in_the_way);
+        let ousted: Vec<_> = ousted.map(|lock| lock.writer).collect();
+        self.dormant.retain(|lock| !ousted.contains(&lock.writer));
         self.held.retain(|lock| {
             let adjoins = lock.last.checked_add(1) == Some(new.first)
                 || new.last.checked_add(1) == Some(lock.first);
@@ -168,6 +180,7 @@ mod tests {
         let mut locks = Locks {
             held,
             queue: Vec::new(),
+            dormant: Vec::new(),
             requested: lock(2, true),
             excludes_other_mounts: false,
         };

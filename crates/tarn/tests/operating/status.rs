@@ -1,7 +1,6 @@
 //! `tarn status`
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::process::Command;
 
 use insta::assert_snapshot;
@@ -37,10 +36,11 @@ fn a_sealed_writer_and_its_lapsed_mount_are_shown_with_reasons() {
     assert_ne!(before["mounts"][1]["leases"]["exclusive"].as_u64().unwrap(), 0);
     assert_eq!(before["sealed"], json!([]));
 
-    let mut unsaved = File::options().write(true).open(zombie.join("file")).unwrap();
-    unsaved.write_all(b"lost").unwrap();
+    let held = File::open(zombie.join("file")).unwrap();
+    held.lock().unwrap();
+    held.sync_all().unwrap();
     zombie.signal(Signal::STOP);
-    fs::write(steward.join("file"), "newer").unwrap();
+    File::open(steward.join("file")).unwrap().lock().unwrap();
     zombie.signal(Signal::CONT);
     wait_until("the lapse is reported", || {
         testbed.status(VOLUME)["mounts"][1]["lapse"].is_string()
@@ -52,7 +52,7 @@ fn a_sealed_writer_and_its_lapsed_mount_are_shown_with_reasons() {
     assert_eq!(after["mounts"][1]["address"], before["mounts"][1]["address"]);
     assert_eq!(after["mounts"][1]["lapse"], testbed.vitals(&zombie)["lapse"]);
     let text = succeed(testbed.tarn().arg("status").arg(steward.path()));
-    assert!(text.contains("LAPSED because it was sealed") && text.contains("\nSealed "), "{text}");
+    assert!(text.contains("LAPSED because a lock") && text.contains("\nSealed "), "{text}");
 }
 
 #[test]

@@ -32,12 +32,14 @@ const LARGE_SIZE: u64 = (2 << 20) + 300_016;
 pub(super) struct Workload {
     node: u32,
     nodes: u32,
+    /// Whether it changes nothing that another node changes too.
+    is_apart: bool,
     random: Rng,
 }
 
 impl Workload {
-    pub(super) fn new(node: u32, nodes: u32, random: Rng) -> Self {
-        Self { node, nodes, random }
+    pub(super) fn new(node: u32, nodes: u32, is_apart: bool, random: Rng) -> Self {
+        Self { node, nodes, is_apart, random }
     }
 
     /// Whether the next step writes, its area, and a recent generation of that area.
@@ -45,7 +47,8 @@ impl Workload {
         let is_writer = self.node < self.nodes;
         let writing = is_writer && self.random.bool();
         let at_home = is_writer && self.random.f64() < if writing { 0.5 } else { 0.1 };
-        let area = if at_home { self.node } else { self.skewed(self.nodes) };
+        let area =
+            if at_home || (writing && self.is_apart) { self.node } else { self.skewed(self.nodes) };
         let area = format!("area{area}");
         let age = if writing { 0 } else { i64::from(self.skewed(4)) };
         let recent = format!("{area}/generation{}", now() / GENERATION - age);
@@ -59,7 +62,7 @@ impl Workload {
             20..32 => self.replace(caller, &area, writing),
             32..42 => self.append(caller, &recent, writing),
             42..48 => self.stamp(caller, &area, writing),
-            48..54 => self.claim(caller, writing),
+            48..54 => self.claim(caller, writing && !self.is_apart),
             54..66 => self.move_token(caller, &recent, writing),
             _ => self.churn_names(caller, &recent, writing),
         }
@@ -89,7 +92,8 @@ impl Workload {
 
     /// Multi-megabyte writes and reads, at about the same total rate for any number of nodes.
     pub(super) fn bulk(&mut self, caller: &mut Caller) {
-        let path = format!("area{}/large", self.skewed(self.nodes.min(4)));
+        let area = if self.is_apart { self.node } else { self.skewed(self.nodes.min(4)) };
+        let path = format!("area{area}/large");
         if self.random.bool() {
             let (commit, closing_dups) = (self.file_commit(), self.random.bool());
             caller
@@ -102,7 +106,7 @@ impl Workload {
 
     /// Only one thread of a process may do this, because fcntl locks belong to the process.
     pub(super) fn locking(&mut self, caller: &mut Caller) {
-        let counter = self.skewed(self.nodes.max(2));
+        let counter = if self.is_apart { self.node } else { self.skewed(self.nodes.max(2)) };
         let lock = if counter % 2 == 1 { Lock::Flock } else { Lock::Fcntl };
         let action =
             Action::Update { slot: 0, size: 64, lock, mapped: false, commit: Commit::Fsync };

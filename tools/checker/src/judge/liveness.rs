@@ -1,6 +1,6 @@
 //! Rules for which operations must fail, and which must not.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Case, Promise, Verdict};
 use crate::history::{Action, CONTESTED, Manner, Operation, Outcome, SECOND, Subject, Time};
@@ -46,8 +46,11 @@ fn is_error(operation: &Operation) -> bool {
     !(operation.path.starts_with(CONTESTED) && error.contains("Stale file handle"))
 }
 
-/// With `--rejoin`, only descriptors from before the pause must fail: the probe's is one.
+/// With `--rejoin`, only descriptors from before the pause must fail: the probe's is one. A mount
+/// that has never tried to change anything has no write lease to lose, and must carry on.
 fn check_zombies(case: &Case, verdict: &mut Verdict) {
+    let changes = case.history.operations.iter().filter(|it| it.action.is_change());
+    let writers: HashSet<_> = changes.map(|change| change.id.session()).collect();
     let mut probe_opened = HashMap::new();
     for fsync in case.history.operations.iter().filter(|it| it.action.is_fsync()) {
         let (mode, session) = (case.history.mode(fsync), fsync.id.session());
@@ -61,7 +64,13 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
         } else {
             !mode.read_only && case.timeline.is_zombie(fsync)
         };
-        if must_fail {
+        if must_fail && !writers.contains(&session) {
+            let is_excused = case.timeline.is_disturbed(fsync.start, fsync.end);
+            let has_failed = matches!(fsync.outcome, Outcome::Failed(_));
+            verdict.check(&[Promise::Undisturbed], is_excused || !has_failed, || {
+                format!("a long pause cost a mount that was not writing\n{fsync}")
+            });
+        } else if must_fail {
             verdict.check(&[Promise::Fenced], !fsync.succeeded(), || {
                 format!("an fsync succeeded after a pause of 40 s\n{fsync}")
             });

@@ -241,8 +241,27 @@ fn an_unsynced_write_vanishes_whole_or_not_at_all() {
 #[test]
 fn a_zombie_cannot_fsync_even_a_clean_file() {
     assert_breaks(&[Fenced], |story, wrong| {
+        story.done(0, "f", OVERWRITE);
         story.fault(FaultKind::Pause, 0, if wrong { 40 } else { 5 });
         story.done(0, "probe", Action::Probe);
+    });
+}
+
+#[test]
+fn a_mount_that_was_not_writing_outlives_any_pause() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        story.done(if wrong { 1 } else { 0 }, "f", OVERWRITE);
+        story.fault(FaultKind::Pause, 0, 40);
+        story.seconds += 10;
+        story.failed(0, "probe", Action::Probe);
+    });
+}
+
+#[test]
+fn a_stall_without_conflicts_excuses_no_error() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        story.fault(if wrong { FaultKind::Stall } else { FaultKind::Pause }, 0, 20);
+        story.failed(0, "f", OVERWRITE);
     });
 }
 
@@ -375,10 +394,14 @@ fn a_mount_must_outlive_a_brief_pause() {
 }
 
 #[test]
-fn a_mount_must_outlive_a_short_outage() {
+fn a_mount_must_outlive_an_outage_of_any_length() {
     assert_breaks(&[Undisturbed], |story, wrong| {
-        story.fault(FaultKind::Outage, 0, if wrong { 10 } else { 60 });
-        story.seconds += 10;
+        story.fault(FaultKind::Outage, 0, 3600);
+        if wrong {
+            story.seconds += 10
+        } else {
+            story.rewind(10)
+        }
         story.failed(1, "probe", Action::Probe);
     });
 }

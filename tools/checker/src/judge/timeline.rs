@@ -5,7 +5,7 @@ use crate::history::{Action, Fault, FaultKind, History, Operation, SECOND, SURVE
 
 /// A 40 s pause, less the error in measuring one.
 const LAPSING_PAUSE: Time = 39 * SECOND;
-/// A 1 s pause, plus that error. It is well short of the silence for which a writer is sealed.
+/// A 1 s pause, plus that error. A writer is not suspended for that.
 const HARMLESS_PAUSE: Time = 3 * SECOND / 2;
 /// 10 s without the store, plus that error. Calls wait that long, and do not fail.
 const SURVIVABLE_OUTAGE: Time = 11 * SECOND;
@@ -48,6 +48,9 @@ impl<'a> Timeline<'a> {
                 {
                     false
                 }
+                FaultKind::Stall => false,
+                // However long it is, it costs no mount anything once it is over.
+                FaultKind::Outage => fault.touches(failed.start, failed.end),
                 _ => self.struck_before(fault, failed),
             }
         })
@@ -58,7 +61,7 @@ impl<'a> Timeline<'a> {
         self.faults.iter().any(|fault| {
             let can_part = match fault.kind {
                 FaultKind::Pause => fault.ended - fault.in_force > HARMLESS_PAUSE,
-                kind => kind == FaultKind::Cut,
+                kind => matches!(kind, FaultKind::Cut | FaultKind::Stall),
             };
             can_part && fault.strikes(operation) && fault.touches(since, operation.end)
         })
@@ -101,7 +104,7 @@ impl<'a> Timeline<'a> {
             (Promise::Fenced, self.lapsing_pauses().any(is_near) || self.is_zombie(observer)),
             (
                 Promise::NoDivergence,
-                [FaultKind::Outage, FaultKind::Cut, FaultKind::StoreCut]
+                [FaultKind::Outage, FaultKind::Cut, FaultKind::StoreCut, FaultKind::Stall]
                     .into_iter()
                     .any(either_near),
             ),

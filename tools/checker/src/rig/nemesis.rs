@@ -54,6 +54,8 @@ pub(super) struct Nemesis<'a> {
     pub stores: &'a [Store],
     pub volume: &'a Volume,
     pub recorder: &'a Recorder,
+    /// Whether the mounts work apart, so that a stall can cause no conflict.
+    pub are_apart: bool,
     pub last_steward: Mutex<String>,
 }
 
@@ -249,6 +251,8 @@ impl Nemesis<'_> {
         during: impl FnOnce(),
     ) -> Result<()> {
         let (label, nodes) = (format!("{strike:?}"), victims.iter().map(|it| it.index()).collect());
+        let is_stall = matches!(kind, FaultKind::Pause | FaultKind::Cut | FaultKind::StoreCut);
+        let kind = if is_stall && self.are_apart { FaultKind::Stall } else { kind };
         let began = now();
         switch(true)?;
         let in_force = now();

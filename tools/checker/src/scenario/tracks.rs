@@ -223,3 +223,23 @@ pub(super) const ONE_SIDED_LAPSES: &[Strike] = &[
     Pause(Any, Daemon, 40),
     Pause(Steward, Everything, 40),
 ];
+/// Within the lease, so mounts that work apart must give no error at all.
+pub(super) const STALLS: &[Strike] = &[
+    Pause(Any, Daemon, 5),
+    Pause(Steward, Daemon, 5),
+    Pause(Any, Everything, 10),
+    Cut(Any, Remote::Everyone, Both, 8),
+    Cut(Steward, Remote::Everyone, Both, 8),
+    Cut(Any, Remote::Peers, Inbound, 5),
+];
+pub(super) const LONG_STALLS: &[Strike] = &[
+    Pause(Any, Daemon, 25),
+    Pause(Steward, Everything, 25),
+    Pause(MostWithSteward, Daemon, 12),
+    Pause(All, Daemon, 20),
+    Cut(Any, Remote::Peers, Both, 15),
+    Cut(Steward, Remote::Peers, Outbound, 15),
+    Cut(Steward, Remote::Everyone, Both, 25),
+    Cut(Most, Remote::Peers, Both, 12),
+    Outage("silent", 40),
+];

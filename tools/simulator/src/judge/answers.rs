@@ -151,7 +151,7 @@ impl<'a> Replay<'a> {
                     self.illusions.remove(process);
                 }
             }
-            Fact::Killed => _ = self.illusions.remove(process),
+            Fact::Killed | Fact::Resumed => _ = self.illusions.remove(process),
             Fact::Calm => (self.is_calm, self.illusions) = (true, BTreeMap::new()),
             _ => {}
         }

@@ -1,16 +1,39 @@
 //! A lock has one holder. It is taken from a mount only if nothing that mount does later counts.
+//!
+//! The taker may itself be suspended before it has stored that. Then the first holder may keep the
+//! lock after all, provided that nothing counts which the taker did while it had it.
 
 use std::collections::BTreeMap;
 
-use super::Verdict;
+use super::{Life, Verdict};
 use crate::chronicle::Chronicle;
-use crate::history::Call;
+use crate::history::{Call, Returned};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
+    let calls: Vec<_> = chronicle.calls().collect();
+    let survives = |returned: &Returned| returned.batch.is_some_and(|it| chronicle.survives(it));
+    let counts = |returned: &Returned, since: usize| {
+        let syncs = matches!(returned.call, Call::Sync(_)) && returned.began.0 > since;
+        survives(returned) || (syncs && returned.answer.is_ok())
+    };
+    // Whether anything counts that `taker` did from its call at `taken` until it unlocked.
+    let is_used = |taker: Life, taken: usize, lock| {
+        let mut own =
+            calls.iter().filter(|(position, life, _)| *life == taker && *position >= taken);
+        let is_unlock =
+            |call: &Call| matches!(*call, Call::Unlock(ino, owner) if (ino, owner) == lock);
+        let ended =
+            own.clone().find(|(_, _, it)| is_unlock(&it.call)).map_or(usize::MAX, |it| it.0);
+        own.any(|(position, _, returned)| {
+            (taken..=ended).contains(&returned.repeats.unwrap_or(*position))
+                && counts(returned, taken)
+        })
+    };
+
     let (mut holders, mut ousted) = (BTreeMap::new(), BTreeMap::new());
-    for (position, life, returned) in chronicle.calls() {
+    for &(position, life, returned) in &calls {
         match (&returned.call, &returned.answer) {
-            (Call::Lock(ino, owner), Ok(_)) => {
+            (Call::Lock(ino, owner), Ok(_)) if is_used(life, position, (*ino, *owner)) => {
                 if let Some((holder, _)) = holders.insert(*ino, (life, *owner)) {
                     ousted.entry(holder).or_insert(position);
                 }
@@ -22,13 +45,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             }
             _ => {}
         }
-        if let Some(&taken) = ousted.get(&life) {
-            let syncs = matches!(returned.call, Call::Sync(_)) && returned.began.0 > taken;
-            if returned.batch.is_some_and(|batch| chronicle.survives(batch))
-                || (syncs && returned.answer.is_ok())
-            {
-                return Err((position, format!("its lock was given away at #{taken}")));
-            }
+        if let Some(&taken) = ousted.get(&life).filter(|taken| counts(returned, **taken)) {
+            return Err((position, format!("its lock was given away at #{taken}")));
         }
     }
     Ok(())

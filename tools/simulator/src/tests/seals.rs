@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use tarn_format::{Ino, Kind, ObjectId, WriterId};
 use tarn_store::Urgency;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
 use crate::history::{Call, Fact};
@@ -20,9 +20,8 @@ const SENDING: &str = "sending a seal";
 
 /// A steward loses touch with a mount that holds a lock, and sets out to seal it. At `cue` all its
 /// requests to the store are held up for `stall`, and the mount can reach the others again.
-/// Afterwards the mount writes, if it can, and so does a bystander.
-fn interrupt_sealer(seed: u64, cue: &'static str, stall: Duration) -> (Outcome, bool) {
-    let mut has_lapsed = false;
+/// Afterwards the mount writes, and so does a bystander.
+fn interrupt_sealer(seed: u64, cue: &'static str, stall: Duration) -> Outcome {
     let outcome = simulate(&Plan::calm(), seed, async |world| {
         let (steward, victim, bystander) =
             (mount(world).await, mount(world).await, mount(world).await);
@@ -42,52 +41,40 @@ fn interrupt_sealer(seed: u64, cue: &'static str, stall: Duration) -> (Outcome, 
             world.bucket.outages.lock().push((Some(steward.process.id), Outage::Headless));
             world.outage((Some(steward.process.id), Outage::Stalled), stall).await;
         };
-        join(interruption, bystander.call(Call::Stat(ino))).await.1.unwrap();
+        let work = async {
+            bystander.call(Call::Stat(ino)).await.unwrap();
+            // If this gets in ahead of the seal, it takes the slot.
+            sleep(Duration::from_secs(seed)).await;
+            make_file(&victim, "early").await;
+        };
+        join(interruption, work).await;
         sleep(Duration::from_secs(60)).await;
-        has_lapsed = victim.has_lapsed();
-        assert_eq!(workload::leave_mark(&victim).await.is_err(), has_lapsed, "a seal lay in wait");
+        workload::leave_mark(&victim).await.unwrap();
+        let rival = timeout(Duration::from_secs(10), bystander.call(Call::Lock(ino, 2))).await;
+        assert!(rival.is_err(), "the lock was lost");
         workload::leave_mark(&bystander).await.unwrap();
         // The judge learns what is durable from the steward.
         sleep(Duration::from_secs(1)).await;
     });
     assert_sound(&outcome);
-    (outcome, has_lapsed)
+    outcome
 }
 
+/// The seal may be sent late, land before or after its writer is taken back, or land in a slot that
+/// has been folded and deleted. None of that costs the writer its lock, or its right to write.
 #[test]
-fn a_steward_that_may_have_been_replaced_sends_no_seal() {
-    for seed in 0..SEEDS {
-        let (outcome, has_lapsed) = interrupt_sealer(seed, DECIDING, Duration::from_secs(20));
-        assert_eq!(outcome.lines_of(1, SENDING), 0, "{}", outcome.transcript());
-        assert!(outcome.lines_of(1, DECIDING) > 0 && !has_lapsed, "{}", outcome.transcript());
+fn a_seal_that_no_head_records_costs_its_writer_nothing() {
+    let (mut was_found, mut was_deleted) = (false, false);
+    for (seed, cue) in (0..SEEDS).flat_map(|seed| [(seed, DECIDING), (seed, SENDING)]) {
+        for stall in [4, 10, 20, 30, 70].map(Duration::from_secs) {
+            let outcome = interrupt_sealer(seed, cue, stall);
+            assert!(outcome.lines_of(1, cue) > 0, "{}", outcome.transcript());
+            assert_eq!(outcome.lines_of(2, "has lapsed"), 0, "{}", outcome.transcript());
+            was_found |= outcome.lines_of(2, "found a seal") > 0;
+            was_deleted |= outcome.mentions("a seal has landed in a deleted slot") > 0;
+        }
     }
-}
-
-#[test]
-fn a_seal_that_is_long_on_its_way_finds_its_slot_taken() {
-    for seed in 0..SEEDS {
-        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(10));
-        assert!(outcome.lines_of(1, SENDING) > 0 && !has_lapsed, "{}", outcome.transcript());
-    }
-}
-
-#[test]
-fn a_seal_in_a_slot_that_was_folded_and_deleted_ends_no_lane() {
-    for seed in 0..SEEDS {
-        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(30));
-        let has_landed = outcome.mentions("a seal has landed in a deleted slot") > 0;
-        assert!(has_landed && !has_lapsed, "{}", outcome.transcript());
-    }
-}
-
-/// This is rude, but costs only the mount that was being sealed, and costs it within seconds.
-#[test]
-fn a_seal_that_lands_after_its_writer_was_taken_back_is_soon_found() {
-    for seed in 0..SEEDS {
-        let (outcome, has_lapsed) = interrupt_sealer(seed, SENDING, Duration::from_secs(4));
-        assert_eq!(outcome.lines_of(2, "joined the volume epoch=2 writer=2"), 1);
-        assert!(outcome.lines_of(2, "found a seal") > 0 && has_lapsed, "{}", outcome.transcript());
-    }
+    assert!(was_found && was_deleted);
 }
 
 /// A steward seals a mount that still has validity, and hands over to one that seals nobody.

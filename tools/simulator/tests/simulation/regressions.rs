@@ -322,7 +322,7 @@ fn a_silent_stewards_lane_is_read_while_it_is_waited_for() {
 /// Nobody could have replaced it while it stood aside.
 #[test]
 fn a_steward_that_is_cut_off_stands_aside_again_after_an_outage() {
-    let outages = [(2300, 10_000), (2300, 4000), (3500, 5000)];
+    let outages = [(1500, 10_000), (1500, 4000), (2300, 10_000), (2300, 4000), (3500, 5000)];
     for (seed, (outage_at, outage_ms)) in (0..8).flat_map(|seed| outages.map(|it| (seed, it))) {
         let Scenario(plan) = Scenario::new()
             .with(|plan| plan.mounts = 5)
@@ -331,6 +331,9 @@ fn a_steward_that_is_cut_off_stands_aside_again_after_an_outage() {
         let outcome = run(&plan, seed);
         assert!(outcome.violations.is_empty(), "{:#?}", outcome.violations);
         // The judge of progress excuses everybody when two faults overlap.
-        assert_eq!(outcome.mentions("sealing a mount's lane"), 1, "seed {seed}, {outage_ms} ms");
+        let transcript = outcome.transcript();
+        let mut seals = transcript.lines().filter(|line| line.contains("sealing a mount's lane"));
+        let is_right = seals.clone().count() > 0 && seals.all(|line| line.ends_with("writer=1"));
+        assert!(is_right, "{transcript}seed {seed}, {outage_ms} ms");
     }
 }

@@ -190,11 +190,11 @@ fn a_sealed_mounts_keys_move_only_once_its_validity_has_run_out() {
 }
 
 #[test]
-fn a_silent_reader_is_waited_out_and_starts_afresh() {
+fn a_silent_reader_is_waited_out_and_resumes() {
     Scenario::new()
         .doing(&[Read, Read, Stat, Stat, List, Rewrite])
         .strike(1500, Member, Pause, 8000)
-        .reaches(&["had nothing to lose"]);
+        .reaches(&["resuming after"]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::Supervisor;
 use crate::head::{self, Swap, Versioned};
+use crate::mount::state::Identity;
 use crate::mount::takeover;
 use crate::steward::{Succession, Term};
 use crate::{MountError, Timing};
@@ -25,10 +26,10 @@ pub(super) struct Errand {
 }
 
 pub(super) enum Report {
-    /// What the head held, some time after this mount had become `writer`.
+    /// What the head held, some time after this mount had taken on `identity`.
     Read {
         head: Result<(Versioned, Option<Duration>), MountError>,
-        writer: Option<WriterId>,
+        identity: Option<Identity>,
     },
     /// `reserved` is the id that a newcomer has given itself.
     Won {
@@ -45,23 +46,27 @@ impl Supervisor {
     }
 
     pub(super) fn look(&mut self) {
-        let (is_served, writer) =
-            self.shared.with_state(|state| (state.is_served(), state.writer_id()));
+        let (is_served, identity) =
+            self.shared.with_state(|state| (state.is_served(), state.identity()));
         // The steward may have answered since this look was planned.
         if !is_served {
             self.trouble();
             let (setup, precedence) = (self.shared.setup.clone(), self.precedence());
-            let look =
-                async move { Report::Read { head: head::read(&setup, precedence).await, writer } };
+            let look = async move {
+                Report::Read { head: head::read(&setup, precedence).await, identity }
+            };
             self.errand = Some(Errand { is_claim: false, report: look.boxed() });
         }
     }
 
     pub(super) fn claim(&mut self, current: Versioned, first_seen: Moment, succession: Succession) {
         let (setup, precedence) = (self.shared.setup.clone(), self.precedence());
-        let (writer, shares_lane) =
-            self.shared.with_state(|state| (state.writer_id(), state.shares_lane));
+        let (identity, shares_lane) =
+            self.shared.with_state(|state| (state.identity(), state.shares_lane));
+        let writer = identity.map(|identity| identity.writer);
         let (next, host_writer) = takeover::claim(current.head, writer, setup.network.address());
+        let answered_at = self.shared.with_state(|state| state.answered_at);
+        let troubled_since = self.trouble().began.min(answered_at + Timing::HEARTBEAT);
         let claim = async move {
             let swap = head::swap(&setup, current.version, next, precedence);
             match timeout(CLAIM_DEADLINE, swap).await {
@@ -72,6 +77,7 @@ impl Supervisor {
                         // The swap succeeded, so no renewal followed the one that we saw.
                         inherited_validity: first_seen + Timing::VALIDITY + Timing::DRIFT,
                         succession,
+                        troubled_since,
                         host_writer,
                         shares_lane,
                     },
@@ -79,7 +85,7 @@ impl Supervisor {
                 },
                 Ok(Swap::Refused(why)) => Report::Refused(why),
                 // When mounts start together all but one lose, and what they found names the winner.
-                Ok(Swap::Lost(Some(found))) => Report::Read { head: head::decode(found), writer },
+                Ok(Swap::Lost(Some(found))) => Report::Read { head: head::decode(found), identity },
                 Ok(Swap::Lost(None)) | Err(_) => Report::Nothing,
             }
         };
@@ -93,7 +99,7 @@ impl Supervisor {
             Report::Won { term, reserved } if term.current.head.epoch >= epoch => {
                 self.take_office(term, reserved)
             }
-            Report::Read { head, writer } if !is_served => self.take_in(head, writer),
+            Report::Read { head, identity } if !is_served => self.take_in(head, identity),
             Report::Refused(why) => self.fail(MountError::HeadUnwritable(why)),
             _ => self.look_after(Duration::ZERO),
         }

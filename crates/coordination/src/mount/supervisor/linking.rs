@@ -76,6 +76,7 @@ impl Supervisor {
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
         self.early.drain(..).for_each(|(_, applicant)| steward.admit(applicant));
         (self.steward, self.has_held_office) = (Some((epoch, steward)), true);
+        self.last_term = Some((self.now(), self.now()));
         self.start_link(
             Whereabouts { epoch, address: shared.setup.network.address() },
             async move |shared, link_number| {

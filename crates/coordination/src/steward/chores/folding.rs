@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{DurableBatch, Garbage, Member};
+use tarn_format::{DurableBatch, Garbage, Member, WriterId};
 use tarn_upkeep::Revision;
 
 use super::Finished;
@@ -73,15 +73,18 @@ impl Steward {
         }));
     }
 
+    /// Whether all of a writer's batches are in the index, given that its lane has ended. A fold
+    /// that is under way would put back its mark as it was.
+    pub(in crate::steward) fn is_folded_for_good(&self, writer: WriterId) -> bool {
+        self.chores.folding.is_none()
+            && self.ledger.mark(writer) == Mark::folded(&self.peers[&writer].record)
+            && !self.offers.has_any_of(writer)
+    }
+
     pub(super) fn dismiss_folded_members(&mut self) {
-        let is_done = |record: &Member| {
-            self.ledger.mark(record.writer) == Mark::folded(record)
-                && !self.offers.has_any_of(record.writer)
-        };
-        let done = self
-            .peers
-            .values()
-            .filter(|peer| peer.standing == Standing::Ended && is_done(&peer.record));
+        let done = self.peers.values().filter(|peer| {
+            peer.standing == Standing::Ended && self.is_folded_for_good(peer.record.writer)
+        });
         for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
             self.peers.remove(&record.writer);
             self.ledger.dismiss(record.writer);

@@ -55,7 +55,7 @@ impl Steward {
 
     /// Whether a mount that cannot be asked may have any of the orphans open.
     pub(super) fn must_spare_orphans(&self) -> bool {
-        self.peers.values().any(|peer| peer.is_out_of_touch() && !peer.is_gone)
+        self.peers.values().any(Peer::is_out_of_touch)
     }
 
     /// A sweep that had to spare every orphan would leave the next one due at once.

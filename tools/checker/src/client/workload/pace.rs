@@ -31,7 +31,8 @@ impl Workload {
     /// Makes a name at home, moves it to a shared directory, and mostly removes it again.
     pub(in crate::client) fn paced(&mut self, caller: &mut Caller, pace: &mut Pace) {
         let (generation, commit) = (now() / GENERATION, Commit::Bare);
-        let area = if self.random.bool() { self.node } else { self.skewed(self.nodes) };
+        let area =
+            if self.random.bool() || self.is_apart { self.node } else { self.skewed(self.nodes) };
         let private = format!("area{}/generation{generation}/private", self.node);
         let shared = format!("area{area}/generation{generation}/shared");
         let token = format!("token{:016x}", self.random.u64(..));

@@ -1,0 +1,294 @@
+//! Making again, after a suspension, the changes that a mount had not stored.
+//!
+//! Programs have been told that those changes were made. So each transaction is logged with its
+//! *premises*, the values that it read, until it is durable. A mount that resumes runs the lost
+//! ones again, in order and before anything else, under ordinary leases. If the premises still
+//! hold, the result is as if the calls had been slow. If one does not, the mount lapses.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tarn_format::{FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId};
+
+use super::outbox::Record;
+use super::transaction::{Incomplete, Transaction};
+use super::view::View;
+use crate::lease::Lease;
+
+/// One writer's transactions that are not durable.
+#[derive(Default)]
+pub(super) struct Redo {
+    /// Those that are in its outbox, each with the sequence number of its batch.
+    logged: VecDeque<(u64, Change)>,
+    logged_bytes: usize,
+    /// What must be done before anything else.
+    pending: VecDeque<Step>,
+    /// The other writers' tallies of each directory concerned, as they were at the suspension.
+    tallies: BTreeMap<Ino, Option<Tallies>>,
+}
+
+type Tallies = Vec<(Key, Bytes)>;
+
+enum Step {
+    /// Finds out whether the writer still has its locks on this file.
+    ConfirmLocks(Ino),
+    /// Removes the writer's locks on this file, all of which its programs have given up.
+    DropLocks(Ino),
+    Repeat(Change),
+}
+
+/// A transaction that wrote.
+struct Change {
+    premises: Vec<Premise>,
+    record: Record,
+}
+
+enum Premise {
+    Value(Key, Option<Bytes>),
+    Empty(KeyRange),
+    /// What was read could not be noted, so the transaction cannot be made again.
+    Unknown,
+}
+
+/// Why a step was not taken.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Setback {
+    /// The mount must lapse, for this reason.
+    Conflict(&'static str),
+    Unavailable(crate::Unavailable),
+}
+
+const CHANGED: Setback =
+    Setback::Conflict("another mount has changed what its unsaved changes were based on");
+const LOCK_LOST: Setback = Setback::Conflict("a lock that it held has been given to another mount");
+
+impl Redo {
+    /// Logs a transaction of batch `sequence` that used `leases`. Its `record` must not be in the
+    /// `view` yet. Nobody else can have touched the `fresh` keys.
+    pub(super) fn log(
+        &mut self,
+        view: &View,
+        sequence: u64,
+        leases: &[Lease],
+        fresh: &KeyRange,
+        record: Record,
+    ) {
+        let premise = |Lease { range, .. }: &Lease| {
+            if range.end == range.start.successor() {
+                let value = view.get(&range.start);
+                value.map_or(Premise::Unknown, |value| Premise::Value(range.start.clone(), value))
+            } else if view.scan(range, 1).is_ok_and(|found| found.is_empty()) {
+                Premise::Empty(range.clone())
+            } else {
+                Premise::Unknown
+            }
+        };
+        let premises = leases
+            .iter()
+            .filter(|lease| !fresh.contains(&lease.range.start))
+            .map(premise)
+            .collect();
+        self.logged_bytes += record.metadata_bytes();
+        self.logged.push_back((sequence, Change { premises, record }));
+    }
+
+    /// Forgets the transactions of the batches up to `sequence`, which are durable.
+    pub(super) fn note_durable(&mut self, sequence: u64) {
+        while let Some((_, change)) = self.logged.pop_front_if(|(batch, _)| *batch <= sequence) {
+            self.logged_bytes -= change.record.metadata_bytes();
+        }
+    }
+
+    pub(super) fn logged_bytes(&self) -> usize {
+        self.logged_bytes
+    }
+
+    /// Whether any of the writer's changes is not known to be durable.
+    pub(super) fn has_changes(&self) -> bool {
+        self.changes().next().is_some()
+    }
+
+    /// The inodes that those changes concern.
+    pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
+        self.changes().flat_map(|change| change.record.changes.keys()).map(Key::ino)
+    }
+
+    fn changes(&self) -> impl Iterator<Item = &Change> {
+        let pending = self.pending.iter().filter_map(|step| match step {
+            Step::Repeat(change) => Some(change),
+            _ => None,
+        });
+        self.logged.iter().map(|(_, change)| change).chain(pending)
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// To be called while the `view` is still as it was before the suspension.
+    pub(super) fn suspend(&mut self, view: &View, seat: Seat) {
+        let keys = self.logged.iter().flat_map(|(_, change)| change.record.changes.keys());
+        for name in keys.filter(|key| matches!(key.part(), Some(Part::Entry(_)))) {
+            self.tallies.entry(name.ino()).or_insert_with(|| {
+                let found = view.scan(&tallies_of(name.ino()), Seat::COUNT.into());
+                found.ok().map(|found| without_seat(found, seat))
+            });
+        }
+    }
+
+    /// Plans the steps, given that the batches up to `survived` are durable and no others will be.
+    /// `locked` are the files on which programs believe that they hold locks.
+    pub(super) fn resume(&mut self, writer: WriterId, survived: u64, locked: &BTreeSet<Ino>) {
+        self.note_durable(survived);
+        let mut lost: Vec<_> = self.logged.drain(..).map(|(_, change)| change).collect();
+        self.logged_bytes = 0;
+        let mut dropped = BTreeSet::new();
+        for step in std::mem::take(&mut self.pending) {
+            match step {
+                Step::Repeat(change) => lost.push(change),
+                Step::DropLocks(ino) => _ = dropped.insert(ino),
+                Step::ConfirmLocks(_) => {}
+            }
+        }
+        // Locks that were given up before anything else was lost have nothing left to protect.
+        let leading = lost.iter().take_while(|change| change.lock_change().is_some()).count();
+        let files = |changes: &[Change]| -> BTreeSet<Ino> {
+            changes.iter().filter_map(|change| Some(change.lock_change()?.0)).collect()
+        };
+        dropped.extend(&(&files(&lost[..leading]) - &files(&lost[leading..])) - locked);
+
+        let mut held = locked.clone();
+        for (ino, before, _) in lost.iter().rev().filter_map(Change::lock_change) {
+            match locks_of(writer, before).is_empty() {
+                true => held.remove(&ino),
+                false => held.insert(ino),
+            };
+        }
+        let is_needed = |change: &Change| {
+            change.lock_change().is_none_or(|(ino, before, after)| {
+                // The rest only changed the queue of waiters, which is a hint.
+                !dropped.contains(&ino) && locks_of(writer, before) != locks_of(writer, after)
+            })
+        };
+        self.pending.extend(dropped.iter().copied().map(Step::DropLocks));
+        self.pending.extend(held.difference(&dropped).copied().map(Step::ConfirmLocks));
+        self.pending.extend(lost.into_iter().filter(is_needed).map(Step::Repeat));
+    }
+
+    /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
+    pub(super) fn step(&self, transaction: &mut Transaction<'_>) -> Result<(), Setback> {
+        let writer = transaction.writer();
+        match self.pending.front() {
+            None => {}
+            Some(Step::ConfirmLocks(ino)) => {
+                let key = Key::new(*ino, Part::Locks);
+                let locks = transaction.get_bytes(&key)?;
+                if locks_of(writer, &locks).is_empty() {
+                    return Err(LOCK_LOST);
+                }
+                // Another suspended mount may have taken the lock, and not stored that. Writing
+                // the key tells it, when it resumes in turn, that the lock has been in use.
+                transaction.put_bytes(key, locks);
+            }
+            Some(Step::DropLocks(ino)) => {
+                let key = Key::new(*ino, Part::Locks);
+                let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
+                locks.retain(|lock| lock.writer != writer);
+                transaction.put_bytes(key, (!locks.is_empty()).then(|| locks.encode()));
+            }
+            Some(Step::Repeat(change)) => {
+                // It runs to the end either way, so that all its leases are asked for at once.
+                let mut holds = true;
+                for premise in &change.premises {
+                    holds &= self.holds(premise, transaction)?;
+                }
+                transaction.repeat(&change.record);
+                if !holds {
+                    return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the files whose bytes the step may have changed, if there was a step to take.
+    pub(super) fn finish_step(&mut self) -> Option<Vec<Ino>> {
+        let step = self.pending.pop_front()?;
+        if self.pending.is_empty() {
+            self.tallies.clear();
+        }
+        let Step::Repeat(change) = step else { return Some(Vec::new()) };
+        if change.lock_change().is_none() {
+            tracing::trace!("made a lost change again");
+        }
+        let inodes =
+            change.record.changes.keys().filter(|key| key.part() == Some(Part::Attributes));
+        Some(inodes.map(Key::ino).collect())
+    }
+
+    fn holds(&self, premise: &Premise, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
+        let (key, then) = match premise {
+            Premise::Value(key, then) => (key, then),
+            Premise::Empty(range) => return Ok(reader.scan(range, 1)?.is_empty()),
+            Premise::Unknown => return Ok(false),
+        };
+        let now = reader.get_bytes(key)?;
+        let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
+        Ok(match (key.part(), was_untouched) {
+            (Some(Part::Locks), _) => was_untouched == Some(true) && held(&now) == held(then),
+            _ if now != *then => false,
+            (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
+            // Nobody knows which names came and went, so none in that directory may have.
+            (Some(Part::Entry(_)), None) if now.is_none() => {
+                let found = reader.scan(&tallies_of(key.ino()), Seat::COUNT.into())?;
+                self.tallies.get(&key.ino()) == Some(&Some(without_seat(found, reader.seat())))
+            }
+            _ => true,
+        })
+    }
+}
+
+impl Change {
+    /// If this changes a file's locks and nothing else: the file, and its locks before and after.
+    fn lock_change(&self) -> Option<(Ino, &Option<Bytes>, &Option<Bytes>)> {
+        let (key, after) = self.record.changes.first_key_value()?;
+        let before = self.premises.iter().find_map(|premise| match premise {
+            Premise::Value(read, before) if read == key => Some(before),
+            _ => None,
+        })?;
+        let is_lock = key.part() == Some(Part::Locks) && self.record.changes.len() == 1;
+        is_lock.then_some((key.ino(), before, after))
+    }
+}
+
+impl From<Incomplete> for Setback {
+    /// Nobody sees this one: the transaction is run again, or fails for its own reason.
+    fn from(_: Incomplete) -> Self {
+        Self::Unavailable(crate::Unavailable::Unreadable)
+    }
+}
+
+impl From<crate::Unavailable> for Setback {
+    fn from(why: crate::Unavailable) -> Self {
+        Self::Unavailable(why)
+    }
+}
+
+/// The locks in a value of [`Part::Locks`], without the queue.
+fn held(value: &Option<Bytes>) -> Vec<FileLock> {
+    let locks = value.as_ref().and_then(|bytes| Vec::<FileLock>::decode(bytes).ok());
+    locks.into_iter().flatten().filter(|lock| lock.family != LockFamily::Queued).collect()
+}
+
+fn locks_of(writer: WriterId, value: &Option<Bytes>) -> Vec<FileLock> {
+    held(value).into_iter().filter(|lock| lock.writer == writer).collect()
+}
+
+fn tallies_of(directory: Ino) -> KeyRange {
+    Key::family(directory, Part::Tally(Seat(0)))
+}
+
+fn without_seat(mut tallies: Tallies, seat: Seat) -> Tallies {
+    tallies.retain(|(key, _)| key.part() != Some(Part::Tally(seat)));
+    tallies
+}

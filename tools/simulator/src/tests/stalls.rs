@@ -1,0 +1,429 @@
+//! A stall costs time and not the mount: one test for each row of the table in docs/semantics.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tarn_format::{Ino, Kind};
+use tarn_fs::{Errno, RenameMode, Result};
+use tokio::time::{Instant, sleep};
+
+use super::{assert_sound, make_file, mount};
+use crate::client::{Client, Finish};
+use crate::history::{Call, Data, Edit, Fact, Name};
+use crate::machine::network::CutKind;
+use crate::machine::store::Outage;
+use crate::run::{audit, simulate, simulate_for};
+use crate::world::World;
+use crate::{Activity, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
+
+const EIO: Errno = Errno(libc::EIO);
+const REDONE: &str = "has made again all";
+const STALLS: [Fault; 5] = [
+    Fault::Pause,
+    Fault::Isolate,
+    Fault::Cut(CutKind::Both),
+    Fault::Cut(CutKind::Deaf),
+    Fault::StoreCut(Outage::Silent),
+];
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn root(name: &str) -> Name {
+    (Ino::ROOT, name.into())
+}
+
+async fn append(client: &Client, ino: Ino, finish: Finish) -> Result<()> {
+    client.edit(ino, vec![Edit::Append(Data("entry".into()))], async {}, finish).await
+}
+
+impl World {
+    async fn stall(self: &Arc<Self>, client: &Client, fault: Fault, duration: Duration) {
+        self.inflict(&self.node(client.process.id).unwrap(), fault, duration).await;
+    }
+}
+
+/// Three mounts, of which the `victim` is stopped as soon as `before` has returned, for as long as
+/// `meanwhile` takes. Returns whether its next fsync succeeded.
+fn suspend_after<T: Copy>(
+    victim: usize,
+    before: impl AsyncFn(&Client, &Client) -> T,
+    meanwhile: impl AsyncFn(&Arc<World>, &Client, T),
+) -> (Outcome, bool) {
+    let mut has_synced = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let clients = [mount(world).await, mount(world).await, mount(world).await];
+        let (victim, other) = (&clients[victim], &clients[2]);
+        make_file(victim, "bait").await;
+        let prepared = before(victim, other).await;
+        chronicle::record(victim.process.id, Fact::Harmed);
+        victim.process.pause();
+        other.call(Call::Unlink(root("bait"))).await.unwrap();
+        meanwhile(world, other, prepared).await;
+        victim.process.resume();
+        has_synced = workload::sync(victim).await.is_ok();
+        assert_eq!(has_synced, !victim.has_lapsed());
+        sleep(seconds(5)).await;
+        for node in world.living() {
+            world.leave(&node).await;
+        }
+        audit(world).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("resuming after"), 1, "{}", outcome.transcript());
+    (outcome, has_synced)
+}
+
+/// Every mount builds in one directory, with a log open and a lock held, and one of them stalls.
+#[test]
+fn a_stall_within_the_lease_costs_its_mount_only_time_and_the_others_hardly_that() {
+    let mut redone = 0;
+    for (seed, fault) in (0..24).flat_map(|seed| STALLS.map(|fault| (seed, fault))) {
+        let length = seconds([3, 5, 10, 27][seed as usize / 2 % 4]);
+        let victim = seed as usize % 2;
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let mut clients = Vec::new();
+            for _ in 0..4 {
+                clients.push(mount(world).await);
+            }
+            let until = Instant::now() + length + seconds(5);
+            let workers = join_all(clients.iter().map(|client| build(client, until)));
+            let stall = async {
+                sleep(Duration::from_millis(1000 + seed * 37)).await;
+                world.stall(&clients[victim], fault, length).await;
+            };
+            join(workers, stall).await.0.into_iter().for_each(Result::unwrap);
+            sleep(seconds(1)).await;
+        });
+        assert_sound(&outcome);
+        let (process, wait) = (victim + 1, outcome.longest_wait(|process| process != victim + 1));
+        let context = format!("{}seed {seed}, {fault:?}", outcome.transcript());
+        assert!(wait <= Duration::from_millis(2500), "{context}: the others waited {wait:?}");
+        let wait = outcome.longest_wait(|other| other == process);
+        assert!(wait <= length + seconds(3), "{context}: it waited {wait:?}");
+        assert_eq!(outcome.mentions("has lapsed"), 0, "{context}");
+        redone += outcome.mentions(REDONE);
+    }
+    assert!(redone > 20, "{redone}");
+}
+
+async fn build(client: &Client, until: Instant) -> Result<()> {
+    let name = |stem: &str| root(&format!("{stem}{}", client.process.id));
+    let log = client.find(Call::Make(name("log"), Kind::File)).await?;
+    client.call(Call::Lock(log, 1)).await?;
+    let log = client.open(log, true).await?;
+    while Instant::now() < until {
+        let draft = client.find(Call::Make(name("draft"), Kind::File)).await?;
+        sleep(Duration::from_millis(100)).await;
+        append(client, draft, Finish::Close).await?;
+        client.call(Call::List(Ino::ROOT)).await?;
+        client.call(Call::Rename(name("draft"), name("object"), RenameMode::Replace)).await?;
+    }
+    client.sync(log, 0).await?;
+    workload::sync(client).await
+}
+
+#[test]
+fn changes_that_were_not_stored_are_made_again() {
+    for victim in [0, 1] {
+        let before = async |victim: &Client, _: &Client| {
+            let old = make_file(victim, "old").await;
+            let directory = Call::Make(root("directory"), Kind::Directory);
+            let directory = victim.find(directory.clone()).await.unwrap();
+            let name = (directory, "file".to_owned());
+            let ino = victim.find(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            victim.call(Call::Lock(old, 1)).await.unwrap();
+            victim.call(Call::SetMode(ino, 0)).await.unwrap();
+            victim.call(Call::Rename(name, root("old"), RenameMode::Replace)).await.unwrap();
+            victim.call(Call::RemoveDirectory(root("directory"))).await.unwrap();
+        };
+        let meanwhile = async |_: &Arc<World>, other: &Client, ()| {
+            make_file(other, "beside").await;
+            other.call(Call::Unlink(root("beside"))).await.unwrap();
+            other.call(Call::CollectGarbage).await.unwrap();
+        };
+        let (outcome, has_synced) = suspend_after(victim, before, meanwhile);
+        assert!(has_synced && outcome.mentions(REDONE) == 1, "{}", outcome.transcript());
+    }
+}
+
+#[test]
+fn a_change_that_conflicts_with_a_newer_one_is_not_made_again() {
+    let before = async |victim: &Client, _: &Client| {
+        let ino = make_file(victim, "file").await;
+        victim.call(Call::SetMode(ino, 0)).await.map(|_| ino).unwrap()
+    };
+    let meanwhile = async |_: &Arc<World>, other: &Client, ino| {
+        append(other, ino, Finish::Close).await.unwrap()
+    };
+    assert!(!suspend_after(1, before, meanwhile).1);
+}
+
+/// Each move is legal by itself, and they write different keys.
+#[test]
+fn nor_is_one_that_only_read_what_has_changed() {
+    let before = async |victim: &Client, _: &Client| {
+        let make = async |name| victim.find(Call::Make(root(name), Kind::Directory)).await.unwrap();
+        let (left, right) = (make("left").await, make("right").await);
+        workload::sync(victim).await.unwrap();
+        let moved = Call::Rename(root("left"), (right, "left".into()), RenameMode::Replace);
+        victim.call(moved).await.map(|_| left).unwrap()
+    };
+    let meanwhile = async |_: &Arc<World>, other: &Client, left| {
+        let moved = Call::Rename(root("right"), (left, "right".into()), RenameMode::Replace);
+        other.call(moved).await.unwrap();
+    };
+    assert!(!suspend_after(1, before, meanwhile).1);
+}
+
+/// The name is free again, but two programs have each believed that they alone had made it.
+#[test]
+fn a_lock_file_that_another_mount_has_made_and_removed_is_not_made_again() {
+    for (name, steward_leaves) in [("lock", false), ("lock", true), ("another", false)] {
+        let before = async |victim: &Client, _: &Client| {
+            victim.call(Call::Make(root("lock"), Kind::File)).await.unwrap();
+        };
+        let meanwhile = async |world: &Arc<World>, other: &Client, ()| {
+            make_file(other, name).await;
+            other.call(Call::Unlink(root(name))).await.unwrap();
+            other.call(Call::CollectGarbage).await.unwrap();
+            if steward_leaves {
+                world.leave(&world.node(1).unwrap()).await;
+            }
+        };
+        assert_eq!(suspend_after(1, before, meanwhile).1, name == "another");
+    }
+}
+
+#[test]
+fn a_lock_is_lost_only_if_another_mount_has_taken_it() {
+    for (is_stored, is_taken) in [(true, true), (true, false), (false, true), (false, false)] {
+        let before = async |victim: &Client, _: &Client| {
+            let ino = make_file(victim, "file").await;
+            victim.call(Call::Lock(ino, 1)).await.unwrap();
+            if is_stored {
+                workload::sync(victim).await.unwrap();
+            }
+            ino
+        };
+        let meanwhile = async |_: &Arc<World>, other: &Client, ino| {
+            other.call(Call::CollectGarbage).await.unwrap();
+            if is_taken {
+                other.call(Call::Lock(ino, 2)).await.unwrap();
+                other.call(Call::Unlock(ino, 2)).await.unwrap();
+            }
+        };
+        assert_eq!(suspend_after(1, before, meanwhile).1, !is_taken);
+    }
+}
+
+#[test]
+fn a_lock_that_had_been_given_up_is_no_loss() {
+    let before = async |victim: &Client, _: &Client| {
+        let ino = make_file(victim, "file").await;
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(victim).await.unwrap();
+        victim.call(Call::Unlock(ino, 1)).await.map(|_| ino).unwrap()
+    };
+    let meanwhile = async |_: &Arc<World>, other: &Client, ino| {
+        other.call(Call::Lock(ino, 2)).await.unwrap();
+    };
+    assert!(suspend_after(1, before, meanwhile).1);
+}
+
+/// The taker is suspended before it has stored that it took the lock, so the holder finds it intact.
+#[test]
+fn two_suspended_mounts_do_not_both_keep_a_lock() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let mut clients = Vec::new();
+        for _ in 0..5 {
+            clients.push(mount(world).await);
+        }
+        let [steward, holder, taker, ..] = &clients[..] else { unreachable!() };
+        let ino = make_file(holder, "file").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(holder).await.unwrap();
+        [holder, taker].iter().for_each(|it| chronicle::record(it.process.id, Fact::Harmed));
+        holder.process.pause();
+        taker.call(Call::Lock(ino, 2)).await.unwrap();
+        taker.process.pause();
+        holder.process.resume();
+        workload::sync(holder).await.unwrap();
+        taker.process.resume();
+        assert_eq!(workload::sync(taker).await, Err(EIO));
+        append(steward, ino, Finish::Close).await.unwrap();
+    });
+    assert_sound(&outcome);
+}
+
+/// Its PUT is held up until the seal has the slot.
+#[test]
+fn an_fsync_whose_put_lost_to_a_seal_succeeds_only_once_its_change_is_stored() {
+    for is_contested in [false, true] {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let (other, victim) = (mount(world).await, mount(world).await);
+            let (ino, bait) = (make_file(&victim, "file").await, make_file(&victim, "bait").await);
+            victim.call(Call::SetMode(ino, 0)).await.unwrap();
+            workload::sync(&victim).await.unwrap();
+            let meanwhile = async {
+                append(&other, if is_contested { ino } else { bait }, Finish::Close).await.unwrap();
+            };
+            let stall = join(world.stall(&victim, Fault::Isolate, seconds(6)), meanwhile);
+            let synced = join(stall, append(&victim, ino, Finish::Sync)).await.1;
+            assert_eq!(synced, if is_contested { Err(EIO) } else { Ok(()) });
+            world.living().iter().for_each(|node| world.kill(node));
+            audit(world).await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions(REDONE), usize::from(!is_contested));
+    }
+}
+
+#[test]
+fn a_suspended_mount_resumes_though_everybody_else_has_left() {
+    let before = async |victim: &Client, _: &Client| {
+        let directory = victim.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
+        workload::sync(victim).await.unwrap();
+        victim.call(Call::Make((directory, "file".into()), Kind::File)).await.unwrap();
+    };
+    let meanwhile = async |world: &Arc<World>, _: &Client, ()| {
+        for process in [1, 3] {
+            world.leave(&world.node(process).unwrap()).await;
+        }
+        assert!(world.head().await.steward.is_none());
+    };
+    let (outcome, has_synced) = suspend_after(1, before, meanwhile);
+    assert!(has_synced && outcome.mentions(REDONE) == 1, "{}", outcome.transcript());
+}
+
+/// Each has a file open with writes staged, a lock, and a change that it has not stored.
+#[test]
+fn every_mount_carries_on_after_an_hour_without_the_store() {
+    for (mounts, outage) in [(1, Outage::Silent), (4, Outage::Silent), (3, Outage::Failing)] {
+        let outcome = simulate_for(seconds(4000), &Plan::calm(), 0, async |world| {
+            let mut clients = Vec::new();
+            for _ in 0..mounts {
+                let client = mount(world).await;
+                let ino = make_file(&client, &format!("log{}", client.process.id)).await;
+                chronicle::record(client.process.id, Fact::Harmed);
+                clients.push((client, ino));
+            }
+            let work = async |(client, ino): &(Client, Ino)| {
+                client.call(Call::Lock(*ino, 1)).await.unwrap();
+                let through_outage = async {
+                    sleep(seconds(5)).await;
+                    assert_eq!(workload::sync(client).await, Err(EIO));
+                    sleep(seconds(3600)).await;
+                };
+                let edits = vec![Edit::Append(Data("entry".into()))];
+                client.edit(*ino, edits, through_outage, Finish::Sync).await.unwrap();
+                client.call(Call::Unlock(*ino, 1)).await.unwrap();
+            };
+            let outage = async {
+                sleep(Duration::from_millis(500)).await;
+                world.outage((None, outage), seconds(3600)).await;
+            };
+            join(join_all(clients.iter().map(work)), outage).await;
+            sleep(seconds(2)).await;
+        });
+        assert_sound(&outcome);
+        assert_eq!(outcome.mentions("has lapsed"), 0);
+    }
+}
+
+/// The program will not try again, so giving up would cost the mount.
+#[test]
+fn an_unlock_outlasts_an_outage() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (holder, other) = (mount(world).await, mount(world).await);
+        let ino = make_file(&holder, "file").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        chronicle::record(holder.process.id, Fact::Harmed);
+        let unlock = async {
+            sleep(seconds(5)).await;
+            holder.call(Call::Unlock(ino, 1)).await.unwrap();
+        };
+        join(world.outage((None, Outage::Silent), seconds(200)), unlock).await;
+        other.call(Call::Lock(ino, 2)).await.unwrap();
+        sleep(seconds(2)).await;
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("has lapsed"), 0);
+}
+
+#[test]
+fn a_long_pause_lapses_a_mount_only_if_it_holds_a_write_lease() {
+    for (mounts, victim) in [(1, 0), (3, 0), (3, 1)] {
+        for (idle_for, is_open) in [(35, false), (35, true), (25, false)] {
+            let outcome = simulate(&Plan::calm(), 0, async |world| {
+                let mut clients = Vec::new();
+                for _ in 0..mounts {
+                    clients.push(mount(world).await);
+                }
+                let victim = &clients[victim];
+                let ino = make_file(victim, "file").await;
+                let _file = victim.open(ino, is_open).await.unwrap();
+                sleep(seconds(idle_for)).await;
+                world.stall(victim, Fault::Pause, seconds(40)).await;
+                let was_writing = is_open || idle_for < 30;
+                for _ in 0..2 {
+                    assert_eq!(workload::sync(victim).await.is_err(), was_writing);
+                    assert_eq!(append(victim, ino, Finish::Sync).await.is_err(), was_writing);
+                    sleep(seconds(10)).await;
+                }
+            });
+            assert_sound(&outcome);
+        }
+    }
+}
+
+#[test]
+fn a_writer_that_is_cut_off_for_longer_than_its_lease_lapses() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (_steward, victim) = (mount(world).await, mount(world).await);
+        make_file(&victim, "file").await;
+        world.stall(&victim, Fault::Cut(CutKind::Both), seconds(40)).await;
+        assert_eq!(workload::sync(&victim).await, Err(EIO));
+    });
+    assert_sound(&outcome);
+}
+
+/// Mounts that stall again and again amid random work, on enough names that some changes can be
+/// made again and some cannot. Nothing but a conflict may lapse a mount.
+#[test]
+fn random_work_is_made_again_or_refused() {
+    let (mut redone, mut refused) = (0, 0);
+    for seed in 0..200 {
+        let mut plan = Plan { mounts: 2 + seed % 3, rejoins: true, ..Plan::calm() };
+        (plan.workload.names, plan.workload.rest_max_ms) = ([2, 8, 40][seed as usize / 3 % 3], 900);
+        plan.workload.activities.retain(|it| seed % 2 == 0 || *it != Activity::Locked);
+        for turn in 0..5 {
+            plan.strikes.push(Strike {
+                at: Duration::from_millis(500 + turn * (1500 + seed * 17)),
+                target: if (seed + turn) % 3 == 0 { Target::Steward } else { Target::Member },
+                fault: STALLS[((seed / 2 + turn) % 2) as usize],
+                duration: seconds(3),
+            });
+        }
+        let outcome = run(&plan, seed);
+        assert_sound(&outcome);
+        let conflicts = outcome.mentions("has changed what its unsaved")
+            + outcome.mentions("has been given to another");
+        assert_eq!(outcome.mentions("has lapsed"), conflicts, "{}", outcome.transcript());
+        (redone, refused) = (redone + outcome.mentions(REDONE), refused + conflicts);
+    }
+    assert!(redone > 50 && refused > 50, "{redone} and {refused}");
+}
+
+impl Outcome {
+    /// The longest that any call took, among the processes that are `chosen`.
+    fn longest_wait(&self, chosen: impl Fn(usize) -> bool) -> Duration {
+        let waits = self.chronicle.history.iter().filter_map(|event| match &event.fact {
+            Fact::Returned(call) if chosen(event.process) => Some(event.at - call.began.1),
+            _ => None,
+        });
+        waits.max().unwrap_or_default()
+    }
+}
