@@ -8,6 +8,7 @@ pub mod frame;
 mod head;
 mod ids;
 mod key;
+mod mark;
 mod object;
 mod pack;
 pub mod segment;
@@ -22,6 +23,7 @@ pub use head::{
 };
 pub use ids::{BatchId, ChunkId, Epoch, Ino, Seat, VolumeId, WriterId};
 pub use key::{Key, KeyRange, Part};
+pub use mark::RebuildableMark;
 pub use object::{ObjectId, Place};
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};
 pub use stand_in::{Stage, StandIn};

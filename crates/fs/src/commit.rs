@@ -18,7 +18,7 @@ use crate::{Errno, Filesystem, Handle, Result};
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
 /// How long a close that does not wait gathers others to share its PUT.
-const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(25);
+const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
 
 impl Filesystem {
     /// The first half of close: if `handle` wrote, turns all the file's staged writes into one
@@ -42,15 +42,27 @@ impl Filesystem {
         if has_any { self.commit_file(&file).await } else { Ok(()) }
     }
 
-    /// The second half of close: waits until the file's committed changes are durable.
+    /// The second half of close: waits until the file's committed changes are durable, unless the
+    /// mount's options or a rebuildable directory say otherwise.
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.open.handle(handle)?;
-        match self.options.async_close {
-            true => self.mount.hurry(ASYNC_CLOSE_DELAY),
-            false => self.mount.settle(open.file.ino).await?,
+        if self.options.async_close {
+            return self.settle_later(handle);
+        }
+        // Finding out where the file is may need a lease, and must not make a durable close slower.
+        tokio::select! {
+            biased;
+            true = self.is_unsaved_and_rebuildable(open.file.ino) => return self.settle_later(handle),
+            settled = self.mount.settle(open.file.ino) => settled?,
         }
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.mount.check_life(open.life)?)
+    }
+
+    /// The second half of a close that does not wait: the file's changes go to the store shortly.
+    pub fn settle_later(&self, handle: Handle) -> Result<()> {
+        self.mount.hurry(ASYNC_CLOSE_DELAY);
+        Ok(self.mount.check_life(self.open.handle(handle)?.life)?)
     }
 
     /// fsync, of a file or a directory: commits, whoever wrote, and waits.
@@ -75,6 +87,7 @@ impl Filesystem {
                 Err(_) => tracing::error!("a file was closed with writes that could not be saved"),
             }
         }
+        self.batches.note_release(handle, self.has_staged(handle));
         self.open.remove(handle);
     }
 

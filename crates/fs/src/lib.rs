@@ -7,8 +7,10 @@
 //! `locks`). Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones. `limits` and `crowding` bound the work of a call.
+//! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
+mod batches;
 mod commit;
 mod crowding;
 mod errno;
@@ -23,6 +25,7 @@ mod orphans;
 mod paths;
 mod pieces;
 mod read;
+mod rebuildable;
 mod rename;
 mod spill;
 mod staged;
@@ -42,6 +45,7 @@ use tarn_format::{Time, Totals};
 use tarn_host::HostRef;
 
 pub use attributes::{AttributeChanges, SetTime, Stat};
+pub use batches::BatchTag;
 pub use errno::{Errno, Result};
 pub use locks::LockRequest;
 pub use names::{Listed, NewNode};
@@ -72,6 +76,8 @@ pub struct Filesystem {
     streams: streams::Streams,
     spiller: spill::Spiller,
     locks: locks::HeldLocks,
+    batches: batches::Batches,
+    recent_names: rebuildable::RecentNames,
     are_rewrites_abandoned: AtomicBool,
 }
 
@@ -92,6 +98,8 @@ impl Filesystem {
             streams: Default::default(),
             spiller,
             locks: Default::default(),
+            batches: Default::default(),
+            recent_names: Default::default(),
             are_rewrites_abandoned: AtomicBool::new(false),
         }))
     }

@@ -29,6 +29,11 @@ pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 /// How many files and directories one mount may have open.
 pub(crate) const HANDLES_MAX: usize = 1 << 20;
 
+/// How many commands may be running under `tarn batch` on one mount.
+pub(crate) const BATCHES_MAX: usize = 1024;
+/// How many directories of a volume may be marked as rebuildable.
+pub(crate) const MARKS_MAX: usize = 1024;
+
 /// How many of a file's fragments one transaction looks at, unless it is a commit.
 pub(crate) const FRAGMENTS_PER_PAGE: usize = 4096;
 

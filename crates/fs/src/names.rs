@@ -44,6 +44,7 @@ impl Filesystem {
         let key = inode::entry_key(parent, name)?;
         self.inspect(|transaction| {
             let entry: Entry = transaction.get(&key)?.ok_or(Errno(libc::ENOENT))?;
+            self.recent_names.note(entry, &key);
             self.stat_in(transaction, entry.ino)
         })
         .await
@@ -105,7 +106,9 @@ impl Filesystem {
                     Some(Bytes::copy_from_slice(&node.target)),
                 );
             }
-            inode::set_entry(transaction, &key, None, Some(Entry { ino, kind: node.kind }), now)?;
+            let entry = Entry { ino, kind: node.kind };
+            inode::set_entry(transaction, &key, None, Some(entry), now)?;
+            self.recent_names.note(entry, &key);
             Ok(Stat { ino, attributes })
         })
         .await

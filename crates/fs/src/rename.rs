@@ -36,6 +36,7 @@ impl Filesystem {
             let needs_commit = self.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
                 let target: Option<Entry> = transaction.get(&to)?;
+                self.recent_names.note(source, &to);
                 let mut moving =
                     [source].into_iter().chain(target.filter(|_| mode == RenameMode::Exchange));
                 match moving.find(|entry| {

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use tarn_coordination::Transaction;
-use tarn_format::{Ino, Key, Part};
+use tarn_format::{Ino, Key, Part, RebuildableMark};
 
 use crate::errno::require;
 use crate::limits::{
-    XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
+    MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };
 use crate::{Errno, Filesystem, Result, inode};
 
@@ -33,8 +33,7 @@ impl Filesystem {
 
     /// The names of all of an inode's extended attributes.
     pub async fn list_xattrs(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
-        let range = Key::family(ino, Part::Xattr(b""));
-        let found = self.inspect(|transaction| Ok(transaction.scan(&range, LISTED_MAX)?)).await?;
+        let found = self.inspect(|transaction| scan(transaction, ino, LISTED_MAX)).await?;
         require(found.len() < LISTED_MAX, libc::E2BIG)?;
         Ok(found.iter().map(|(key, _)| name_in(key).to_vec()).collect())
     }
@@ -83,7 +82,7 @@ impl Filesystem {
 /// Fails if giving `key` this `value` would take its inode's extended attributes over a limit.
 fn require_room(transaction: &mut Transaction<'_>, key: &Key, value: &Bytes) -> Result<()> {
     require_room_in_index(transaction)?;
-    let mut all = transaction.scan(&Key::family(key.ino(), Part::Xattr(b"")), XATTRS_MAX + 1)?;
+    let mut all = scan(transaction, key.ino(), XATTRS_MAX + 1)?;
     all.retain(|(other, _)| other != key);
     all.push((key.clone(), value.clone()));
     let list_bytes: usize = all.iter().map(|(key, _)| name_in(key).len() + 1).sum();
@@ -92,6 +91,13 @@ fn require_room(transaction: &mut Transaction<'_>, key: &Key, value: &Bytes) -> 
         && list_bytes <= XATTR_LIST_BYTES_MAX
         && value_bytes <= XATTR_VALUES_BYTES_MAX;
     require(fits, libc::ENOSPC)
+}
+
+/// At least the first `limit` of the attributes that programs have set, which marks are not.
+fn scan(transaction: &mut Transaction<'_>, ino: Ino, limit: usize) -> Result<Vec<(Key, Bytes)>> {
+    let mut found = transaction.scan(&Key::family(ino, Part::Xattr(b"")), limit + MARKS_MAX)?;
+    found.retain(|(key, _)| RebuildableMark::from_key(key).is_none());
+    Ok(found)
 }
 
 fn name_in(key: &Key) -> &[u8] {

@@ -5,6 +5,7 @@ mod attributes;
 mod catch_up;
 mod close;
 mod copy;
+mod ioctls;
 mod listing;
 mod lock_owners;
 mod locks;

@@ -22,6 +22,7 @@ mod caller;
 mod convert;
 mod device;
 mod double_vision;
+mod ioctls;
 mod meter;
 mod mount;
 mod nodes;
@@ -33,6 +34,7 @@ mod threads;
 mod write_calls;
 
 pub use bulk_stat::{Stamp, bulk_stat};
+pub use ioctls::{Batch, set_rebuildable};
 pub use meter::Timings;
 pub use mount::table::{MountEntry, Unmount, mount_points, resolve};
 pub use mount::{Mount, MountOptions, Serving};

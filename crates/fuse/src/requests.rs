@@ -23,7 +23,6 @@ use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
 use self::replies::{Reply, Xattr};
 use crate::adapter::{Adapter, Open, Read, Write};
-use crate::bulk_stat::BULK_STAT;
 use crate::convert;
 use crate::meter::Operation;
 use crate::place::NodeId;
@@ -278,13 +277,11 @@ impl Filesystem for Requests {
     }
 
     fn ioctl(
-        &self, request: &Request, ino: INodeNo, _: FileHandle, _: IoctlFlags, number: u32,
-        input: &[u8], _: u32, reply: ReplyIoctl,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: IoctlFlags, number: u32,
+        argument: &[u8], _: u32, reply: ReplyIoctl,
     ) {
-        if number != BULK_STAT {
-            return reply.error(Errno::ENOTTY);
-        }
-        let work = self.adapter().bulk_stat(caller(request), NodeId(ino.0), input.to_vec());
+        let (target, argument) = ((NodeId(node.0), Handle(handle.0)), Bytes::copy_from_slice(argument));
+        let work = self.adapter().ioctl(caller(request), target, number, argument);
         self.dispatcher().answer(Operation::Stat, reply, work);
     }
 

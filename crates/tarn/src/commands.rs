@@ -1,5 +1,6 @@
 //! The subcommands, one to a file.
 
+mod batch;
 mod completions;
 mod create;
 mod destroy;
@@ -9,6 +10,7 @@ mod fsmonitor;
 mod gc;
 mod mount;
 mod move_log;
+mod rebuildable;
 mod status;
 mod store;
 mod top;
@@ -27,6 +29,10 @@ pub(crate) enum Command {
     Mount(mount::Args),
     /// Save everything, unmount, and wait for the daemon to exit
     Umount(umount::Args),
+    /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
+    Batch(batch::Args),
+    /// Mark directories such as node_modules, so that closes below them do not wait for the store
+    Rebuildable(rebuildable::Args),
     /// Show who has a volume mounted, and what it holds
     Status(status::Args),
     /// Show a mount's operations, latencies, caches, leases and costs as they happen
@@ -58,6 +64,8 @@ impl Command {
             Self::Create(args) => create::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
+            Self::Batch(args) => batch::run(args),
+            Self::Rebuildable(args) => rebuildable::run(args),
             Self::Status(args) => status::run(args),
             Self::Top(args) => top::run(args),
             Self::Watch(args) => watch::run(args),

@@ -4,6 +4,7 @@ mod commands;
 mod control;
 mod daemon;
 mod failure;
+mod foreground;
 mod idle;
 mod logging;
 mod metrics;

@@ -1,5 +1,7 @@
 //! The directory that a command names, and whatever is mounted there.
 
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -47,6 +49,17 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
         Failure::new(format!("no volume is mounted at {}", directory.display()))
             .hint("`findmnt -t fuse.tarn` lists the mounts.")
     })
+}
+
+/// Opens a directory, through which to ask something of the mount that it is in.
+pub(crate) fn open_directory(path: &Path) -> Result<File, Failure> {
+    let opened = File::options().read(true).custom_flags(libc::O_DIRECTORY).open(path);
+    opened.map_err(|error| Failure::at(path, error))
+}
+
+pub(crate) fn not_in_a_mount(path: &Path) -> Failure {
+    Failure::new(format!("{} is not inside a mounted volume", path.display()))
+        .hint("`findmnt -t fuse.tarn` lists the mounts.")
 }
 
 /// Makes `path` absolute, and checks that a mount on `mount_point` would not cover it. A daemon

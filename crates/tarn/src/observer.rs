@@ -8,9 +8,12 @@ use serde::{Deserialize, Serialize};
 use tarn_fs::{Census, Filesystem, PathChange, PathEvent, Vitals};
 use tarn_fuse::Timings;
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::time::timeout;
 
 use crate::failure::Failure;
 
+/// The rest of a status is most needed when the store is not answering.
+const MARKS_DEADLINE: Duration = Duration::from_secs(5);
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// What can be asked. Every answer is a line of JSON.
@@ -20,6 +23,8 @@ pub(crate) enum Question {
     Census,
     /// A [`Sample`].
     Sample,
+    /// The paths that are marked as rebuildable, or null if they cannot be read just now.
+    Rebuildable,
     /// One [`Notice`] after another.
     Watch,
 }
@@ -87,8 +92,15 @@ impl Observer {
                 send(&mut client, [census]).await
             }
             Question::Sample => send(&mut client, [self.sample()]).await,
+            Question::Rebuildable => send(&mut client, [self.rebuildable_paths().await]).await,
             Question::Watch => self.watch(&mut client).await,
         }
+    }
+
+    async fn rebuildable_paths(&self) -> Option<Vec<String>> {
+        let paths =
+            timeout(MARKS_DEADLINE, self.filesystem.rebuildable_paths()).await.ok()?.ok()?;
+        Some(paths.iter().map(|path| String::from_utf8_lossy(path).into()).collect())
     }
 
     /// A client that stops reading holds up nothing but this: its feed overflows, and ends.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use tarn_fs::{Handle, Result};
 
+use super::ioctls::batch_tag;
 use super::{Adapter, OpenFile};
 use crate::threads::Thread;
 use crate::write_calls::Proof;
@@ -21,13 +22,17 @@ impl Adapter {
         let file = self.file(handle)?;
         let proof = Proof::Thread(thread);
         *file.plain_end.lock() = None;
+        let is_in_batch = self.filesystem.enter_in_batch(handle, || batch_tag(thread));
         let committed = match file.access.writes {
             true => self.committing(&file, proof, self.filesystem.commit(handle)).await,
             false => Ok(()),
         };
         let unlocked = self.unlock_at_close(&file, lock_owner, proof).await;
         committed.and(unlocked)?;
-        self.filesystem.settle(handle).await
+        match is_in_batch {
+            true => self.filesystem.settle_later(handle),
+            false => self.filesystem.settle(handle).await,
+        }
     }
 
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {

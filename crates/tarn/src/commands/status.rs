@@ -34,6 +34,8 @@ struct Status {
     url: String,
     census: Census,
     this_mount: Option<Vitals>,
+    /// Only a mount knows these.
+    rebuildable: Option<Vec<String>>,
 }
 
 pub(crate) fn run(Args { target, json }: Args) -> Result<(), Failure> {
@@ -50,7 +52,12 @@ async fn ask_store(url: &str) -> Result<Status, Failure> {
     // It only dials, so nobody need be able to reach it.
     let network = NetworkArgs::at(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
     let setup = Volume::at(&url)?.setup(&network, None).await?;
-    Ok(Status { url: url.to_string(), census: Census::take(&setup).await?, this_mount: None })
+    Ok(Status {
+        url: url.to_string(),
+        census: Census::take(&setup).await?,
+        this_mount: None,
+        rebuildable: None,
+    })
 }
 
 fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
@@ -60,12 +67,13 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
     let census = census.map_err(|failure| {
         Failure::relayed(&failure).hint(format!("This mount is {}.", describe_mount(&vitals)))
     })?;
-    Ok(Status { url: entry.source, census, this_mount: Some(vitals) })
+    let rebuildable = Daemon::connect(&entry)?.ask(Question::Rebuildable)?;
+    Ok(Status { url: entry.source, census, this_mount: Some(vitals), rebuildable })
 }
 
 impl Status {
     fn json(&self) -> String {
-        let Self { url, census, this_mount } = self;
+        let Self { url, census, this_mount, rebuildable } = self;
         let totals = census.totals;
         let status = json!({
             "url": url,
@@ -78,12 +86,13 @@ impl Status {
             "at_last_sweep": { "inodes": totals.inodes, "live_bytes": totals.live_bytes },
             "at_last_fold": { "stored_bytes": totals.stored_bytes },
             "this_mount": this_mount,
+            "rebuildable": rebuildable,
         });
         status.to_string()
     }
 
     fn text(&self) -> String {
-        let Self { url, census, this_mount } = self;
+        let Self { url, census, this_mount, rebuildable } = self;
         let mut lines = vec![("Volume", url.clone())];
         lines.extend(this_mount.iter().map(|vitals| ("Here", describe_mount(vitals))));
         lines.push(("Steward", describe_steward(census)));
@@ -94,6 +103,8 @@ impl Status {
         lines.push(("Files", format!("{inodes} with directories, {live} live, at the last sweep")));
         let stored = HumanBytes(census.totals.stored_bytes);
         lines.push(("Stored", format!("{stored} in packs, at the last fold")));
+        let marked = |path: &String| ("Marked", format!("{path:?} is rebuildable"));
+        lines.extend(rebuildable.iter().flatten().map(marked));
         let lines: Vec<_> = lines.iter().map(|(label, line)| format!("{label:<9}{line}")).collect();
         lines.join("\n")
     }

@@ -9,7 +9,7 @@ use rustix::fs::{
     AtFlags, CWD, FileType, Gid, Mode, Timespec, Timestamps, Uid, chmod, chownat, mkdirat, mknodat,
     symlinkat, utimensat,
 };
-use tarn_format::{Kind, Tally, Time};
+use tarn_format::{Kind, RebuildableMark, Tally, Time};
 
 use super::tree::Node;
 use crate::descriptor::path_of;
@@ -38,7 +38,10 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
     let uid = Uid::from_raw_unchecked(attributes.uid);
     let gid = Gid::from_raw_unchecked(attributes.gid);
     let owned = if_allowed(chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH))?;
-    for (name, value) in &inode.xattrs {
+    // A mark names an inode of this volume, so it would mean nothing in a copy.
+    for (name, value) in
+        inode.xattrs.iter().filter(|it| RebuildableMark::from_xattr(&it.0).is_none())
+    {
         if_allowed(xattr::set_deref(&path, OsStr::from_bytes(name), value))?;
     }
     if attributes.kind != Kind::Symlink {

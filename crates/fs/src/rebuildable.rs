@@ -1,0 +1,164 @@
+//! Rebuildable directories, such as `node_modules`, below which a close does not wait for the store.
+//!
+//! A mark is on a name in its parent, so it survives `rm -rf target` and the next build. Nothing is
+//! recorded in the files below it. Each close finds out afresh where its file is, so a file that has
+//! been moved out is durable again at once.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tarn_chunks::ReadError;
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, RebuildableMark, Value};
+
+use crate::errno::require;
+use crate::limits::{ANCESTORS_MAX, MARKS_MAX};
+use crate::{Errno, Filesystem, Result, inode};
+
+const RECENT_NAMES: u64 = 1024;
+
+/// The names by which files were last found. A file does not record its own, and a close names none.
+///
+/// These are only hints, which each close checks. A file that has been crowded out closes durably.
+#[derive(Default)]
+pub(crate) struct RecentNames(Mutex<BTreeMap<u64, (Ino, Key)>>);
+
+impl RecentNames {
+    pub(crate) fn note(&self, entry: Entry, name: &Key) {
+        if entry.kind == Kind::File {
+            self.0.lock().insert(entry.ino.0 % RECENT_NAMES, (entry.ino, name.clone()));
+        }
+    }
+
+    fn of(&self, file: Ino) -> Option<Key> {
+        let names = self.0.lock();
+        let (_, name) = names.get(&(file.0 % RECENT_NAMES)).filter(|(ino, _)| *ino == file)?;
+        Some(name.clone())
+    }
+}
+
+impl Filesystem {
+    /// Marks the directory `name` in `parent` as rebuildable, if `user` is its owner or root.
+    ///
+    /// The mark also covers any later directory of that name that has the same owner.
+    pub async fn mark_rebuildable(&self, parent: Ino, name: &[u8], user: u32) -> Result<()> {
+        let entry = inode::entry_key(parent, name)?;
+        let key = RebuildableMark { parent, name }.key();
+        self.change(|transaction, _| {
+            let entry: Entry = transaction.get(&entry)?.ok_or(Errno(libc::ENOENT))?;
+            let owner = inode::load_directory(transaction, entry.ino)?.uid;
+            require(user == owner || user == 0, libc::EPERM)?;
+            make_room_for(transaction, &key)?;
+            transaction.put(key.clone(), &u64::from(owner));
+            touch_root(transaction)
+        })
+        .await
+    }
+
+    /// Removes a mark, if `user` is root or the owner that it names. ENODATA if there is none.
+    pub async fn unmark_rebuildable(&self, parent: Ino, name: &[u8], user: u32) -> Result<()> {
+        let key = RebuildableMark { parent, name }.key();
+        self.change(|transaction, _| {
+            let owner: u64 = transaction.get(&key)?.ok_or(Errno(libc::ENODATA))?;
+            require(u64::from(user) == owner || user == 0, libc::EPERM)?;
+            transaction.delete(key.clone());
+            touch_root(transaction)
+        })
+        .await
+    }
+
+    /// The marked paths, relative to the root, as this mount last heard of them. It takes no lease.
+    pub async fn rebuildable_paths(&self) -> Result<Vec<Vec<u8>>, ReadError> {
+        let (mut keys, _) = self.mount.follow().await?;
+        let (mut marks, mut directories) = (Vec::new(), BTreeMap::new());
+        // The marks come first. Only if there are any are the names of all the directories needed.
+        while let Some((key, value)) = keys.next_live().await?
+            && (!marks.is_empty() || key < RebuildableMark::all().end)
+        {
+            marks.extend(RebuildableMark::from_key(&key).map(RebuildableMark::entry));
+            if let Some(Part::Entry(_)) = key.part()
+                && let Ok(Entry { ino, kind: Kind::Directory }) = Entry::decode(&value)
+            {
+                directories.insert(ino, key);
+            }
+        }
+        let mut paths: Vec<_> = marks.iter().filter_map(|it| path_of(it, &directories)).collect();
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Whether `file` has unsaved changes, and its only name is surely below a marked directory.
+    ///
+    /// This future may be dropped.
+    pub(crate) async fn is_unsaved_and_rebuildable(&self, file: Ino) -> bool {
+        let is_rebuildable = self.inspect(|transaction| {
+            if transaction.is_saved(file) {
+                return Ok(false);
+            }
+            let Some(name) = self.recent_names.of(file) else { return Ok(false) };
+            Ok(!transaction.scan(&RebuildableMark::all(), 1)?.is_empty()
+                && transaction.get::<Entry>(&name)?.is_some_and(|entry| entry.ino == file)
+                && inode::load(transaction, file)?.links == 1
+                && is_within_mark(transaction, name.ino())?)
+        });
+        is_rebuildable.await == Ok(true)
+    }
+}
+
+fn is_within_mark(transaction: &mut Transaction<'_>, mut directory: Ino) -> Result<bool> {
+    for _ in 0..ANCESTORS_MAX {
+        if directory == Ino::ROOT {
+            break;
+        }
+        let Attributes { parent, uid, .. } = inode::load(transaction, directory)?;
+        for (key, owner) in transaction.scan(&RebuildableMark::all_in(parent), MARKS_MAX)? {
+            if let Some(mark) = RebuildableMark::from_key(&key)
+                && transaction.decode::<u64>(&key, &owner)? == u64::from(uid)
+                && transaction.get::<Entry>(&mark.entry())?.is_some_and(|it| it.ino == directory)
+            {
+                return Ok(true);
+            }
+        }
+        directory = parent;
+    }
+    Ok(false)
+}
+
+/// If the volume has all the marks that it may, drops those whose parent has been removed.
+fn make_room_for(transaction: &mut Transaction<'_>, new: &Key) -> Result<()> {
+    let marks = transaction.scan(&RebuildableMark::all(), MARKS_MAX)?;
+    if marks.len() < MARKS_MAX || marks.iter().any(|(key, _)| key == new) {
+        return Ok(());
+    }
+    let mut has_room = false;
+    for (key, _) in marks {
+        let parent = RebuildableMark::from_key(&key).map_or(Ino(0), |mark| mark.parent);
+        if transaction.get::<Attributes>(&Key::first_of(parent))?.is_none_or(|it| it.links == 0) {
+            transaction.delete(key);
+            has_room = true;
+        }
+    }
+    require(has_room, libc::ENOSPC)
+}
+
+/// An inode's attributes stand for its extended attributes, so they are written with them.
+fn touch_root(transaction: &mut Transaction<'_>) -> Result<()> {
+    let root = inode::load(transaction, Ino::ROOT)?;
+    inode::store(transaction, Ino::ROOT, &root);
+    Ok(())
+}
+
+/// `None` if the entry's directory has been removed, or is too deep for a mark to count.
+fn path_of<'a>(mut entry: &'a Key, directories: &'a BTreeMap<Ino, Key>) -> Option<Vec<u8>> {
+    let mut names = Vec::new();
+    while names.len() < ANCESTORS_MAX {
+        let Some(Part::Entry(name)) = entry.part() else { break };
+        names.push(name);
+        if entry.ino() == Ino::ROOT {
+            names.reverse();
+            return Some(names.join(&b'/'));
+        }
+        entry = directories.get(&entry.ino())?;
+    }
+    None
+}

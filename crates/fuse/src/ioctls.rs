@@ -1,0 +1,74 @@
+//! What commands ask of a mount by `ioctl` on one of its directories.
+//!
+//! Unlike the daemon's socket, that reaches the daemon from any user and any container that can see the
+//! mount. This file has the numbers and the caller's side; `adapter/ioctls.rs` has the daemon's.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::ioctl::opcode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tarn_fs::BatchTag;
+
+const GROUP: u8 = b'T';
+/// A name, filled up with zeros.
+type Name = [u8; 256];
+
+pub(crate) const BEGIN_BATCH: u32 = opcode::read::<u64>(GROUP, 0x10) as _;
+pub(crate) const END_BATCH: u32 = opcode::write::<u64>(GROUP, 0x11) as _;
+pub(crate) const MARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x12) as _;
+pub(crate) const UNMARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x13) as _;
+
+/// The resource limit that carries a process's [`BatchTag`].
+///
+/// Linux has ignored this limit since 2.4.25, yet every child inherits it, through `exec`, `setsid`, a
+/// cleared environment and a new namespace. Setting it takes no privilege, and reading it one system call.
+pub(crate) const TAG_LIMIT: Resource = Resource::Locks;
+
+/// A batch on one mount. Dropping it makes its members' closes durable again, and confirms nothing.
+pub struct Batch {
+    directory: File,
+    tag: BatchTag,
+}
+
+impl Batch {
+    /// Begins a batch on the mount that `directory` is in.
+    ///
+    /// Fails with ENOTTY if that is not Tarn, and with ESRCH if its daemon cannot see this process.
+    pub fn begin(directory: File) -> io::Result<Self> {
+        let mut tag = 0u64;
+        request(&directory, BEGIN_BATCH, &mut tag)?;
+        Ok(Self { directory, tag: BatchTag(tag) })
+    }
+
+    /// What makes the process that calls it a member, with its future descendants. It may be called
+    /// between `fork` and `exec`. A process that a hard limit keeps out just closes durably.
+    pub fn joiner(&self) -> impl Fn() + use<> {
+        let limit = Rlimit { current: Some(self.tag.0), ..getrlimit(TAG_LIMIT) };
+        move || _ = setrlimit(TAG_LIMIT, limit)
+    }
+
+    /// Returns once all that the members have written is durable, or fails if that cannot be.
+    pub fn end(mut self) -> io::Result<()> {
+        request(&self.directory, END_BATCH, &mut self.tag.0)
+    }
+}
+
+/// Marks the directory `name` in `parent` as rebuildable, or removes that mark.
+pub fn set_rebuildable(parent: &File, name: &OsStr, is_rebuildable: bool) -> io::Result<()> {
+    let mut padded: Name = [0; _];
+    let room = padded.get_mut(..name.len()).ok_or(io::ErrorKind::InvalidFilename)?;
+    room.copy_from_slice(name.as_bytes());
+    request(parent, if is_rebuildable { MARK_REBUILDABLE } else { UNMARK_REBUILDABLE }, &mut padded)
+}
+
+fn request<T>(directory: &File, number: u32, argument: &mut T) -> io::Result<()> {
+    // SAFETY: each number above states the size of its argument, which is all that the kernel touches.
+    match unsafe { libc::ioctl(directory.as_raw_fd(), number as _, std::ptr::from_mut(argument)) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
