@@ -69,6 +69,12 @@ impl Store {
         self.log.named.get()?.as_ref()
     }
 
+    /// How many times as often commits may be sent as to an ordinary bucket. A fast log is taken to
+    /// be like S3 Express, where a PUT costs under a quarter as much, in money and in time.
+    pub fn commit_tempo(&self) -> u32 {
+        if self.fast_log().is_some() { 4 } else { 1 }
+    }
+
     /// Prepares an empty log under `url`, for a head to name.
     pub async fn start_log(&self, url: &str) -> Result<FastLog, ProbeError> {
         let log = FastLog { url: url.to_owned(), nonce: self.host.random() };

@@ -224,6 +224,7 @@ impl Shared {
             let opens_at = writer.lane.opens_at(
                 role,
                 writer.outbox.closed().filter(|pending| !pending.in_lane).count(),
+                self.setup.store.commit_tempo(),
             )?;
             if opens_at > now {
                 return Some(opens_at);

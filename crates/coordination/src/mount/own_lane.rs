@@ -43,8 +43,8 @@ impl OwnLane {
     }
 
     /// When a segment of so many `batches` may leave; `None` while the window is full.
-    pub(super) fn opens_at(&self, role: Role, batches: usize) -> Option<Moment> {
-        self.has_room().then(|| self.pacing.next_at(role, self.is_sending(), batches))
+    pub(super) fn opens_at(&self, role: Role, batches: usize, tempo: u32) -> Option<Moment> {
+        self.has_room().then(|| self.pacing.next_at(role, self.is_sending(), batches, tempo))
     }
 
     fn has_room(&self) -> bool {

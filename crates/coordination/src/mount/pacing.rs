@@ -51,12 +51,23 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    pub(super) fn next_at(&self, role: Role, is_sending: bool, batches: usize) -> Moment {
+    /// When the next segment may leave. Every wait is divided by `tempo`.
+    pub(super) fn next_at(
+        &self,
+        role: Role,
+        is_sending: bool,
+        batches: usize,
+        tempo: u32,
+    ) -> Moment {
         if role == Role::Shared {
-            return self.last_sent + SHARED_PACE;
+            return self.last_sent + SHARED_PACE / tempo;
         }
-        let paced = self.last_sent + if is_sending { PACE } else { Duration::ZERO };
-        if batches < self.expected { paced.max(self.last_landed + GATHERING) } else { paced }
+        let paced = self.last_sent + if is_sending { PACE / tempo } else { Duration::ZERO };
+        if batches < self.expected {
+            paced.max(self.last_landed + GATHERING / tempo)
+        } else {
+            paced
+        }
     }
 
     /// Notes that a segment leaves, and says how many copies it is worth.
@@ -103,7 +114,7 @@ mod tests {
     fn one_caller_never_waits_and_gets_more_copies_until_it_pauses() {
         let mut pacing = Pacing::default();
         let copies = [0, 40, 80, 120, 160, 200, 240, 280, 500].map(|ms| {
-            assert!(pacing.next_at(Role::Private, false, 1) <= at(ms));
+            assert!(pacing.next_at(Role::Private, false, 1, 1) <= at(ms));
             pacing.note_awaited(at(ms));
             let copies = pacing.send(at(ms), Role::Private, false, 1);
             pacing.note_landed(at(ms + 39), 1);
@@ -140,9 +151,9 @@ mod tests {
     fn callers_that_were_answered_together_are_waited_for_briefly() {
         let mut pacing = Pacing::default();
         pacing.send(at(0), Role::Private, false, 3);
-        assert_eq!(pacing.next_at(Role::Private, true, 1), at(0) + PACE);
+        assert_eq!(pacing.next_at(Role::Private, true, 1, 1), at(0) + PACE);
         pacing.note_landed(at(40), 3);
-        assert_eq!(pacing.next_at(Role::Private, false, 2), at(40) + GATHERING);
-        assert!(pacing.next_at(Role::Private, false, 3) <= at(40));
+        assert_eq!(pacing.next_at(Role::Private, false, 2, 1), at(40) + GATHERING);
+        assert!(pacing.next_at(Role::Private, false, 3, 1) <= at(40));
     }
 }
