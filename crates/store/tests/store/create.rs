@@ -142,6 +142,27 @@ async fn a_write_that_is_worth_six_copies_gets_them_unless_they_save_nothing() {
     }
 }
 
+/// The times are the sixths of S3's distribution, where a third copy would save under 2 ms.
+#[tokio::test(start_paused = true)]
+async fn a_store_like_s3_gets_two_copies_of_a_write_that_is_worth_six() {
+    let (store, backend) = scripted([]);
+    let mut copies = 0;
+    for write in 0..500 {
+        let mut times: [u64; 6] = [22, 24, 26, 29, 33, 44];
+        times.rotate_left(write % 6);
+        times.swap(1, 1 + write / 6 % 5);
+        // The quickest of those that are sent is the one that lands.
+        times[..2].sort_unstable();
+        *backend.script.lock() = times.map(Answered).into();
+        let before = store.usage().puts;
+        let created = store.create_racing(&write.to_string(), "ours".into(), 6).await;
+        assert_eq!(created.unwrap(), Created::Won);
+        sleep(Duration::from_millis(100)).await;
+        copies += if write < 200 { 0 } else { store.usage().puts - before };
+    }
+    assert_eq!(copies, 2 * 300);
+}
+
 #[tokio::test(start_paused = true)]
 async fn winning_races_does_not_make_an_ordinary_write_look_late() {
     let (store, backend) = scripted([]);
