@@ -200,6 +200,11 @@ impl Testbed {
         self.scratch.join("tarn.log")
     }
 
+    /// The binary of the target `tarn`.
+    pub(crate) fn tarn_binary(&self) -> Result<PathBuf> {
+        Ok(self.options.binary(Target::Tarn)?.canonicalize()?)
+    }
+
     /// The target's own program, with the store's address and keys in its environment.
     fn command(&self, target: Target) -> Result<Command> {
         let mut command = Command::new(self.options.binary(target)?);

@@ -98,8 +98,11 @@ impl Trial<'_> {
     fn create_volume(&self, target: Target) -> Result<Volume> {
         let volume = self.testbed.create_volume(target, &self.source)?;
         if let Some(settle) = self.plan.settle {
-            let mount = self.testbed.mount(&volume)?;
+            let mount = self.testbed.mount_alone(&volume)?;
             settle(&mount.root)?;
+            if self.plan.has_git_hook && target == Target::Tarn {
+                row::install_git_hook(&mount.root, &self.testbed.tarn_binary()?)?;
+            }
             mount.unmount()?;
         }
         Ok(volume)
@@ -107,7 +110,7 @@ impl Trial<'_> {
 
     /// Resumes `volume` with an empty cache, runs the tool once for each of `passes`, and pauses it.
     fn session(&self, volume: &Volume, passes: &[&str], expected: &Answer) -> Result<()> {
-        let mount = self.testbed.mount_with_metrics(volume)?;
+        let mount = self.testbed.mount_alone(volume)?;
         for pass in passes {
             check(volume, &self.time(volume, &mount, pass)?, expected)?;
         }
@@ -116,7 +119,7 @@ impl Trial<'_> {
 
     /// What an installer wrote is checked through a new mount, so it must have reached the store.
     fn install(&self, volume: Volume, expected: &Answer) -> Result<()> {
-        let mount = self.testbed.mount_with_metrics(&volume)?;
+        let mount = self.testbed.mount_alone(&volume)?;
         let before = self.testbed.traffic(&volume)?;
         self.time(&volume, &mount, "writing")?;
         mount.unmount()?;

@@ -44,7 +44,7 @@ impl Testbed {
     pub(super) fn mount_juicefs(&self, metadata: &str, flags: &[&str]) -> Result<Mount> {
         let mut unmount = self.command(Target::Juicefs)?;
         unmount.args(["--no-agent", "umount"]);
-        self.mount_with(unmount, |root, cache| {
+        self.mount_with(self.fresh_path("mount"), unmount, |root, cache| {
             let unmounted = fs::metadata(root)?.dev();
             let log = cache.with_file_name("log");
             let mut command = self.command(Target::Juicefs)?;

@@ -31,26 +31,30 @@ impl Testbed {
         match volume.target {
             Target::Disk => Ok(Mount::at(volume.location.clone().into())),
             Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::FastLog | Target::Baseline => self.mount_tarn(volume, &[]),
+            Target::Tarn | Target::FastLog | Target::Baseline => {
+                self.mount_tarn(volume, self.fresh_path("mount"), &[])
+            }
         }
     }
 
-    /// The same, but a mount of Tarn can then tell its [`Mount::kernel_requests`].
-    pub(crate) fn mount_with_metrics(&self, volume: &Volume) -> Result<Mount> {
+    /// The same, for a volume that has one mount at a time. If it is Tarn's, that is always at the
+    /// same path, as on a platform's workers, and can tell its [`Mount::kernel_requests`].
+    pub(crate) fn mount_alone(&self, volume: &Volume) -> Result<Mount> {
         if !matches!(volume.target, Target::Tarn | Target::FastLog | Target::Baseline) {
             return self.mount(volume);
         }
         // Few other sockets use this loopback address, so the port stays free.
         let address = TcpListener::bind("127.0.84.1:0")?.local_addr()?;
-        let mut mount = self.mount_tarn(volume, &[format!("--metrics-listen={address}")])?;
+        let home = self.scratch.join(format!("mount-{}", volume.name));
+        let mut mount = self.mount_tarn(volume, home, &[format!("--metrics-listen={address}")])?;
         mount.metrics = Some(address);
         Ok(mount)
     }
 
-    fn mount_tarn(&self, volume: &Volume, flags: &[String]) -> Result<Mount> {
+    fn mount_tarn(&self, volume: &Volume, home: PathBuf, flags: &[String]) -> Result<Mount> {
         let mut unmount = self.command(volume.target)?;
         unmount.arg("umount");
-        self.mount_with(unmount, |root, cache| {
+        self.mount_with(home, unmount, |root, cache| {
             let pid_file = cache.with_file_name("pid");
             let mut command = self.command(volume.target)?;
             command.args(["mount", &volume.location]).arg(root);
@@ -64,14 +68,16 @@ impl Testbed {
         })
     }
 
-    /// Times `start`, which is given a new mount point and cache directory.
+    /// Times `start`, which is given a mount point and an empty cache directory in `home`.
     pub(super) fn mount_with(
         &self,
+        home: PathBuf,
         mut unmount: Command,
         start: impl FnOnce(&Path, &Path) -> Result<Daemon>,
     ) -> Result<Mount> {
-        let home = self.fresh_path("mount");
         let mut mount = Mount::at(home.join("root"));
+        // Under `--keep`, an earlier mount may have left its cache.
+        _ = fs::remove_dir_all(&home);
         fs::create_dir_all(&mount.root)?;
         unmount.arg(&mount.root);
         mount.unmount = Some(unmount);
