@@ -7,6 +7,7 @@
 
 mod git_index;
 
+use std::env;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -14,7 +15,6 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::{env, thread};
 
 use tarn_fuse::bulk_stat;
 
@@ -57,27 +57,29 @@ pub(crate) fn run(Args { token, .. }: Args) -> Result<(), Failure> {
 /// What to tell a git that has read the index which holds `token`. The work tree is our directory.
 fn changed_paths(token: &[u8]) -> io::Result<Vec<Vec<u8>>> {
     let Trusted { files, directories } = read_index(token)?;
-    let (changed_files, changed_directories) = thread::scope(|scope| {
-        let files = thread::Builder::new().spawn_scoped(scope, || changed_among(files))?;
-        let directories = changed_among(directories)?;
-        io::Result::Ok((files.join().expect("it does not panic")?, directories))
-    })?;
-    let name_in = |directory: Vec<u8>| match directory.is_empty() {
-        true => ANY_NAME.to_vec(),
-        false => [&directory[..], b"/", ANY_NAME].concat(),
-    };
-    Ok(changed_files.into_iter().chain(changed_directories.into_iter().map(name_in)).collect())
+    let (work_tree, covered) = (File::open(".")?, mount_points_below()?);
+    let mut changed = changed_among(files, &work_tree, &covered)?;
+    for directory in changed_among(directories, &work_tree, &covered)? {
+        let separator: &[u8] = if directory.is_empty() { b"" } else { b"/" };
+        changed.push([&directory, separator, ANY_NAME].concat());
+    }
+    Ok(changed)
 }
 
-fn changed_among(trusted: Vec<TrustedPath>) -> io::Result<Vec<Vec<u8>>> {
+/// The paths that are not as git recorded them, or that lie at or below one of those `covered`.
+fn changed_among(
+    trusted: Vec<TrustedPath>,
+    work_tree: &File,
+    covered: &[PathBuf],
+) -> io::Result<Vec<Vec<u8>>> {
     let paths: Vec<_> = trusted.iter().map(|it| &it.path[..]).collect();
-    let stamps = bulk_stat(File::open(".")?.as_fd(), &paths)?;
-    let covered = mount_points_below()?;
-    let is_covered = |path| covered.iter().any(|point| as_path(path).starts_with(point));
-    let changed = trusted.iter().zip(stamps).filter(|(TrustedPath { path, recorded }, stamp)| {
-        stamp.is_none_or(|stamp| !recorded.matches(&stamp)) || is_covered(path)
-    });
-    Ok(changed.map(|(trusted, _)| trusted.path.clone()).collect())
+    let stamps = bulk_stat(work_tree.as_fd(), &paths)?;
+    let changed =
+        trusted.into_iter().zip(stamps).filter(|(TrustedPath { path, recorded }, stamp)| {
+            stamp.is_none_or(|stamp| !recorded.matches(&stamp))
+                || covered.iter().any(|point| as_path(path).starts_with(point))
+        });
+    Ok(changed.map(|(trusted, _)| trusted.path).collect())
 }
 
 /// The daemon sees what lies under a mount point, while git sees what is mounted there.
