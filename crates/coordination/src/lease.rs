@@ -27,6 +27,18 @@ pub(crate) struct Claim {
     pub(crate) mode: Mode,
 }
 
+/// Where a request belongs in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Turn {
+    /// At the back.
+    First,
+    /// At the front. Its operation has queued once already, and was granted keys that turned out
+    /// not to be enough, or that were recalled before it could use them.
+    Again,
+    /// Ahead of everything. Its operation is sitting on keys that the queue may be waiting for.
+    Continuing,
+}
+
 /// A range that a mount gives back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Surrender {

@@ -16,7 +16,7 @@ use tarn_format::{DurableBatch, Epoch, Head, Ino, Key, LooseBatch, Manifest, Sea
 use tarn_host::Link;
 
 use crate::MountError;
-use crate::lease::{Claim, Lease, Surrender};
+use crate::lease::{Claim, Lease, Surrender, Turn};
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Raise it with any change to a message or its meaning.
@@ -101,11 +101,10 @@ pub(crate) struct Heartbeat {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToSteward {
     Heartbeat(Heartbeat),
-    /// It `continues` if its operation was granted some keys, and then found that it needs these.
     Acquire {
         request: u64,
         claims: Vec<Claim>,
-        continues: bool,
+        turn: Turn,
     },
     /// `grants_seen` tells the steward which grants crossed this message, and so still stand.
     Release {

@@ -161,6 +161,7 @@ impl Plan {
             },
             hardware: Hardware {
                 preemption: dice.pick(&[0.0, 0.01, 0.1]),
+                starvation: Duration::ZERO,
                 drift_ppm: dice.pick(&[0, 100, 5000]),
                 skew: Duration::from_secs(dice.pick(&[0, 1, 10_000])),
             },

@@ -124,6 +124,7 @@ async fn leave(world: &World, nodes: &[Arc<Node>]) {
 async fn show_recovery(client: &Client) {
     if !client.has_lapsed()
         && let Err(error) = workload::leave_mark(client).await
+        && !client.process.is_dead()
     {
         let process = client.process.id;
         chronicle::violation(format!("recovery: process {process} cannot write: {error:?}"));

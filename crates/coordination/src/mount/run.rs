@@ -17,7 +17,7 @@ use super::transaction::{Effects, Transaction};
 use super::view::Generation;
 use super::vigil::Look;
 use super::{Mount, Shared};
-use crate::lease::{Claim, Lease, Mode, overlap};
+use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
 use crate::{Timing, Unavailable};
 
@@ -27,6 +27,11 @@ const UNDURABLE_BYTES_MAX: usize = 24 << 20;
 const COMPLAINT: Duration = Duration::from_secs(5);
 /// An operation fails once it has complained this often, which takes a lease and a resumption.
 const WAITS_MAX: u32 = (Timing::LEASE.as_secs() / COMPLAINT.as_secs()) as u32 + 2;
+/// How long a grant is kept for an operation that has run, and waits for a block or another grant.
+/// It doubles with each turn that the operation has lost, so the oldest wins any deadlock.
+const PIN: Duration = Duration::from_millis(200);
+/// How long it is kept for one that has yet to get a processor.
+pub(super) const PIN_MAX: Duration = Duration::from_millis(1000);
 const PINS_MAX: usize = 3;
 
 /// What an attempt needs before the next one.
@@ -106,11 +111,15 @@ impl Shared {
     ) -> Result<T, E> {
         let shared = self;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
-        let mut first_look = None;
+        let (mut first_look, mut turns) = (None, 0);
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                (look, shared.attempt(state, is_ready(state), look, &pins, &mut operation))
+                let outcome = shared.attempt(state, is_ready(state), look, &pins, &mut operation);
+                if outcome.is_err() {
+                    state.shorten(&pins, PIN * (1 << turns.min(3)));
+                }
+                (look, outcome)
             });
             let lack = match outcome {
                 Ok(result) if shared.setup.may_store => return result,
@@ -125,6 +134,7 @@ impl Shared {
             };
             waiting.get_or_insert_with(|| shared.waiting());
             if !matches!(lack, Lack::Blocks(..) | Lack::Grant { continues: true, .. }) {
+                turns += u32::from(!pins.is_empty());
                 pins.clear();
             }
             match lack {
@@ -330,6 +340,16 @@ impl State {
             && self.is_in_touch()
     }
 
+    /// Lets `pins` last for no more than `term` from now.
+    fn shorten(&mut self, pins: &[Pin<'_>], term: Duration) {
+        let Some(session) = &mut self.session else { return };
+        for pin in pins {
+            if let Some(request) = session.requests.get_mut(&pin.request) {
+                request.pinned_until = request.pinned_until.min(self.now + term);
+            }
+        }
+    }
+
     /// Asks for all of an operation's leases, those already held too: they may go meanwhile.
     ///
     /// But a grant often reveals the next key, as a name does its inode, and if the name is hot it
@@ -367,9 +387,14 @@ impl State {
             Claim { needed, wanted, mode }
         };
         let claims: Vec<_> = leases.into_iter().map(&mut claim).collect();
+        let turn = match (continues, pins.is_empty()) {
+            (true, _) => Turn::Continuing,
+            (false, false) => Turn::Again,
+            (false, true) => Turn::First,
+        };
         self.requests_made += 1;
         let (request, (granted, grant)) = (self.requests_made, oneshot::channel());
-        session.sender.send(&ToSteward::Acquire { request, claims: claims.clone(), continues });
+        session.sender.send(&ToSteward::Acquire { request, claims: claims.clone(), turn });
         session.requests.insert(
             request,
             Request { claims, granted: Some(granted), pinned_until: Moment::default() },

@@ -14,7 +14,7 @@ use tarn_store::Version;
 use super::Shared;
 use super::holdings::Holdings;
 use super::joining::Joining;
-use super::run::Request;
+use super::run::{PIN_MAX, Request};
 use super::state::{State, Writer};
 use super::supervisor::Signal;
 use super::view::NextIndex;
@@ -25,8 +25,6 @@ use crate::lease::Claim;
 use crate::message::{Heartbeat, Mark, Receiver, Roster, Sender, ToMount, ToSteward};
 use crate::previews::News;
 
-/// How long a grant is held for its operation, which may have an index block to fetch.
-const PIN: Duration = Duration::from_millis(200);
 /// Shorter than the time for which the old index outlives the new one's arrival.
 const WARMING: Duration = Duration::from_secs(1);
 
@@ -121,7 +119,7 @@ impl Shared {
                 session.grants_seen += 1;
                 leases.into_iter().for_each(|lease| session.holdings.add(lease));
                 if let Some(request) = session.requests.get_mut(&request) {
-                    request.pinned_until = now + PIN;
+                    request.pinned_until = now + PIN_MAX;
                     request.granted = None;
                 }
             }

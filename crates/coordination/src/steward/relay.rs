@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use tarn_format::{LooseBatch, Seat, WriterId};
 
 use super::handover::Candidacy;
+use super::offers::Offers;
 use super::peer::{Demand, Peer, Standing};
 use super::table::Decision;
 use super::{End, Steward};
-use crate::lease::{Claim, Mode};
+use crate::lease::{Claim, Mode, Turn};
 use crate::message::{Stored, ToMount, ToSteward};
 
 impl Steward {
@@ -28,9 +29,10 @@ impl Steward {
                 self.table.settle_grants(seat, heartbeat.grants_settled);
                 self.answer_heartbeat(writer);
             }
-            ToSteward::Acquire { request, mut claims, continues } => {
+            ToSteward::Acquire { request, mut claims, turn } => {
                 self.be_generous_if_alone(&mut claims);
-                self.table.request(now, seat, request, claims, continues && self.may_write());
+                let turn = if self.may_write() { turn } else { Turn::First };
+                self.table.request(now, seat, request, claims, turn);
             }
             ToSteward::Release { recall, ranges, grants_seen } => {
                 if let Some(recall) = recall {
@@ -96,12 +98,29 @@ impl Steward {
         }
     }
 
-    pub(super) fn advance_leases(&mut self) {
-        let host = self.host_writer.and_then(|host| self.peers.get_mut(&host));
-        if let Some(host) = host.filter(|host| host.standing == Standing::Present) {
-            let offers = self.offers.all_for(&mut host.burden);
-            host.carry(offers);
+    /// Offers are normally stored by the steward's own mount. But that may itself be waiting to
+    /// resume, which it cannot while any of its batches is on offer.
+    fn have_offers_stored(&mut self) {
+        let host = self.host_writer;
+        let can_store = |peer: &&mut Peer| peer.standing == Standing::Present && peer.may_store;
+        let storers = self.peers.values_mut().filter(can_store);
+        if let Some(storer) = storers.max_by_key(|peer| Some(peer.record.writer) == host) {
+            let offers = self.offers.all_for(&mut storer.burden);
+            storer.carry(offers);
+        } else if !self.offers.is_empty()
+            && self.peers.values().all(|peer| peer.holds_nothing() || !peer.may_store)
+        {
+            tracing::debug!("dropping the offers, since all who could store them are suspended");
+            self.offers = Offers::default();
+            // A visitor drops what it carries along with its link.
+            let visitors = self.peers.values().filter(|peer| peer.link.is_some());
+            let visitors: Vec<_> = visitors.map(|peer| peer.record.writer).collect();
+            visitors.into_iter().for_each(|visitor| self.handle_disconnection(visitor));
         }
+    }
+
+    pub(super) fn advance_leases(&mut self) {
+        self.have_offers_stored();
         let now = self.now;
         self.table.anticipate(|name| self.offers.value_of(name));
         for decision in self.table.decide(now, self.may_write()) {

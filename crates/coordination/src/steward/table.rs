@@ -9,10 +9,13 @@ use tarn_host::Moment;
 
 use super::contention::Contention;
 use crate::census::Leases;
-use crate::lease::{Claim, Lease, Mode, Surrender, intersection, overlap};
+use crate::lease::{Claim, Lease, Mode, Surrender, Turn, intersection, overlap};
 
 /// How many stretches of the table a grant may grow across, each way. It bounds a grant's cost.
 const GROWTH_STEPS_MAX: usize = 64;
+
+/// After this many requests have jumped ahead of another, no more may.
+const OVERTAKINGS_MAX: u32 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct LeaseTable {
@@ -54,6 +57,8 @@ struct Request {
     asked: usize,
     /// The seats that have not yet answered a recall.
     recalled: u128,
+    /// How many later requests that conflict with it have been granted first.
+    overtaken: u32,
 }
 
 /// The grants to one mount that a release from it may still cross.
@@ -64,15 +69,14 @@ struct GrantLog {
 }
 
 impl LeaseTable {
-    /// A request that `continues` an operation jumps the queue, since that operation is sitting on
-    /// keys that the queue may be waiting for.
+    /// Requests are served in the order of their arrival, except as their `turn` says.
     pub(super) fn request(
         &mut self,
         now: Moment,
         seat: Seat,
         id: u64,
         claims: Vec<Claim>,
-        continues: bool,
+        turn: Turn,
     ) {
         for claim in claims.iter().filter(|claim| claim.mode == Mode::Exclusive) {
             if let Some(Part::Entry(_)) = claim.needed.start.part() {
@@ -81,13 +85,15 @@ impl LeaseTable {
         }
         self.tickets_issued += 1;
         let (ticket, asked) = (self.tickets_issued, claims.len());
-        let request = Request { seat, id, ticket, claims, asked, recalled: 0 };
-        if continues {
-            self.active.insert(0, request);
-        } else {
-            self.queued.push(request);
-            self.must_review = true;
+        let request = Request { seat, id, ticket, claims, asked, recalled: 0, overtaken: 0 };
+        let is_in_the_way = |other: &Request| other.is_overdue() && other.conflicts_with(&request);
+        let may_jump = || !self.active.iter().chain(&self.queued).any(is_in_the_way);
+        match turn {
+            Turn::Continuing if may_jump() => return self.active.insert(0, request),
+            Turn::Again if may_jump() => self.queued.insert(0, request),
+            _ => self.queued.push(request),
         }
+        self.must_review = true;
     }
 
     /// `seat` is changing the names in `directory`.
@@ -185,6 +191,10 @@ impl LeaseTable {
                     if may_write {
                         self.expect_writes(&mut request);
                     }
+                    for other in self.active.iter_mut().chain(&mut self.queued) {
+                        let is_passed = other.ticket < request.ticket;
+                        other.overtaken += u32::from(is_passed && other.conflicts_with(&request));
+                    }
                     decisions.push(self.grant(request));
                     self.must_review = true;
                 }
@@ -204,6 +214,7 @@ impl LeaseTable {
             let conflicts =
                 |others: &[Request]| others.iter().any(|other| other.conflicts_with(&request));
             let must_wait = conflicts(&self.active)
+                || self.queued.iter().any(|it| it.is_overdue() && it.conflicts_with(&request))
                 || (request.writes() && (!may_write || conflicts(&self.queued)));
             if must_wait { self.queued.push(request) } else { self.active.push(request) }
         }
@@ -313,6 +324,10 @@ impl LeaseTable {
 }
 
 impl Request {
+    fn is_overdue(&self) -> bool {
+        self.overtaken >= OVERTAKINGS_MAX
+    }
+
     fn writes(&self) -> bool {
         self.claims.iter().any(|claim| claim.mode == Mode::Exclusive)
     }

@@ -28,6 +28,8 @@ const WALL_CLOCK_NS: i128 = 1_800_000_000_000_000_000;
 pub struct Hardware {
     /// The chance that a task which is ready must wait for a processor.
     pub preemption: f64,
+    /// If so, it may have to wait this much longer too, as on a machine with far too much to do.
+    pub starvation: Duration,
     /// The most by which a clock runs fast or slow, in parts per million.
     pub drift_ppm: u64,
     /// The most by which a wall clock is wrong.
@@ -39,6 +41,7 @@ pub(crate) struct Process {
     this: Weak<Self>,
     dice: Dice,
     preemption: f64,
+    starvation: Duration,
     started: Instant,
     uptime: Duration,
     /// Its nanoseconds in a true millisecond.
@@ -68,6 +71,7 @@ impl Process {
             this: this.clone(),
             dice: dice.clone(),
             preemption: hardware.preemption,
+            starvation: hardware.starvation,
             started: Instant::now(),
             uptime: dice.millis(1000, 100_000_000),
             rate: dice.between(1_000_000 - hardware.drift_ppm, 1_000_000 + hardware.drift_ppm),
@@ -133,7 +137,7 @@ impl Process {
         if delay.is_none() && tasks.busy.1 > POLLS_PER_INSTANT_MAX {
             *delay = Some(Box::pin(sleep(Duration::from_millis(1))));
         } else if delay.is_none() && self.dice.chance(self.preemption) {
-            let longest = self.dice.pick(&[1, 1, 1, 4, 30]);
+            let longest = self.dice.pick(&[1, 1, 1, 4, 30 + self.starvation.as_millis() as u64]);
             *delay = Some(Box::pin(sleep(self.dice.millis(1, longest))));
         }
         delay.take_if(|delay| delay.as_mut().poll(context).is_ready());

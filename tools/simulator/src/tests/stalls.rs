@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tarn_format::{Ino, Kind};
+use tarn_format::{Ino, Kind, ObjectId, WriterId};
 use tarn_fs::{Errno, RenameMode, Result};
+use tarn_store::Urgency;
 use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, make_file, mount};
@@ -15,7 +16,7 @@ use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
 use crate::run::{audit, simulate, simulate_for};
 use crate::world::World;
-use crate::{Activity, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
+use crate::{Activity, Ending, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
 
 const EIO: Errno = Errno(libc::EIO);
 const REDONE: &str = "has made again all";
@@ -417,13 +418,68 @@ fn random_work_is_made_again_or_refused() {
     assert!(redone > 50 && refused > 50, "{redone} and {refused}");
 }
 
+/// Late seals suspend every mount, the steward's own among them, while batches are on offer.
+#[test]
+fn offers_that_nobody_is_left_to_store_do_not_keep_their_writers_from_resuming() {
+    let mut dropped = 0;
+    for seed in 0..8 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = [mount(world).await, mount(world).await, mount(world).await];
+            let ino = make_file(&clients[0], "file").await;
+            let (_, store) = world.tool();
+            for (writer, slot) in (1..=3).flat_map(|writer| (1..=3).map(move |it| (writer, it))) {
+                let key = ObjectId::Segment { writer: WriterId(writer), slot }.to_string();
+                chronicle::record(writer as usize, Fact::Harmed);
+                let _ = store.create(&key, Default::default(), Urgency::Foreground).await.unwrap();
+            }
+            for (mode, client) in (0..).zip(clients.iter().cycle().take(4)) {
+                client.call(Call::SetMode(ino, mode)).await.unwrap();
+            }
+            sleep(seconds(20)).await;
+            for client in &clients {
+                client.call(Call::Stat(ino)).await.unwrap();
+            }
+        });
+        assert_sound(&outcome);
+        dropped += outcome.mentions("dropping the offers");
+    }
+    assert!(dropped > 0);
+}
+
+/// Every mount is short of processor time, and all of them read and replace one file.
+#[test]
+fn waiters_for_one_key_are_served_in_turn() {
+    for seed in 0..6 {
+        let mut plan = Plan { mounts: 12, aftermath: seconds(60), ..Plan::calm() };
+        plan.ending = Ending::Crash;
+        (plan.hardware.preemption, plan.hardware.starvation) = (0.5, Duration::from_millis(400));
+        (plan.workload.names, plan.workload.depth, plan.workload.rest) = (1, 0.0, 0.0);
+        plan.workload.activities = match seed % 2 {
+            0 => vec![Activity::SetMode, Activity::Append, Activity::Stat],
+            _ => vec![Activity::Replace, Activity::SetMode, Activity::Stat],
+        };
+        let outcome = run(&plan, seed);
+        assert_sound(&outcome);
+        // Most calls that wait at all wait for one round of the queue.
+        let waits = outcome.waits(|_| true);
+        let (round, longest) = (waits[waits.len() * 9 / 10], waits[waits.len() - 1]);
+        assert!(longest < 4 * round, "seed {seed}: {longest:?} against {round:?}");
+    }
+}
+
 impl Outcome {
-    /// The longest that any call took, among the processes that are `chosen`.
-    fn longest_wait(&self, chosen: impl Fn(usize) -> bool) -> Duration {
+    /// How long each call of the `chosen` processes took, shortest first.
+    fn waits(&self, chosen: impl Fn(usize) -> bool) -> Vec<Duration> {
         let waits = self.chronicle.history.iter().filter_map(|event| match &event.fact {
             Fact::Returned(call) if chosen(event.process) => Some(event.at - call.began.1),
             _ => None,
         });
-        waits.max().unwrap_or_default()
+        let mut waits: Vec<_> = waits.collect();
+        waits.sort();
+        waits
+    }
+
+    fn longest_wait(&self, chosen: impl Fn(usize) -> bool) -> Duration {
+        self.waits(chosen).pop().unwrap_or_default()
     }
 }

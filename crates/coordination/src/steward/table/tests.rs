@@ -24,7 +24,7 @@ fn exact(needed: KeyRange, mode: Mode) -> Vec<Claim> {
 }
 
 fn ask(table: &mut LeaseTable, seat: Seat, claims: Vec<Claim>) -> Vec<Decision> {
-    table.request(NOW, seat, 0, claims, false);
+    table.request(NOW, seat, 0, claims, Turn::First);
     table.decide(NOW, true)
 }
 
@@ -84,8 +84,8 @@ fn readers_do_not_overtake_a_waiting_writer() {
 #[test]
 fn only_readers_are_served_until_old_validity_has_run_out() {
     let mut table = LeaseTable::default();
-    table.request(NOW, A, 0, exact(inodes(1..2), Mode::Exclusive), false);
-    table.request(NOW, B, 0, exact(inodes(1..2), Mode::Shared), false);
+    table.request(NOW, A, 0, exact(inodes(1..2), Mode::Exclusive), Turn::First);
+    table.request(NOW, B, 0, exact(inodes(1..2), Mode::Shared), Turn::First);
     assert_eq!(table.decide(NOW, false), grant(B, inodes(1..2), Mode::Shared));
 }
 
@@ -119,7 +119,7 @@ fn an_operation_that_sits_on_a_key_gets_its_next_one_ahead_of_those_waiting_for_
     let mut table = LeaseTable::default();
     ask(&mut table, A, exact(inodes(1..2), Mode::Exclusive));
     ask(&mut table, B, exact(inodes(1..3), Mode::Exclusive));
-    table.request(NOW, A, 0, exact(inodes(2..3), Mode::Exclusive), true);
+    table.request(NOW, A, 0, exact(inodes(2..3), Mode::Exclusive), Turn::Continuing);
     assert_eq!(table.decide(NOW, true), grant(A, inodes(2..3), Mode::Exclusive));
 }
 
@@ -140,7 +140,7 @@ fn a_lookup_in_a_contended_directory_may_go_on_to_write_unless_the_name_is_share
 fn a_name_brings_the_file_that_it_leads_to_by_the_time_it_is_granted() {
     let file = |ino| Some(Entry { ino: Ino(ino), kind: Kind::File }.encode());
     let mut table = LeaseTable::default();
-    table.request(NOW, A, 0, exact(name("hot"), Mode::Exclusive), false);
+    table.request(NOW, A, 0, exact(name("hot"), Mode::Exclusive), Turn::First);
     table.anticipate(|_| file(8));
     table.anticipate(|_| file(9));
     let leases = [name("hot"), Key::first_of(Ino(9)).alone()]
