@@ -107,3 +107,4 @@ These were read, and tried with their rules removed only where that is said.
 | The simulator's judges follow a lost change that is made again, and a lock whose taker was itself suspended | **Not yet checked.** A change that is made again must give its old answer at its new place in the history, and nothing may be acknowledged before it. A lost lock or unlock is left to the judge of locks if its mount resumes. |
 | The simulator expects a lapse after a long pause only of a mount that changed something in the 29 s before | **Not yet checked.** That is the new rule. `stalls.rs` requires both outcomes. |
 | The history checker requires that a mount which never wrote outlives a 40 s pause, where it required the opposite, and excuses nothing after an outage | **Not yet checked.** The second is stricter. Mounts that write are judged as before. |
+| A new working set may cost 1 MiB more for the old hint (`chunks/tests/reader/hint.rs`) | **Awaits a second look.** Looser by design: the hint's first megabyte is now [fetched beside its table](cold-reads.md). The bound on waits is unchanged. |

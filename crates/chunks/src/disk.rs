@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::VolumeId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -24,6 +24,7 @@ pub(crate) struct Disk {
     file: Arc<LazyFile>,
     readers: Arc<Semaphore>,
     backlog: Arc<Semaphore>,
+    written: Arc<Notify>,
     writes: mpsc::UnboundedSender<(Vec<(Span, Bytes)>, OwnedSemaphorePermit)>,
 }
 
@@ -43,12 +44,16 @@ impl Disk {
             file: file.clone(),
             readers: Arc::new(Semaphore::new(READERS_MAX)),
             backlog: Arc::new(Semaphore::new(BACKLOG_SPANS_MAX)),
+            written: Arc::default(),
             writes,
         };
+        let written = disk.written.clone();
         tasks.spawn(async move {
-            while let Some((spans, _backlog)) = queued.recv().await {
+            while let Some((spans, backlog)) = queued.recv().await {
                 let file = file.clone();
                 let _ = spawn_blocking(move || file.write(&spans)).await;
+                drop(backlog);
+                written.notify_waiters();
             }
         });
         disk
@@ -70,6 +75,22 @@ impl Disk {
             let spans = stretch.spans().zip(spans[..count].iter().cloned()).collect();
             let _ = self.writes.send((spans, room));
         }
+    }
+
+    pub(crate) fn bytes_max(&self) -> u64 {
+        self.file.bytes_max
+    }
+
+    /// Waits until the backlog is at most half full, unless the disk is too slow to wait for.
+    pub(crate) async fn until_room(&self) {
+        // It looks rather than queues, since permits that a waiter has gathered would turn writes away.
+        let has_room = || self.backlog.available_permits() >= BACKLOG_SPANS_MAX / 2;
+        let room = async {
+            while !has_room() {
+                self.written.notified().await;
+            }
+        };
+        let _ = timeout(PATIENCE, room).await;
     }
 
     /// Waits until what has been queued is written.

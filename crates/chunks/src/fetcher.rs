@@ -41,6 +41,7 @@ pub(crate) struct Fetcher {
     state: Mutex<State>,
     /// Guesses stop at this many spans in flight: more would push each other out of memory.
     flights_max: usize,
+    memory_bytes: u64,
     pub(crate) counters: Arc<Mutex<Counters>>,
 }
 
@@ -76,6 +77,11 @@ impl Claim {
     pub(crate) fn is_ready(&self) -> bool {
         self.slots.iter().all(|slot| matches!(slot, Slot::Ready(_)))
     }
+
+    /// Whether it must wait for a request of its own, and for nobody else's.
+    pub(crate) fn has_asked(&self) -> bool {
+        !self.is_ready() && self.joined.is_none()
+    }
 }
 
 impl Fetcher {
@@ -88,7 +94,7 @@ impl Fetcher {
         let state = State { memory: Memory::new(memory_bytes), flights: BTreeMap::new() };
         let flights_max = (memory_bytes / SPAN_BYTES * 3 / 4) as usize;
         let counters = sources.counters.clone();
-        Self { tasks, sources, disk, state: Mutex::new(state), flights_max, counters }
+        Self { tasks, sources, disk, state: Mutex::new(state), flights_max, memory_bytes, counters }
     }
 
     /// Starts fetching what `stretch` lacks, and with it as much of the advice as there is room for.
@@ -167,6 +173,34 @@ impl Fetcher {
         parts.iter().for_each(|part| state.board(*part, Urgency::Guess));
         drop(state);
         parts.into_iter().for_each(|part| self.launch(part, Urgency::Guess, Route::Shared));
+    }
+
+    /// Has the mount that is responsible for `stretch`, which lies within one stripe, fetch it into its
+    /// cache. So mounts share out the bytes, and each later takes from the others just what it reads.
+    pub(crate) async fn stock(self: &Arc<Self>, stretch: Stretch) -> Result<(), ReadError> {
+        if !self.may_guess() {
+            return Ok(());
+        }
+        if let Some(outcome) = self.sources.have_peer_fetch(stretch).await {
+            return outcome;
+        }
+        self.wait(self.claim(stretch, &Advice::only(stretch), Urgency::Guess, Route::Direct))
+            .await?;
+        self.shelve(stretch).await;
+        Ok(())
+    }
+
+    /// Leaves it to the disk to keep `stretch`, which nobody has read yet, and lets the disk catch up.
+    pub(crate) async fn shelve(&self, stretch: Stretch) {
+        if let Some(disk) = &self.disk {
+            self.demote(stretch);
+            disk.until_room().await;
+        }
+    }
+
+    /// How many bytes that may never be read are worth a place in the cache.
+    pub(crate) fn room_for_guesses(&self) -> u64 {
+        (self.memory_bytes / 2).max(self.disk.as_ref().map_or(0, |disk| disk.bytes_max() / 4))
     }
 
     /// Whether the store can spare a request that no program is waiting for.

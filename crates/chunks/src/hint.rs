@@ -6,22 +6,33 @@
 //!
 //! A chunk's content never changes and its frame is checked against its id, so a copy cannot be
 //! stale. One that is no longer wanted is simply not read.
+//!
+//! Larger chunks are worth a request each, so the hint gives only their places, and the [`Guide`]
+//! fetches them ahead of the reads. A place that upkeep has made stale costs one such request.
 
 mod collector;
+mod guide;
 mod recorder;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{ChunkId, Identity, ObjectId, PackBuilder, Place, VolumeId, frame};
+use tarn_format::{
+    CHUNK_BYTES_MAX, ChunkId, Identity, ObjectId, PackBuilder, Place, VolumeId, frame,
+};
 
 pub(crate) use collector::Collector;
+pub(crate) use guide::{Guidance, Guide};
 pub(crate) use recorder::Recorder;
 
 /// The most chunks in a hint, or from one mount; and their bytes.
 const CHUNKS_MAX: usize = 16 << 10;
 const BYTES_MAX: u64 = 16 << 20;
-/// A few chunks larger than this would crowd out thousands of waits.
-const CHUNK_BYTES_MAX: u32 = 256 << 10;
+/// A few copies larger than this would crowd out thousands of waits.
+const COPY_BYTES_MAX: u32 = 256 << 10;
+/// How much of the copies is fetched beside the table, since a resume's first reads will want it.
+pub(crate) const OPENING_BYTES: u64 = 1 << 20;
+/// The most chunks whose places it gives in place of copies.
+const LARGER_MAX: usize = 256;
 
 /// A chunk of a hint, and where to read it.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +43,12 @@ pub(crate) struct Entry {
     age: u8,
 }
 
+impl Entry {
+    pub(crate) fn is_copied(&self) -> bool {
+        self.place.length <= COPY_BYTES_MAX
+    }
+}
+
 /// One line of the table that ends a hint. The frames lie end to end before it, in the same order.
 #[derive(Serialize, Deserialize)]
 struct Line {
@@ -40,61 +57,54 @@ struct Line {
     age: u8,
 }
 
-/// Where a hint's copies are. A mount keeps this for life, so the object is named only once.
-#[derive(Default)]
-pub(crate) struct Copies {
-    object: Option<ObjectId>,
-    /// Each chunk's offset and length.
-    chunks: Vec<(ChunkId, u32, u32)>,
+/// One line of the list that follows that table. An older hint has no such list.
+#[derive(Serialize, Deserialize)]
+struct Reference {
+    /// How many copies come before it.
+    position: usize,
+    id: ChunkId,
+    place: Place,
+    age: u8,
 }
 
-impl Copies {
-    /// For the `entries` of one hint.
-    pub(crate) fn new(entries: &[Entry]) -> Self {
-        let brief = |Entry { id, place, .. }: &Entry| (*id, place.offset as u32, place.length);
-        let mut chunks = Vec::from_iter(entries.iter().map(brief));
-        chunks.sort_unstable();
-        Self { object: entries.first().map(|entry| entry.place.object), chunks }
-    }
-
-    /// The copy of the chunk at `place`. A chunk that has been hollowed has another length.
-    pub(crate) fn of(&self, id: ChunkId, place: Place) -> Option<Place> {
-        let at = self.chunks.binary_search_by_key(&id, |(id, ..)| *id).ok()?;
-        let (_, offset, length) = self.chunks[at];
-        (length == place.length).then_some(Place {
-            object: self.object?,
-            offset: offset.into(),
-            length,
-        })
-    }
-}
-
-/// The body of `object`, and the place of its table.
+/// The body of `object`, and the place of its table. An entry that is not copied has no frame.
 pub(crate) fn encode(
     volume: VolumeId,
     object: ObjectId,
-    chunks: &[(Entry, Bytes)],
+    chunks: &[(Entry, Option<Bytes>)],
 ) -> (Bytes, Place) {
-    let mut pack = PackBuilder::new(object);
-    let line = |(entry, frame): &(Entry, Bytes)| Line {
-        id: entry.id,
-        length: pack.push(frame).length,
-        age: entry.age,
-    };
-    let table: Vec<_> = chunks.iter().map(line).collect();
-    let table = postcard::to_stdvec(&table).expect("lines serialise");
+    let (mut pack, mut lines, mut references) = (PackBuilder::new(object), Vec::new(), Vec::new());
+    for &(Entry { id, place, age }, ref frame) in chunks {
+        match frame {
+            Some(frame) => lines.push(Line { id, length: pack.push(frame).length, age }),
+            None => references.push(Reference { position: lines.len(), id, place, age }),
+        }
+    }
+    let table = postcard::to_stdvec(&(lines, references)).expect("lines serialise");
     let place = pack.push(&frame::encode(Identity::Block(volume, object, pack.size()), &table));
     (pack.finish().1, place)
 }
 
-/// The entries in the table of `object`; none if it makes no sense.
+/// The entries in the table of `object`, in the order read; none if it makes no sense.
 pub(crate) fn decode(object: ObjectId, table: &[u8]) -> Vec<Entry> {
-    let lines: Vec<Line> = postcard::from_bytes(table).unwrap_or_default();
+    let (lines, rest): (Vec<Line>, _) = postcard::take_from_bytes(table).unwrap_or_default();
+    let references: Vec<Reference> = postcard::from_bytes(rest).unwrap_or_default();
     let mut end = 0;
-    let entry = |Line { id, length, age }| {
-        let place = Place { object, offset: end, length };
-        end = place.range().end;
-        (end <= BYTES_MAX).then_some(Entry { id, place, age })
+    let copy = |Line { id, length, age }| {
+        let entry = Entry { id, place: Place { object, offset: end, length }, age };
+        end = entry.place.range().end;
+        (end <= BYTES_MAX && entry.is_copied()).then_some(entry)
     };
-    lines.into_iter().map_while(entry).take(CHUNKS_MAX).collect()
+    let copies = (0..).zip(lines.into_iter().map_while(copy).take(CHUNKS_MAX));
+    let larger = (references.into_iter().take(LARGER_MAX))
+        .map(|Reference { position, id, place, age }| (position, Entry { id, place, age }))
+        .filter(|(_, entry)| !entry.is_copied() && is_plausible(entry.place));
+    let mut entries: Vec<_> = larger.chain(copies).collect();
+    entries.sort_by_key(|(position, _)| *position);
+    entries.into_iter().map(|(_, entry)| entry).collect()
+}
+
+/// Whether a chunk could lie there. A hint is checksummed, but nothing else vouches for it.
+fn is_plausible(place: Place) -> bool {
+    place.length as usize <= 2 * CHUNK_BYTES_MAX && place.offset <= u32::MAX.into()
 }

@@ -5,7 +5,8 @@
 //! frame is checked as it is read, and one that fails is fetched again from the store itself.
 //!
 //! A cold read costs the same wait for a megabyte as for a byte, so the work here is guessing
-//! what comes next: from where reads fall (`read_ahead`), and from the last resume (`hint`).
+//! what comes next: from where reads fall (`read_ahead`), and from the last resume (`hint`). When
+//! neither helps, it fetches all the small files (`reader::small_files`).
 
 mod counters;
 mod disk;

@@ -1,21 +1,25 @@
 //! Frames by place: checked, decoded and cached.
 
 mod resume;
+mod small_files;
 
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::Either;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tarn_format::{ChunkId, Damaged, Epoch, Identity, ObjectId, Place, VolumeId, WriterId, frame};
 use tarn_host::{HostRef, Network};
 use tarn_store::{Store, Urgency};
-use tokio_util::sync::DropGuard;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::small_files::Waits;
 use crate::disk::Disk;
 use crate::fetcher::{Fetcher, Route};
-use crate::hint::{Collector, Copies, Recorder};
+use crate::hint::{Collector, Guide, Recorder};
 use crate::lru::Lru;
 use crate::peers::{self, Peers};
 use crate::read_ahead::{Advice, ReadAhead, is_large};
@@ -46,7 +50,10 @@ struct Shared {
     read_ahead: Mutex<ReadAhead>,
     recorder: Mutex<Recorder>,
     collector: Mutex<Collector>,
-    copies: Mutex<Copies>,
+    guide: Mutex<Guide>,
+    /// Cancelled, and taken away, once `guide` has been loaded.
+    hint_on_its_way: Mutex<Option<CancellationToken>>,
+    waits: Waits,
     tasks: Tasks,
 }
 
@@ -76,7 +83,9 @@ impl Reader {
             read_ahead: Mutex::default(),
             recorder: Mutex::new(Recorder::new(host.random())),
             collector: Mutex::default(),
-            copies: Mutex::default(),
+            guide: Mutex::default(),
+            hint_on_its_way: Mutex::default(),
+            waits: Waits::new(),
             tasks,
         };
         Self { shared: Arc::new(shared), _running: Arc::new(running) }
@@ -124,11 +133,22 @@ impl Reader {
             return Ok(content);
         }
         self.shared.recorder.lock().record(id, place);
-        let content = match self.read_copy(id, place).await? {
-            Some(content) => content,
-            None if has_kin => self.read_chunk(id, place).await?,
-            None => self.read_alone(id, place).await?,
+        let read = async || match self.read_copy(id, place).await? {
+            Some(content) => Ok(content),
+            None if has_kin => self.read_chunk(id, place).await,
+            None => self.read_alone(id, place).await,
         };
+        let content = match self.shared.hint_on_its_way.lock().clone() {
+            None => Either::Left(read()),
+            // A resume's first read can overtake the hint's table, whose copies may be nearer.
+            Some(arrival) => Either::Right(Box::pin(async move {
+                match arrival.run_until_cancelled(read()).await {
+                    Some(outcome) => outcome,
+                    None => read().await,
+                }
+            })),
+        };
+        let content = content.await?;
         if is_large(place) {
             // What a stream has consumed must leave the cache before what was fetched ahead of it.
             // Its last span is also the next chunk's first.
@@ -229,14 +249,14 @@ impl Reader {
 
     /// The chunk out of the hint, if that has it. A hint that fails is not tried again.
     async fn read_copy(&self, id: ChunkId, place: Place) -> Result<Option<Bytes>, ReadError> {
-        let Some(copy) = self.shared.copies.lock().of(id, place) else { return Ok(None) };
+        let Some(copy) = self.consult_hint(id, place) else { return Ok(None) };
         match self.read_chunk(id, copy).await {
             Ok(content) => {
                 self.shared.fetcher.counters.lock().hinted += 1;
                 Ok(Some(content))
             }
             Err(ReadError::Missing(_) | ReadError::Damaged(..)) => {
-                *self.shared.copies.lock() = Copies::default();
+                *self.shared.guide.lock() = Guide::default();
                 Ok(None)
             }
             Err(error) => Err(error),
@@ -282,7 +302,12 @@ impl Shared {
         let (fetcher, stretch) = (&self.fetcher, Stretch::covering(place));
         let claim = fetcher.claim(stretch, &advice, urgency, route);
         fetcher.counters.lock().note_read(place, claim.is_ready());
+        let asked_at = claim.has_asked().then(Instant::now);
         let frame = stretch.extract(&fetcher.wait(claim).await?, place);
+        if let Some(waited) = asked_at.map(|at| at.elapsed()) {
+            tracing::trace!(?waited, object = %place.object, place.offset, place.length, "a read missed");
+            self.waits.note(place, waited);
+        }
         self.check(frame, place, urgency, |frame| frame::decode(identity, &frame)).await
     }
 

@@ -67,6 +67,19 @@ impl Sources {
         }
     }
 
+    /// Asks the mount responsible for `stretch` to fetch it, and to send none of it. `None` if that is
+    /// this mount.
+    pub(crate) async fn have_peer_fetch(&self, stretch: Stretch) -> Option<Result<(), ReadError>> {
+        let peer = self.peers.as_ref()?.responsible_for(stretch)?;
+        let has_fetched = tokio::select! {
+            biased;
+            answer = peer.ask(stretch, Some(0..0), Urgency::Guess) => answer.is_ok(),
+            () = peer.overdue(stretch, Urgency::Guess) => false,
+        };
+        let failure = || StoreError::Unavailable("a peer did not fetch its share".to_owned());
+        Some(if has_fetched { Ok(()) } else { Err(ReadError::Store(failure())) })
+    }
+
     /// The frame at `place` and nothing around it, if `peer` gives it promptly.
     pub(crate) async fn read_excerpt(&self, peer: &Connection, place: Place) -> Option<Bytes> {
         let (stretch, urgency) = (Stretch::covering(place), Urgency::Foreground);

@@ -75,6 +75,15 @@ impl Stretch {
         (self.start..self.end).map(move |index| self.span(index))
     }
 
+    /// Cut wherever one stripe ends and the next begins.
+    pub(crate) fn stripes(self) -> impl Iterator<Item = Self> {
+        (self.start / STRIPE_SPANS..self.end.div_ceil(STRIPE_SPANS)).map(move |stripe| Self {
+            start: self.start.max(stripe * STRIPE_SPANS),
+            end: self.end.min((stripe + 1) * STRIPE_SPANS),
+            ..self
+        })
+    }
+
     pub(crate) fn bytes(self) -> Range<u64> {
         self.start.saturating_mul(SPAN_BYTES)..self.end.saturating_mul(SPAN_BYTES)
     }

@@ -1,15 +1,17 @@
 //! Lookups in a stack of runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Ino, Key, KeyRange, Run};
+use tarn_format::{Ino, Key, KeyRange, Part, Place, Run, Value};
 
 use crate::cache::{Cache, OpenRun, Resident};
 use crate::scan::{Deserts, scan};
-use crate::stored_bytes;
+use crate::{Merge, stored_bytes};
 
 const CACHE_BYTES: usize = 8 << 20;
 /// A run up to this size is decoded whole by `warm`.
@@ -103,6 +105,21 @@ impl Index {
             }
         };
         join_all(self.runs.iter().take(WARMED_RUNS_MAX).map(warm_run)).await;
+    }
+
+    /// Its stored size, and the place of every chunk in it. Nothing is read until the first place is
+    /// asked for, and the list ends early at anything that cannot be read.
+    pub fn catalog(&self) -> (u64, impl Stream<Item = Place> + Send + use<>) {
+        let (reader, runs) = (self.cache.reader.clone(), self.runs());
+        let bytes = runs.iter().map(stored_bytes).sum();
+        let next_place = async |mut merge: Merge| loop {
+            let (key, value) = merge.next_live().await.ok()??;
+            if let Some(Part::Chunk(_)) = key.part() {
+                return Some((Place::decode(&value).ok()?, merge));
+            }
+        };
+        let open = async move { stream::iter(Merge::open(&reader, &runs, BTreeMap::new()).await) };
+        (bytes, open.flatten_stream().flat_map(move |merge| stream::unfold(merge, next_place)))
     }
 
     /// The value of `key`.

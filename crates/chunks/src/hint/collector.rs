@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tarn_format::{ChunkId, Place};
 
 use super::recorder::Report;
-use super::{BYTES_MAX, CHUNKS_MAX, Copies, Entry};
+use super::{BYTES_MAX, CHUNKS_MAX, Entry, Guide, LARGER_MAX};
 
 /// Fewer reads or changes than this are worth no PUT, and say nothing about the working set.
 const SIGNIFICANT_COUNT: usize = 16;
@@ -51,18 +51,25 @@ impl Collector {
         if self.seen.len() < GLANCE_MAX.min(previous.len() / 16) {
             return None;
         }
-        let copies = Copies::new(previous);
-        let read = (self.reads.values().flat_map(|encoded| decode(encoded)))
-            .map(|(id, place)| Entry { id, place: copies.of(id, place).unwrap_or(place), age: 0 });
+        let guide = Guide::new(previous, 0);
+        let read = (self.reads.values().flat_map(|encoded| decode(encoded))).map(|(id, place)| {
+            Entry { id, place: guide.copy_of(id, place).unwrap_or(place), age: 0 }
+        });
         let unread = (previous.iter())
             .filter(|old| old.age < AGE_MAX && !self.seen.contains(&old.id))
             .map(|&old| Entry { age: old.age + 1, ..old });
-        let mut bytes = 0;
-        let fits = |entry: &Entry| {
-            bytes += u64::from(entry.place.length);
-            bytes <= BYTES_MAX
+        let (mut bytes, mut larger) = (0, 0);
+        let fits = |entry: &Entry| match entry.is_copied() {
+            true => {
+                bytes += u64::from(entry.place.length);
+                bytes <= BYTES_MAX
+            }
+            false => {
+                larger += 1;
+                larger <= LARGER_MAX
+            }
         };
-        let next: Vec<_> = read.chain(unread).take(CHUNKS_MAX).take_while(fits).collect();
+        let next: Vec<_> = read.chain(unread).take(CHUNKS_MAX).filter(fits).collect();
 
         let before: BTreeSet<_> = previous.iter().map(|old| (old.place, old.age)).collect();
         let kept = next.iter().filter(|new| before.contains(&(new.place, new.age))).count();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tarn_format::{ChunkId, ObjectId, Place};
 
-use super::{CHUNK_BYTES_MAX, CHUNKS_MAX};
+use super::{CHUNKS_MAX, COPY_BYTES_MAX, LARGER_MAX};
 
 /// Chunks that one mount has read for the first time, in order.
 #[derive(Serialize, Deserialize)]
@@ -26,19 +26,23 @@ impl Report {
 pub(crate) struct Recorder {
     reporter: u64,
     seen: BTreeSet<ChunkId>,
+    /// How many of those are too large to copy.
+    larger: usize,
     unreported: Vec<(ChunkId, Place)>,
 }
 
 impl Recorder {
     pub(crate) fn new(reporter: u64) -> Self {
-        Self { reporter, seen: BTreeSet::new(), unreported: Vec::new() }
+        Self { reporter, seen: BTreeSet::new(), larger: 0, unreported: Vec::new() }
     }
 
     pub(crate) fn record(&mut self, id: ChunkId, place: Place) {
         // What was written moments ago is a build's output, and the next resume makes its own.
         let is_fresh = matches!(place.object, ObjectId::Segment { .. });
-        let is_wanted = !is_fresh && place.length <= CHUNK_BYTES_MAX;
+        let is_larger = place.length > COPY_BYTES_MAX;
+        let is_wanted = !is_fresh && (!is_larger || self.larger < LARGER_MAX);
         if is_wanted && self.seen.len() < CHUNKS_MAX && self.seen.insert(id) {
+            self.larger += usize::from(is_larger);
             self.unreported.push((id, place));
         }
     }
@@ -46,6 +50,7 @@ impl Recorder {
     /// A chunk may then be reported twice, which the collector allows for.
     pub(crate) fn forget_seen(&mut self) {
         self.seen.clear();
+        self.larger = 0;
     }
 
     pub(crate) fn take_report(&mut self) -> Option<Bytes> {

@@ -131,6 +131,9 @@ impl Client {
             Err(_) => return self.send(&Reply::Failed(number), &[], Vec::new()),
         };
         if let Some(wanted) = excerpt {
+            if wanted.is_empty() {
+                self.fetcher.shelve(stretch).await;
+            }
             spans = stretch.excerpt(&spans, wanted).collect();
         }
         let bytes: usize = spans.iter().map(Bytes::len).sum();

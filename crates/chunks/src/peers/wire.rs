@@ -19,7 +19,7 @@ pub(super) struct Request {
     pub(super) stretch: Stretch,
     /// Whether a program is blocked on it.
     pub(super) is_urgent: bool,
-    /// Which of the object's bytes are wanted, if not all of `stretch`.
+    /// Which of the object's bytes are wanted, if not all of `stretch`. With none, it is only fetched.
     pub(super) excerpt: Option<Range<u64>>,
 }
 

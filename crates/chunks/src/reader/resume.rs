@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tarn_format::{Identity, ObjectId, Place};
+use tarn_format::{ChunkId, Identity, ObjectId, Place};
 use tarn_store::{Created, Urgency};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::Reader;
 use crate::ReadError;
 use crate::fetcher::Route;
-use crate::hint::{self, Copies, Entry};
+use crate::hint::{self, Entry, Guidance, Guide, OPENING_BYTES};
 use crate::read_ahead::Advice;
 use crate::span::Stretch;
 
@@ -61,33 +62,53 @@ impl Reader {
 
     /// Loads a hint's table in the background, and from then on reads its chunks from there.
     pub fn follow_hint(&self, table: Place) {
-        let reader = Arc::clone(&self.shared);
+        let (reader, arrival) = (Arc::clone(&self.shared), CancellationToken::new());
+        *reader.hint_on_its_way.lock() = Some(arrival.clone());
         self.shared.tasks.spawn(async move {
+            let length = table.range().end.min(OPENING_BYTES) as u32;
+            reader.fetcher.prefetch(Stretch::covering(Place { offset: 0, length, ..table }));
             loop {
                 if reader.fetcher.may_guess()
                     && let Some(entries) = reader.read_hint(table).await
                 {
-                    return *reader.copies.lock() = Copies::new(&entries);
+                    let room = reader.fetcher.room_for_guesses();
+                    *reader.guide.lock() = Guide::new(&entries, room);
+                    *reader.hint_on_its_way.lock() = None;
+                    return arrival.cancel();
                 }
                 sleep(GUESSING_PAUSE).await;
             }
         });
     }
 
-    /// The frames of those `entries` that still exist and come in time, unless none does.
-    async fn gather_for_hint(&self, entries: Vec<Entry>) -> Option<Vec<(Entry, Bytes)>> {
+    /// Starts fetching what the hint says will follow this chunk, and gives the place of its copy.
+    pub(super) fn consult_hint(&self, id: ChunkId, place: Place) -> Option<Place> {
+        let Guidance { copy, upcoming, all_copies } = self.shared.guide.lock().follow(id, place);
+        let fetcher = &self.shared.fetcher;
+        upcoming.into_iter().for_each(|place| fetcher.prefetch(Stretch::covering(place)));
+        for stripe in all_copies.into_iter().flat_map(|all| Stretch::covering(all).stripes()) {
+            let fetcher = fetcher.clone();
+            self.shared.tasks.spawn(async move { _ = fetcher.stock(stripe).await });
+        }
+        copy
+    }
+
+    /// `entries` with the frames to copy, less those that are gone or late, unless that leaves none.
+    async fn gather_for_hint(&self, entries: Vec<Entry>) -> Option<Vec<(Entry, Option<Bytes>)>> {
         // The previous hint's first: they are cheap, and so each pause gets further than the last.
-        let mut order: Vec<_> = (0..entries.len()).collect();
+        let mut order: Vec<_> = (0..entries.len()).filter(|&at| entries[at].is_copied()).collect();
         order.sort_by_key(|&at| !matches!(entries[at].place.object, ObjectId::Hint { .. }));
         let chunks: Vec<_> = order.iter().map(|&at| (entries[at].id, entries[at].place)).collect();
-        let mut frames = vec![None; chunks.len()];
+        let mut frames = vec![None; entries.len()];
         let arrivals = self.gather(&chunks, Urgency::Background);
         let mut arrivals = pin!(arrivals.take_until(sleep(GATHERING_TIME_MAX)));
         while let Some(arrival) = arrivals.next().await {
             arrival.into_iter().flatten().for_each(|(at, frame)| frames[order[at]] = Some(frame));
         }
-        let found =
-            entries.into_iter().zip(frames).filter_map(|(entry, frame)| Some((entry, frame?)));
+        let found = entries
+            .into_iter()
+            .zip(frames)
+            .filter(|(entry, frame)| frame.is_some() || !entry.is_copied());
         Some(found.collect::<Vec<_>>()).filter(|found| !found.is_empty())
     }
 }

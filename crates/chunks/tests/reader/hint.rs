@@ -92,14 +92,15 @@ async fn a_glance_at_a_few_files_does_not_age_a_large_working_set() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_working_set_pays_nothing_for_the_old_and_replaces_it() {
+async fn a_new_working_set_pays_little_for_the_old_and_replaces_it() {
     let mut workspace = Workspace::new();
     let both = scatter(&workspace.chunks, 600, 1);
     let (old, new) = both.split_at(300);
     let (waits_blind, bytes_blind) = workspace.measure("no hint", new).await;
     workspace.session(old).await;
     let (waits, bytes) = workspace.measure("all new", new).await;
-    assert!(waits <= waits_blind + 1.0 && bytes <= bytes_blind + (32 << 10), "only its table");
+    assert!(waits <= waits_blind + 1.0);
+    assert!(bytes <= bytes_blind + (1 << 20) + (32 << 10), "only its table and its opening");
     let mixed = scatter(&both[150..450], 300, 2);
     assert!(workspace.measure("half new", &mixed).await.0 < waits_blind * 0.7);
 
@@ -157,4 +158,43 @@ async fn a_lost_hint_or_a_garbled_report_is_no_obstacle() {
     mount.read(&chunks).await;
     assert!(workspace.pause(&mount).await);
     assert!(mount.reader.block(workspace.hint.unwrap(), Urgency::Foreground).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_reads_of_a_resume_find_their_copies_there() {
+    let mut workspace = Workspace::new();
+    let chunks = scatter(&workspace.chunks, 3000, 1);
+    workspace.session(&chunks).await;
+    assert_eq!(workspace.measure("the first few", &chunks[..10]).await.0, 0.0);
+    let (waits, _) = workspace.measure("all, shuffled", &scatter(&chunks, 3000, 2)).await;
+    assert!(waits < 7.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn larger_chunks_are_fetched_ahead_only_for_a_mount_that_reads_them_again() {
+    const LENGTH: usize = 600_000;
+    let mut workspace = Workspace::new();
+    let larger = workspace.volume.pack(repack(100), 100_000..100_120, LENGTH);
+    let (small, larger) = (scatter(&workspace.chunks, 60, 1), scatter(&larger, 120, 1));
+    let chunks: Vec<_> = small.iter().zip(&larger).flat_map(|(a, b)| [*a, *b]).collect();
+    assert!(workspace.session(&chunks).await);
+    assert!(workspace.hint.unwrap().offset < 300_000, "only the small ones are copied");
+    assert!(!workspace.session(&chunks).await, "the same reads make the same hint");
+
+    let (waits, bytes) = workspace.measure("the same", &chunks).await;
+    assert!(waits < 12.0 && bytes < 66 * LENGTH as u64);
+    let others: Vec<_> = small.iter().zip(&larger[60..]).flat_map(|(a, b)| [*a, *b]).collect();
+    assert!(workspace.measure("other large ones", &others).await.1 < 68 * LENGTH as u64);
+    assert!(workspace.measure("no large ones", &small).await.1 < 2 * LENGTH as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_overtakes_the_table_still_gets_its_copy() {
+    let mut workspace = Workspace::new();
+    let chunks = scatter(&workspace.chunks, 50, 1);
+    workspace.session(&chunks).await;
+    let mount = workspace.volume.mount(MEMORY);
+    mount.reader.follow_hint(workspace.hint.unwrap());
+    sleep(LATENCY * 3 / 4).await;
+    assert!(mount.read(&chunks).await < 0.5);
 }

@@ -7,3 +7,4 @@ mod fuzzing;
 mod hint;
 mod peers;
 mod read_ahead;
+mod small_files;

@@ -60,7 +60,7 @@ const CLOSE_DEADLINE: Duration = Duration::from_secs(60);
 /// A mount's view of the volume, and its right to change it. Dropping it is a crash.
 pub struct Mount {
     shared: Arc<Shared>,
-    _tasks: [Task; 4],
+    _tasks: [Task; 5],
 }
 
 struct Shared {
@@ -112,6 +112,7 @@ impl Mount {
             Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
             Task::spawn(&host, shared.clone().redo_whatever_is_lost()),
+            Task::spawn(&host, shared.clone().fetch_small_files()),
         ];
         let mount = Self { shared, _tasks: tasks };
         let joined = mount.shared.until(|state| match &state.mount_failure {
@@ -281,6 +282,11 @@ impl Shared {
             }
             progress.await;
         }
+    }
+
+    async fn fetch_small_files(self: Arc<Self>) {
+        let catalog = || self.with_state(|state| state.view.index.clone()).catalog();
+        self.reader.fetch_small_files(catalog).await;
     }
 
     fn signal(&self, signal: Signal) {
