@@ -54,7 +54,7 @@ can make large is now either limited or paged. [The limits](../docs/semantics.md
 | Staged bytes in many files, each too small to spill | Beyond 96 MiB a write spills the largest files, whoever has them open. Spilling only the writer's own file would have charged a PUT for each write to the innocent. |
 | Staged stretches: holes, appends, packs, and those of many files | All count towards a commit's cost, and towards a total for the mount. |
 | A read of many one-byte fragments, each of which held its 1 MiB chunk | Each is copied out as it arrives. |
-| The names that open directories keep, 100 KB each after one `getdents` | Beyond 64 MiB in all, each forgets what it has passed and fetches 16 names at a time. |
+| The names that open directories keep, 100 KB each after one `getdents` | Beyond 64 MiB in all, each forgets what it has passed and fetches 16 names at a time, and beyond twice that, one. Sixteen alone left 5.5 KB for each of a million handles. |
 | The paths that a watcher spells out, which depth and hard links multiply | Beyond 64 MiB for a batch, it asks for a rescan. |
 | A sweep's record of one file's extents | Beyond 524,288, the file's newest chunks are presumed live. |
 | A sweep's orphans, and the garbage that it puts in the head | A fixed number each time, and the next sweep is then due. |

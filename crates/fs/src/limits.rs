@@ -26,8 +26,8 @@ pub(crate) const LOCKS_MAX: usize = 4096;
 /// How many waiters for a file's locks get a place in its queue. The others race.
 pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 
-/// How many files and directories one mount may have open.
-pub(crate) const HANDLES_MAX: usize = 1 << 20;
+/// How many files and directories one mount may have open, at up to a kilobyte each.
+pub(crate) const HANDLES_MAX: usize = 1 << 19;
 
 /// How many commands may be running under `tarn batch` on one mount.
 pub(crate) const BATCHES_MAX: usize = 1024;

@@ -12,7 +12,7 @@ use crate::place::NodeId;
 
 const NAMES_PER_FETCH: usize = 512;
 /// Once all listings together hold this much, each forgets the lines that the kernel has passed, and
-/// fetches few at a time.
+/// fetches few at a time. At twice as much, it fetches one.
 const TOTAL_BYTES_HIGH: usize = 64 << 20;
 const NAMES_PER_FETCH_WHEN_HIGH: usize = 16;
 const DOTS: usize = 2;
@@ -64,8 +64,7 @@ impl Adapter {
                 // The last name is the cursor.
                 listing.forget(listing.names.len().saturating_sub(1));
             }
-            let is_short = listing.is_memory_short();
-            let limit = if is_short { NAMES_PER_FETCH_WHEN_HIGH } else { NAMES_PER_FETCH };
+            let limit = listing.names_per_fetch();
             let after = listing.names.back().map(|line| &*line.name);
             let fetched = self.filesystem.list(ino, after, limit).await?;
             listing.is_complete = fetched.len() < limit;
@@ -99,6 +98,14 @@ impl Adapter {
 impl Listing {
     fn is_memory_short(&self) -> bool {
         self.total_bytes.load(Ordering::Relaxed) >= TOTAL_BYTES_HIGH
+    }
+
+    fn names_per_fetch(&self) -> usize {
+        match self.total_bytes.load(Ordering::Relaxed) / TOTAL_BYTES_HIGH {
+            0 => NAMES_PER_FETCH,
+            1 => NAMES_PER_FETCH_WHEN_HIGH,
+            _ => 1,
+        }
     }
 
     fn forget(&mut self, count: usize) {

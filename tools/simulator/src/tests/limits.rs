@@ -107,7 +107,7 @@ fn a_mount_has_only_so_many_handles() {
         let client = mount(world).await;
         let filesystem = client.filesystem.clone();
         let open_all = async move {
-            for count in 0..=1 << 20 {
+            for count in 0..=1 << 19 {
                 if let Err(error) = filesystem.open(Ino::ROOT, OpenMode::default()).await {
                     return Some((count, error));
                 }
@@ -116,5 +116,5 @@ fn a_mount_has_only_so_many_handles() {
         };
         outcome = client.process.run(open_all).await.flatten();
     });
-    assert_eq!(outcome, Some((1 << 20, Errno(libc::ENFILE))));
+    assert_eq!(outcome, Some((1 << 19, Errno(libc::ENFILE))));
 }
