@@ -40,6 +40,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How is the index laid out?](index-layout.md) | Small blocks, in columns. |
 | [How much is fetched at a miss?](read-ahead.md) | More, the more of its neighbours have been read. |
 | [What can one resume tell the next?](resume-hint.md) | Copies of what it read, in order. |
+| [And what about reads that no hint foretold?](cold-reads.md) | All small files are fetched, once the waits outweigh their bytes. |
 | [Must 25 mounts fetch the same bytes?](fetching-through-peers.md) | No: each stripe has an owner. |
 | [How do mounts share a disk cache?](disk-cache.md) | In one file, with no index and no locks. |
 | [How does space come back?](sweeping.md) | By working out what is live, not by counting references. |

@@ -21,7 +21,7 @@ use crate::previews::{Preview, Previews};
 
 /// Writers wait for a fold while the unfolded changes weigh this much. Every mount holds them in
 /// memory, and a newcomer is sent them in one message.
-const UNFOLDED_BYTES_MAX: usize = 48 << 20;
+const UNFOLDED_BYTES_MAX: usize = 32 << 20;
 /// What holding a change in memory costs, besides its key and value.
 const CHANGE_OVERHEAD_BYTES: usize = 96;
 

@@ -79,7 +79,7 @@ fn a_writer_gets_an_error_if_no_fold_ever_comes() {
         has_lapsed = writer.has_lapsed();
         world.bucket.outages.lock().clear();
     });
-    assert!(matches!(outcome, Some((700..800, Some(Errno(libc::EIO))))), "{outcome:?}");
+    assert!(matches!(outcome, Some((500..550, Some(Errno(libc::EIO))))), "{outcome:?}");
     assert!(!has_lapsed);
 }
 
