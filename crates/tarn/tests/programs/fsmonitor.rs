@@ -132,6 +132,34 @@ fn every_kind_of_change_on_another_mount_shows_at_once() {
     }
 }
 
+/// These write the index several times, or use one of their own.
+#[test]
+fn git_commands_act_on_changes_that_only_the_hook_has_told_them_of() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let repository = Repository::create(&testbed, &here, "-b main");
+    repository.run(&here, "git checkout -qb side; git mv a moved; git commit -qm side");
+    for (command, check) in [
+        ("git commit -qam all", "git show HEAD:top"),
+        ("git commit -qm one top", "git show HEAD:top"),
+        ("git stash -q", "git show stash:top"),
+        ("git checkout -q main 2>/dev/null || true", "cat top"),
+        ("git rebase -q --autostash --force-rebase main", "cat top"),
+        (
+            "cp .git/index .git/own; GIT_INDEX_FILE=.git/own git commit -qam own",
+            "git show HEAD:top",
+        ),
+    ] {
+        repository.run(&here, "git reset -q --hard");
+        repository.settle(&here);
+        fs::write(there.join("top"), command).unwrap();
+        repository.run(&here, command);
+        assert_eq!(repository.run(&here, check), command);
+        repository.settle(&there);
+        repository.status(&here);
+    }
+}
+
 /// No history of the volume has such a write in it, and yet git has put it in the shared index.
 #[test]
 fn a_write_that_was_never_committed_is_seen_only_where_it_was_made() {
