@@ -14,7 +14,6 @@ use tarn_format::segment::{self, Segment};
 use tarn_format::{ObjectId, WriterId};
 use tarn_host::{HostRef, Moment};
 use tarn_store::{Created, Store, StoreError, Urgency};
-use tokio::sync::watch;
 
 use crate::message::Stored;
 
@@ -35,7 +34,7 @@ pub(crate) struct Lane {
     pub(crate) writer: WriterId,
     pub(crate) host: HostRef,
     /// Until when nobody can be expected to have replaced the steward that wants the lane sealed.
-    pub(crate) mandate: watch::Receiver<Moment>,
+    pub(crate) mandate: std::sync::Arc<parking_lot::Mutex<Moment>>,
 }
 
 /// The slots above a lane's seal that may hold spare seals, or segments that came too late.
@@ -120,7 +119,9 @@ impl Lane {
 
     async fn fill(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {
         // A late seal is safe, but would suspend a mount that a successor has taken back.
-        let _ = self.mandate.clone().wait_for(|until| self.host.now() < *until).await;
+        while self.host.now() >= *self.mandate.lock() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
         self.visit(slots, |key| async move {
             Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {
                 Created::Won => Bytes::new(),

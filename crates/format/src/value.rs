@@ -152,7 +152,7 @@ pub enum LockFamily {
     Queued,
 }
 
-/// An advisory lock. It is void once its writer's lane has ended.
+/// An advisory lock. It stands in nobody's way while its writer's lane is ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileLock {
     /// The mount that holds it.
@@ -169,4 +169,15 @@ pub struct FileLock {
     pub first: u64,
     /// The last byte.
     pub last: u64,
+}
+
+impl FileLock {
+    /// The entry that ends a file's list of locks, when that replaces `previous`. It belongs to no
+    /// writer, and counts the changes in its `owner`, so that the list never repeats itself.
+    pub fn counter_after(previous: &[Self]) -> Self {
+        let writer = WriterId::default();
+        let count = previous.last().filter(|last| last.writer == writer).map_or(0, |it| it.owner);
+        let (owner, family) = (count.wrapping_add(1), LockFamily::Queued);
+        Self { writer, owner, pid: 0, family, exclusive: false, first: 0, last: 0 }
+    }
 }

@@ -134,10 +134,12 @@ impl Upkeep {
     }
 }
 
-/// A sealed writer may rely on its locks for as long as it has validity, and gets them back if it
+/// A sealed writer may rely on its locks for as long as it has validity, and looks at them again if it
 /// resumes, which it can for as long as it is listed.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    !head.stray_validity && locks.iter().all(|lock| head.member(lock.writer).is_none())
+    !head.stray_validity
+        && head.members.iter().all(|member| member.end.is_none_or(|end| !end.sealed))
+        && locks.iter().all(|lock| head.member(lock.writer).is_none())
 }
 
 impl Swept {

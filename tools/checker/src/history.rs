@@ -191,9 +191,17 @@ pub(crate) struct Operation {
     pub confirmed: bool,
     /// That, or a later call on the same mount answered for it.
     pub saved: bool,
+    /// From when every mount must show it, if it is saved. That is when it returned, unless its
+    /// mount stalled before answering for it: the others do not wait for a change that is unsaved.
+    pub owed_from: Time,
 }
 
 impl Operation {
+    /// Whether whatever starts at `time` must see it, whatever the faults.
+    pub(crate) fn is_owed_at(&self, time: Time) -> bool {
+        self.saved && self.owed_from < time
+    }
+
     pub(crate) fn node(&self) -> u32 {
         self.id.session().node
     }

@@ -31,7 +31,10 @@ type Tallies = Vec<(Key, Bytes)>;
 
 enum Step {
     /// Finds out whether the writer still has its locks on this file.
-    ConfirmLocks(Ino),
+    ConfirmLocks {
+        ino: Ino,
+        will_change: bool,
+    },
     /// Removes the writer's locks on this file, all of which its programs have given up.
     DropLocks(Ino),
     Repeat(Change),
@@ -147,7 +150,7 @@ impl Redo {
             match step {
                 Step::Repeat(change) => lost.push(change),
                 Step::DropLocks(ino) => _ = dropped.insert(ino),
-                Step::ConfirmLocks(_) => {}
+                Step::ConfirmLocks { .. } => {}
             }
         }
         // Locks that were given up before anything else was lost have nothing left to protect.
@@ -171,8 +174,13 @@ impl Redo {
             })
         };
         self.pending.extend(dropped.iter().copied().map(Step::DropLocks));
-        self.pending.extend(held.difference(&dropped).copied().map(Step::ConfirmLocks));
-        self.pending.extend(lost.into_iter().filter(is_needed).map(Step::Repeat));
+        lost.retain(is_needed);
+        // All the locks are checked before any change that was made under them is made again.
+        let changed = files(&lost);
+        for &ino in held.difference(&dropped) {
+            self.pending.push_back(Step::ConfirmLocks { ino, will_change: changed.contains(&ino) });
+        }
+        self.pending.extend(lost.into_iter().map(Step::Repeat));
     }
 
     /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
@@ -180,21 +188,23 @@ impl Redo {
         let writer = transaction.writer();
         match self.pending.front() {
             None => {}
-            Some(Step::ConfirmLocks(ino)) => {
-                let key = Key::new(*ino, Part::Locks);
-                let locks = transaction.get_bytes(&key)?;
+            Some(Step::ConfirmLocks { ino, will_change: true }) => {
+                let locks = transaction.get_bytes(&Key::new(*ino, Part::Locks))?;
                 if locks_of(writer, &locks).is_empty() {
                     return Err(LOCK_LOST);
                 }
-                // Another suspended mount may have taken the lock, and not stored that. Writing
-                // the key tells it, when it resumes in turn, that the lock has been in use.
-                transaction.put_bytes(key, locks);
+            }
+            Some(Step::ConfirmLocks { ino, will_change: false }) => {
+                // Another suspended mount may have taken the lock, and not stored that. Counting a
+                // change tells it, when it resumes in turn, that the lock has been in use.
+                let mut is_held = false;
+                edit_locks(transaction, *ino, |locks| is_held = locks.iter().any(held_by(writer)))?;
+                if !is_held {
+                    return Err(LOCK_LOST);
+                }
             }
             Some(Step::DropLocks(ino)) => {
-                let key = Key::new(*ino, Part::Locks);
-                let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
-                locks.retain(|lock| lock.writer != writer);
-                transaction.put_bytes(key, (!locks.is_empty()).then(|| locks.encode()));
+                edit_locks(transaction, *ino, |locks| locks.retain(|it| it.writer != writer))?
             }
             Some(Step::Repeat(change)) => {
                 // It runs to the end either way, so that all its leases are asked for at once.
@@ -235,7 +245,8 @@ impl Redo {
         let now = reader.get_bytes(key)?;
         let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
         Ok(match (key.part(), was_untouched) {
-            (Some(Part::Locks), _) => was_untouched == Some(true) && held(&now) == held(then),
+            // Only this writer's own steps can have changed the queue or the counter.
+            (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
             _ if now != *then => false,
             (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
             // Nobody knows which names came and went, so none in that directory may have.
@@ -281,7 +292,26 @@ fn held(value: &Option<Bytes>) -> Vec<FileLock> {
 }
 
 fn locks_of(writer: WriterId, value: &Option<Bytes>) -> Vec<FileLock> {
-    held(value).into_iter().filter(|lock| lock.writer == writer).collect()
+    held(value).into_iter().filter(held_by(writer)).collect()
+}
+
+fn held_by(writer: WriterId) -> impl Fn(&FileLock) -> bool {
+    move |lock| lock.writer == writer && lock.family != LockFamily::Queued
+}
+
+fn edit_locks(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    edit: impl FnOnce(&mut Vec<FileLock>),
+) -> Result<(), Incomplete> {
+    let key = Key::new(ino, Part::Locks);
+    let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
+    let counter = FileLock::counter_after(&locks);
+    locks.retain(|lock| lock.writer != counter.writer);
+    edit(&mut locks);
+    locks.push(counter);
+    transaction.put(key, &locks);
+    Ok(())
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

@@ -83,7 +83,7 @@ impl Shared {
     /// Takes the steps that each suspension leaves, while every other operation waits.
     pub(super) async fn redo_whatever_is_lost(self: Arc<Self>) {
         loop {
-            self.until(|state| state.must_redo().then_some(())).await;
+            self.until(|state| (state.must_redo() && !state.is_leaving).then_some(())).await;
             let is_due = |state: &State| state.has_validity() && state.must_redo();
             let mut writer = None;
             let step = self.run(is_due, |transaction| {

@@ -149,7 +149,7 @@ impl Steward {
             reader: self.reader.clone(),
             writer,
             host: self.setup.host.clone(),
-            mandate: self.renewal.mandate.subscribe(),
+            mandate: self.renewal.mandate.clone(),
         };
         (lane, self.ledger.mark(writer).slot + 1)
     }

@@ -60,7 +60,13 @@ impl Steward {
                 tracing::warn!("the steward stands aside, since its own mount is stuck");
                 self.name_heir(successor);
             }
-            None => _ = self.nominate(),
+            None => {
+                // All at once, since the head now stands still.
+                while let Some(nominee) = self.next_nominee() {
+                    self.peer(nominee).candidacy = Candidacy::Nominated(self.now);
+                    self.peer(nominee).send(&ToMount::Nominate);
+                }
+            }
         }
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tarn_format::{Head, WriterId};
 use tarn_host::{Moment, Task};
-use tokio::sync::watch;
 
 use super::peer::Standing;
 use super::{End, Event, Steward};
@@ -19,7 +18,7 @@ pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
     renewed_at: Moment,
     /// Until when no other mount has grounds to take over.
-    pub(super) mandate: watch::Sender<Moment>,
+    pub(super) mandate: std::sync::Arc<parking_lot::Mutex<Moment>>,
     /// Since when this process has been running without a pause.
     pub(super) awake_since: Moment,
     /// Since when that authority has been unbroken.
@@ -35,7 +34,9 @@ impl Renewal {
     pub(super) fn new(renewed_at: Moment, now: Moment) -> Self {
         Self {
             renewed_at,
-            mandate: watch::Sender::new((renewed_at + Timing::PATIENCE).max(now + Timing::HICCUP)),
+            mandate: std::sync::Arc::new(
+                (renewed_at + Timing::PATIENCE).max(now + Timing::HICCUP).into(),
+            ),
             awake_since: now,
             steady_since: now,
             head_has_changed: false,
@@ -131,7 +132,7 @@ impl Steward {
         if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;
         }
-        self.renewal.mandate.send_replace((sent + Timing::PATIENCE).max(self.now + Timing::HICCUP));
+        *self.renewal.mandate.lock() = (sent + Timing::PATIENCE).max(self.now + Timing::HICCUP);
         self.committed = *current;
         self.renewal.in_flight = None;
         self.renewal.renewed_at = sent;

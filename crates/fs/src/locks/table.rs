@@ -14,6 +14,8 @@ pub(super) struct Locks {
     queue: Vec<FileLock>,
     /// Suspended mounts' locks, which they get back unless one has stood in somebody's way.
     dormant: Vec<FileLock>,
+    /// Tells a mount that resumes that the locks have been used, though they may look the same.
+    counter: FileLock,
     requested: FileLock,
     excludes_other_mounts: bool,
 }
@@ -26,6 +28,8 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
+        let counter = FileLock::counter_after(&all);
+        all.retain(|lock| lock.writer != counter.writer);
         let mut dormant: Vec<_> =
             all.extract_if(.., |lock| !transaction.is_member(lock.writer)).collect();
         dormant.retain(|it| it.family != LockFamily::Queued && transaction.is_suspended(it.writer));
@@ -37,6 +41,7 @@ impl Locks {
             queue,
             excludes_other_mounts,
             dormant,
+            counter,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -50,10 +55,8 @@ impl Locks {
     }
 
     pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        match [&self.held[..], &self.dormant, &self.queue].concat() {
-            all if all.is_empty() => transaction.delete(Key::new(ino, Part::Locks)),
-            all => transaction.put(Key::new(ino, Part::Locks), &all),
-        }
+        let all = [&self.held[..], &self.dormant, &self.queue, &[self.counter]].concat();
+        transaction.put(Key::new(ino, Part::Locks), &all);
     }
 
     /// Applies `change`. ENOLCK if that adds to the locks and leaves too many.
@@ -181,6 +184,7 @@ mod tests {
             held,
             queue: Vec::new(),
             dormant: Vec::new(),
+            counter: FileLock::counter_after(&[]),
             requested: lock(2, true),
             excludes_other_mounts: false,
         };

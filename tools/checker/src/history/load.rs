@@ -58,6 +58,7 @@ impl History {
                         outcome: Outcome::Unfinished,
                         confirmed: false,
                         saved: false,
+                        owed_from: Time::MAX,
                     };
                     if operations.insert(id, operation).is_some() {
                         bail!(

@@ -37,12 +37,25 @@ impl History {
             let confirmed = self.waits_for_store(operation)
                 && !(syncs_directory(&operation.action)
                     && self.may_rejoin(operation, operation.end));
+            let answered = later.map(|(_, end)| *end).filter(|_| !confirmed);
+            let owed_from =
+                answered.filter(|end| self.stalls(operation, *end)).unwrap_or(operation.end);
             if confirmed || operation.action == Action::Unmount {
                 answers.push((operation.start, operation.end));
             }
             let operation = &mut self.operations[index];
             (operation.confirmed, operation.saved) = (confirmed, confirmed || covered);
+            operation.owed_from = owed_from;
         }
+    }
+
+    /// Whether the operation's own mount was paused or cut off between it and `until`.
+    fn stalls(&self, operation: &Operation, until: Time) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Pause | FaultKind::Cut | FaultKind::Stall)
+                && fault.strikes(operation)
+                && fault.touches(operation.start, until)
+        })
     }
 
     fn may_rejoin(&self, operation: &Operation, until: Time) -> bool {

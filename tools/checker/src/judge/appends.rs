@@ -53,7 +53,8 @@ fn check_growth(case: &Case, verdict: &mut Verdict, operations: &[&Operation], b
         }
         if let Some((earlier, pieces)) = last_read.zip(pieces_read(observer)) {
             let may_be_lost = |append: &Operation| {
-                !append.saved && case.timeline.is_disturbed(append.start, observer.end)
+                !append.is_owed_at(observer.start)
+                    && case.timeline.is_disturbed(append.start, observer.end)
             };
             let length = size_seen(earlier).unwrap_or(0);
             let length =

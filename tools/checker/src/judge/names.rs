@@ -145,7 +145,7 @@ fn check_rename(case: &Case, verdict: &mut Verdict, token: &str, source: &Name, 
     let (mut shows_renamed, mut shows_unrenamed) = (Vec::new(), Vec::new());
     for (name, found_if_renamed) in [(source, false), (target, true)] {
         for &(observer, found) in &name.sightings {
-            if observer.start > planted.end
+            if planted.is_owed_at(observer.start)
                 && observer.end < removed_from
                 && observer.action.commit().is_none()
             {

@@ -7,7 +7,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for (path, operations) in &case.by_path {
         let built = operations.iter().find(|it| it.action == Action::BuildNest && it.saved);
         let Some(built) = built else { continue };
-        let is_later = |it: &&&Operation| it.start > built.end;
+        let is_later = |it: &&&Operation| built.is_owed_at(it.start);
         for census in operations.iter().filter(is_later).filter(|it| it.action == Action::Census) {
             check_census(case, verdict, census, operations);
         }

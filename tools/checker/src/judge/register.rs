@@ -16,10 +16,9 @@ pub(super) struct Register<'a> {
 
 impl<'a> Register<'a> {
     pub(super) fn new(timeline: &'a Timeline<'a>, changes: &[&'a Operation]) -> Self {
-        let frontier = |test: fn(&Operation) -> bool| {
-            Frontier::new(changes.iter().copied().filter(|change| test(change)).collect())
-        };
-        let (succeeded, saved) = (frontier(Operation::succeeded), frontier(|change| change.saved));
+        let all = || changes.iter().copied();
+        let succeeded = Frontier::new(all().filter(|it| it.succeeded()).map(|it| (it.end, it)));
+        let saved = Frontier::new(all().filter(|it| it.saved).map(|it| (it.owed_from, it)));
         Self { timeline, succeeded, saved }
     }
 
@@ -56,12 +55,13 @@ impl<'a> Register<'a> {
 struct Frontier<'a>(Vec<(Time, &'a Operation)>);
 
 impl<'a> Frontier<'a> {
-    fn new(mut changes: Vec<&'a Operation>) -> Self {
-        changes.sort_by_key(|change| change.end);
+    fn new(changes: impl Iterator<Item = (Time, &'a Operation)>) -> Self {
+        let mut changes: Vec<_> = changes.collect();
+        changes.sort_by_key(|(end, _)| *end);
         let mut steps: Vec<(Time, &Operation)> = Vec::new();
-        for change in changes {
+        for (end, change) in changes {
             if steps.last().is_none_or(|(_, newest)| newest.start < change.start) {
-                steps.push((change.end, change));
+                steps.push((end, change));
             }
         }
         Self(steps)

@@ -38,7 +38,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
 /// Zeros come from the hole of a version that the reader could have met, not from past its end.
 /// As on a local disk, the kernel may clear the rest of the last page under `sendfile`.
 fn check_zeros(verdict: &mut Verdict, reader: &Operation, pieces: &[Piece], writes: &[&Operation]) {
-    let owed = writes.iter().rfind(|write| write.saved && write.end < reader.start);
+    let owed = writes.iter().rfind(|write| write.is_owed_at(reader.start));
     let since = owed.map_or(Time::MIN, |write| write.start);
     let is_spliced =
         matches!(reader.action, Action::Read(Manner::Spliced | Manner::SplicedBlindly));

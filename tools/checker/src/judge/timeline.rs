@@ -32,7 +32,7 @@ impl<'a> Timeline<'a> {
     pub(super) fn is_owed(&self, change: &Operation, observer: &Operation) -> bool {
         change.succeeded()
             && change.end < observer.start
-            && (change.saved || !self.is_disturbed(change.start, observer.end))
+            && (change.is_owed_at(observer.start) || !self.is_disturbed(change.start, observer.end))
     }
 
     pub(super) fn excuses_failure(&self, failed: &Operation) -> bool {

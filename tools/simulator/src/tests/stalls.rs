@@ -200,7 +200,8 @@ fn a_lock_file_that_another_mount_has_made_and_removed_is_not_made_again() {
 
 #[test]
 fn a_lock_is_lost_only_if_another_mount_has_taken_it() {
-    for (is_stored, is_taken) in [(true, true), (true, false), (false, true), (false, false)] {
+    for case in 0..8 {
+        let [is_stored, is_taken, steward_leaves] = [1, 2, 4].map(|bit| case & bit != 0);
         let before = async |victim: &Client, _: &Client| {
             let ino = make_file(victim, "file").await;
             victim.call(Call::Lock(ino, 1)).await.unwrap();
@@ -209,11 +210,15 @@ fn a_lock_is_lost_only_if_another_mount_has_taken_it() {
             }
             ino
         };
-        let meanwhile = async |_: &Arc<World>, other: &Client, ino| {
-            other.call(Call::CollectGarbage).await.unwrap();
+        let meanwhile = async |world: &Arc<World>, other: &Client, ino| {
             if is_taken {
                 other.call(Call::Lock(ino, 2)).await.unwrap();
                 other.call(Call::Unlock(ino, 2)).await.unwrap();
+                workload::sync(other).await.unwrap();
+            }
+            other.call(Call::CollectGarbage).await.unwrap();
+            if steward_leaves {
+                world.leave(&world.node(1).unwrap()).await;
             }
         };
         assert_eq!(suspend_after(1, before, meanwhile).1, !is_taken);
