@@ -32,6 +32,9 @@ use workload::{Pace, Workload};
 
 const EVERYDAY_THREADS: usize = 4;
 const PACED_THREADS: u32 = 8;
+const BATCH_THREADS: usize = 2;
+/// Batches are short, so that many of them end just before a fault, or during one.
+const BATCH_STEPS_MAX: usize = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than the store outage that a mount must outlive.
 const FAILING_UNTIL_LOST: Duration = Duration::from_secs(12);
@@ -59,6 +62,9 @@ pub(crate) struct Load {
     /// Keeps each mount's changes and locks in its own area, so that none conflicts with another's.
     #[arg(long)]
     pub apart: bool,
+    /// Adds a series of `tarn batch` commands on each mount, and makes half the areas rebuildable.
+    #[arg(long)]
+    pub deferring: bool,
     /// Adds this many changes of metadata a second on each mount that writes.
     #[arg(long, default_value_t = 0)]
     pub pace: u32,
@@ -137,6 +143,25 @@ impl Client {
             running.store(false, Ordering::Relaxed);
             closed
         })?;
+        Ok(())
+    }
+
+    /// Does everyday work for a moment, as a member of the session's `batch`th batch.
+    pub(crate) fn work_briefly(&self, nodes: u32, seed: u64, batch: u64) -> Result<()> {
+        let batch = OperationId::of_batch(self.first_id().session(), batch);
+        let recorder = Recorder::open(&self.history, OperationId(batch.0 + 1))?;
+        if !self.enter_mount()? {
+            return Ok(());
+        }
+        let mut seeds = Rng::with_seed(seed ^ batch.0);
+        thread::scope(|scope| {
+            for _ in 0..BATCH_THREADS {
+                let steps = seeds.usize(1..=BATCH_STEPS_MAX);
+                let mut workload = Workload::new(self.node, nodes, false, seeds.fork());
+                let mut caller = Caller::new(Path::new("."), &recorder);
+                scope.spawn(move || (0..steps).for_each(|_| workload.everyday(&mut caller)));
+            }
+        });
         Ok(())
     }
 

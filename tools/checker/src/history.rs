@@ -53,12 +53,26 @@ pub(crate) struct OperationId(pub u64);
 impl OperationId {
     const PER_SESSION: u64 = 1_000_000_000;
     const SESSIONS_PER_NODE: u64 = 10_000;
+    const FIRST_IN_BATCHES: u64 = Self::PER_SESSION / 2;
+    const PER_BATCH: u64 = 10_000;
+    pub(crate) const BATCHES_PER_SESSION: u64 = Self::FIRST_IN_BATCHES / Self::PER_BATCH;
     /// Every id is below this, and every real time in nanoseconds is above it.
     pub(crate) const LIMIT: u64 = 1_000 * Self::SESSIONS_PER_NODE * Self::PER_SESSION;
 
     pub(crate) fn new(session: SessionId, sequence: u64) -> Self {
         let session = u64::from(session.node) * Self::SESSIONS_PER_NODE + u64::from(session.number);
         Self(session * Self::PER_SESSION + sequence)
+    }
+
+    /// The id of a session's `number`th batch. Its members' operations have those that follow.
+    pub(crate) fn of_batch(session: SessionId, number: u64) -> Self {
+        Self::new(session, Self::FIRST_IN_BATCHES + number * Self::PER_BATCH)
+    }
+
+    /// The batch in which this operation ran, if any.
+    pub(crate) fn batch(self) -> Option<Self> {
+        let is_in_batch = self.0 % Self::PER_SESSION >= Self::FIRST_IN_BATCHES;
+        is_in_batch.then_some(Self(self.0 - self.0 % Self::PER_BATCH))
     }
 
     pub(crate) fn session(self) -> SessionId {

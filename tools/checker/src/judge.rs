@@ -4,6 +4,7 @@
 //! change that failed or never returned may take effect at any later time, or never.
 
 mod appends;
+mod batches;
 mod blind;
 mod contents;
 mod exclusion;
@@ -48,6 +49,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     contents::check(&case, &mut verdict);
     appends::check(&case, &mut verdict);
     names::check(&case, &mut verdict);
+    batches::check(&case, &mut verdict);
     links::check(&case, &mut verdict);
     nests::check(&case, &mut verdict);
     notices::check(&case, &mut verdict);

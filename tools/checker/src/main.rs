@@ -4,6 +4,7 @@
 //! faults. A judge then holds the record against each promise. The checker shares no code with
 //! Tarn: it knows the command line, POSIX, and the local store's controls.
 
+mod batches;
 mod client;
 mod content;
 mod history;
@@ -108,6 +109,17 @@ enum Command {
         load: client::Load,
     },
     #[command(hide = true)]
+    WorkBriefly {
+        #[command(flatten)]
+        client: client::Client,
+        #[arg(long)]
+        nodes: u32,
+        #[arg(long)]
+        seed: u64,
+        #[arg(long)]
+        batch: u64,
+    },
+    #[command(hide = true)]
     Walk(client::Client),
 }
 
@@ -146,6 +158,9 @@ fn main() -> Result<ExitCode> {
             rig::play(suite::find(&scenario)?, &options, &evidence, &scratch)?;
         }
         Command::Work { client, nodes, seed, load } => client.work(nodes, seed, load)?,
+        Command::WorkBriefly { client, nodes, seed, batch } => {
+            client.work_briefly(nodes, seed, batch)?
+        }
         Command::Walk(client) => client.walk()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -64,10 +64,16 @@ impl Node {
     }
 
     fn serve(&self, mut session: Session, orders: &Receiver<Order>) -> Result<()> {
-        let mut verb =
-            vec!["work".into(), format!("--nodes={}", self.nodes), format!("--seed={}", self.seed)];
-        verb.extend(self.load.flags());
-        let mut client = session.spawn_client(&verb)?;
+        let verb = |verb: &str| {
+            vec![verb.into(), format!("--nodes={}", self.nodes), format!("--seed={}", self.seed)]
+        };
+        let defers = self.load.deferring && self.machine.node < self.nodes;
+        if defers && self.machine.node % 2 == 1 {
+            session.mark_rebuildable(format!("area{}", self.machine.node));
+        }
+        let mut client =
+            session.spawn_client(&[verb("work"), self.load.flags().collect()].concat())?;
+        let batches = defers.then(|| session.run_batches(verb("work-briefly")));
         *self.processes.lock() =
             Some(Processes { daemon: session.daemon_id(), client: client.id() });
         // Each watcher follows the whole tree, so only a few mounts have one.
@@ -76,9 +82,13 @@ impl Node {
         let order = await_order(&mut session, &mut client, orders);
         drop(watcher);
         *self.processes.lock() = None;
+        // Only a fault may catch a batch half-way.
+        let batches =
+            batches.filter(|_| matches!(order, Order::Kill { .. } | Order::Terminate { .. }));
         match order {
             Order::Kill { label, then } => {
                 session.kill(Some(client), Some(&label));
+                drop(batches);
                 return then(&self.machine);
             }
             Order::Terminate { label } => session.terminate(client, &label),

@@ -49,7 +49,7 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 16] = [
+pub(crate) const SHORT_SET: [&str; 17] = [
     "calm",
     "kills",
     "zombie",
@@ -63,6 +63,7 @@ pub(crate) const SHORT_SET: [&str; 16] = [
     "handovers",
     "imports",
     "blackouts",
+    "batches",
     "logs",
     "fast-log",
     "stalls",
@@ -83,6 +84,7 @@ const USUAL: Scenario = Scenario {
         tailing: false,
         blind: false,
         apart: false,
+        deferring: false,
         pace: 0,
     },
     writer_flags: &[""],
@@ -121,6 +123,15 @@ const LOGS: Scenario = Scenario {
     load: Load { tailing: true, blind: true, ..USUAL.load },
     calm_seconds: 8,
     must_test: &[Promise::Appends, Promise::Intact],
+    ..USUAL
+};
+const BATCHES: Scenario = Scenario {
+    name: "batches",
+    load: Load { deferring: true, ..USUAL.load },
+    writer_flags: &["", "", "--rejoin"],
+    tracks: &[KILLS, SHORT_OUTAGES],
+    calm_seconds: 10,
+    must_test: &[Promise::Batches, Promise::Durable, Promise::NoDivergence],
     ..USUAL
 };
 const MIXED_FLAGS: &[&str] = &["--async-close", "--rejoin", "--async-close --rejoin", "--frugal"];
@@ -379,6 +390,14 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 20,
         must_test: &[Promise::Fenced, Promise::NoDivergence],
         ..USUAL
+    },
+    BATCHES,
+    Scenario {
+        name: "lost-batches",
+        tracks: &[LONG_PAUSES, ASSORTED, &[Outage("down", 40)], FLAKY_STORE],
+        calm_seconds: 20,
+        must_test: &[Promise::Batches, Promise::Fenced],
+        ..BATCHES
     },
     RACES,
     Scenario { name: "powerless", powerless: true, ..RACES },

@@ -1,5 +1,6 @@
 //! One mount of one node: its daemon, its log and its history file.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 
+use crate::batches::Batches;
 use crate::history::{
     Action, Fault, FaultKind, Mode, OperationId, Outcome, Recorder, SECOND, SessionId, Subject, now,
 };
@@ -63,7 +65,7 @@ impl Machine {
         self.scratch.join(format!("pid{}", self.node))
     }
 
-    fn mount_point(&self) -> PathBuf {
+    pub(crate) fn mount_point(&self) -> PathBuf {
         self.scratch.join(format!("mount{}", self.node))
     }
 
@@ -73,6 +75,20 @@ impl Machine {
 
     pub(crate) fn evidence_file(&self, session: u32, extension: &str) -> PathBuf {
         self.evidence.join(format!("node{}-session{session}.{extension}", self.node))
+    }
+
+    /// What tells one of this program's clients where to work and to record.
+    pub(crate) fn client_arguments(&self, session: u32) -> Vec<OsString> {
+        let mut arguments = vec![
+            "--mount".into(),
+            self.mount_point().into(),
+            "--history".into(),
+            self.evidence_file(session, "jsonl").into(),
+            format!("--node={}", self.node).into(),
+            format!("--session={session}").into(),
+        ];
+        arguments.extend(self.mode().rejoin.then(|| "--rejoins".into()));
+        arguments
     }
 
     /// Aborts the connection too, which frees any caller that is stuck in it.
@@ -124,16 +140,20 @@ impl<'a> Session<'a> {
     /// Starts this program's `verb` on the mount.
     pub(crate) fn spawn_client(&self, verb: &[String]) -> Result<Child> {
         let mut client = Command::new("/proc/self/exe");
-        client.args(verb).arg("--mount").arg(self.machine.mount_point());
-        client.arg("--history").arg(self.machine.evidence_file(self.number, "jsonl"));
-        client.args([
-            "--node",
-            &self.machine.node.to_string(),
-            "--session",
-            &self.number.to_string(),
-        ]);
-        client.args(self.machine.mode().rejoin.then_some("--rejoins"));
+        client.args(verb).args(self.machine.client_arguments(self.number));
         Ok(client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?)
+    }
+
+    /// Starts a series of batches, in each of which this program runs `verb`.
+    pub(crate) fn run_batches(&self, verb: Vec<String>) -> Batches {
+        Batches::start(self.machine.clone(), self.number, verb)
+    }
+
+    pub(crate) fn mark_rebuildable(&self, directory: String) {
+        let mut mark = Command::new(&self.machine.volume.tarn);
+        mark.arg("rebuildable").arg(self.machine.mount_point().join(&directory));
+        let run = |_| outcome(process::run(&mut mark, PATIENCE));
+        self.recorder.operation("", &Action::Mark(directory), run);
     }
 
     pub(crate) fn watch(&self) -> Result<Watcher> {
@@ -240,6 +260,6 @@ fn await_mount(machine: &Machine, daemon: &mut Child) -> Result<()> {
     Ok(())
 }
 
-fn outcome<T>(result: Result<T>) -> Outcome {
+pub(crate) fn outcome<T>(result: Result<T>) -> Outcome {
     result.map_or_else(|error| Outcome::Failed(format!("{error:#}")), |_| Outcome::Done)
 }

@@ -43,7 +43,7 @@ fn set(given: &Path, is_rebuildable: bool) -> Result<(), Failure> {
     let parent = open_directory(parent)?;
     let mut outcome = set_rebuildable(&parent, name, is_rebuildable);
     if is_rebuildable && outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-        outcome = fs::create_dir(&path).and_then(|()| set_rebuildable(&parent, name, true));
+        outcome = fs::create_dir_all(&path).and_then(|()| set_rebuildable(&parent, name, true));
     }
     outcome.and_then(|()| parent.sync_all()).map_err(|error| match error.raw_os_error() {
         Some(libc::ENOTTY) => not_in_a_mount(given)

@@ -191,7 +191,9 @@ impl<'a> Caller<'a> {
                 };
                 file.sync_all().during("fsync").map(|()| Outcome::Done)
             }
-            Action::Mount(_) | Action::Unmount => unreachable!("clients do not manage their mount"),
+            Action::Batch | Action::Mark(_) | Action::Mount(_) | Action::Unmount => {
+                unreachable!("clients do not manage their mount")
+            }
         }
     }
 

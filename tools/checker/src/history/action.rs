@@ -197,6 +197,10 @@ pub(crate) enum Action {
     List,
     /// An fsync of a clean file, or of the root, that has been open since the session began.
     Probe,
+    /// A run of `tarn batch`. The ids of its members' operations lead to its own.
+    Batch,
+    /// `tarn rebuildable`, of this directory.
+    Mark(String),
     Mount(Mode),
     Unmount,
 }
@@ -224,7 +228,7 @@ impl Action {
             Self::Claim { .. } | Self::Insert => Some(Commit::Close),
             Self::BuildNest | Self::Probe => Some(Commit::Fsync),
             Self::Read(_) | Self::Stat(_) | Self::List | Self::Census | Self::Knock(_) => None,
-            Self::Mount(_) | Self::Unmount => None,
+            Self::Batch | Self::Mark(_) | Self::Mount(_) | Self::Unmount => None,
         }
     }
 

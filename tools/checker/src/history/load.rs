@@ -28,6 +28,8 @@ pub(crate) struct History {
     pub inspections: Vec<Inspection>,
     pub notices: Vec<Notice>,
     pub sessions: BTreeMap<SessionId, Lifetime>,
+    /// The directories that anybody ever tried to mark as rebuildable.
+    pub marked: HashSet<PathBuf>,
 }
 
 impl History {
@@ -49,6 +51,9 @@ impl History {
         for event in events {
             match event {
                 Event::Began { id, at, path, action } => {
+                    if let Action::Mark(directory) = &action {
+                        history.marked.insert(directory.into());
+                    }
                     let operation = Operation {
                         id,
                         start: at - margin,

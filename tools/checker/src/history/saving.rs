@@ -1,10 +1,12 @@
 //! Which changes a mount has promised to keep.
 //!
 //! A close or fsync answers for its own change, and for all that its mount did before. So does a
-//! clean unmount. With `--async-close` a close answers for nothing. With `--rejoin` a mount may
-//! have become another writer at any fault, which answers only for what came afterwards.
+//! clean unmount. With `--async-close`, in a batch or below a mark, a close answers for nothing. A batch
+//! answers for all that its members did. With `--rejoin` a mount may have become another writer at any
+//! fault, which answers only for what came afterwards.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 
 use super::{Action, Commit, EntryKind, FaultKind, History, Mode, Operation, SessionId, Time};
 
@@ -13,17 +15,28 @@ impl History {
         self.sessions[&operation.id.session()].mode
     }
 
+    /// Whether the operation ends with a close that need not wait for the store.
+    pub(crate) fn is_deferred_close(&self, operation: &Operation) -> bool {
+        let is_below = |directory| Path::new(&operation.path).starts_with(directory);
+        operation.action.commit() == Some(Commit::Close)
+            && (self.mode(operation).async_close
+                || operation.id.batch().is_some()
+                || self.marked.iter().any(is_below))
+    }
+
     /// Whether the operation's success would say that the store has the change.
     pub(crate) fn waits_for_store(&self, operation: &Operation) -> bool {
         operation.action.is_change()
             && match operation.action.commit() {
-                Some(Commit::Close) => !self.mode(operation).async_close,
+                Some(Commit::Close) => !self.is_deferred_close(operation),
                 _ => operation.action.is_fsync(),
             }
     }
 
     pub(super) fn note_what_was_saved(&mut self) {
         let mut answers = HashMap::<SessionId, Vec<(Time, Time)>>::new();
+        let batches = self.operations.iter().filter(|it| it.action == Action::Batch);
+        let batches: HashSet<_> = batches.filter(|it| it.succeeded()).map(|it| it.id).collect();
         for index in (0..self.operations.len()).rev() {
             let operation = &self.operations[index];
             if !operation.succeeded() {
@@ -32,7 +45,8 @@ impl History {
             // In falling order of their start.
             let answers = answers.entry(operation.id.session()).or_default();
             let later = answers[..answers.partition_point(|it| it.0 > operation.end)].last();
-            let covered = later.is_some_and(|(_, end)| !self.may_rejoin(operation, *end));
+            let covered = later.is_some_and(|(_, end)| !self.may_rejoin(operation, *end))
+                || operation.id.batch().is_some_and(|batch| batches.contains(&batch));
             // Only the first fsync of a directory that lost a change fails, whoever makes it.
             let confirmed = self.waits_for_store(operation)
                 && !(syncs_directory(&operation.action)

@@ -52,7 +52,12 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
     let changes = case.history.operations.iter().filter(|it| it.action.is_change());
     let writers: HashSet<_> = changes.map(|change| change.id.session()).collect();
     let mut probe_opened = HashMap::new();
-    for fsync in case.history.operations.iter().filter(|it| it.action.is_fsync()) {
+    for fsync in case
+        .history
+        .operations
+        .iter()
+        .filter(|it| it.action.is_fsync() || it.action == Action::Batch)
+    {
         let (mode, session) = (case.history.mode(fsync), fsync.id.session());
         let is_probe = fsync.action == Action::Probe;
         if is_probe && fsync.succeeded() {

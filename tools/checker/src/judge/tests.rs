@@ -1,5 +1,6 @@
 //! Hand-made histories. Most tests tell one story twice: with a right answer and with a wrong one.
 
+mod deferred;
 mod flags;
 mod logs;
 mod variety;

@@ -98,8 +98,10 @@ impl<'a> Timeline<'a> {
         let writer_killed = self.of_kind(FaultKind::Kill).any(|kill| {
             kill.strikes(change) && (change.start..observer.start).contains(&kill.in_force)
         });
+        let needs_store = change.saved && (writer_killed || observer.node() == SURVEYOR);
         let stakes = [
-            (Promise::Durable, change.saved && (writer_killed || observer.node() == SURVEYOR)),
+            (Promise::Durable, needs_store),
+            (Promise::Batches, needs_store && change.id.batch().is_some()),
             (Promise::Visible, true),
             (Promise::Fenced, self.lapsing_pauses().any(is_near) || self.is_zombie(observer)),
             (

@@ -24,6 +24,7 @@ pub(crate) enum Promise {
     Links,
     Permissions,
     Rejoins,
+    Batches,
     Imports,
     Watched,
     Undisturbed,
@@ -31,7 +32,7 @@ pub(crate) enum Promise {
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 17] = [
+const PROMISES: [(Promise, &str); 18] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -44,6 +45,7 @@ const PROMISES: [(Promise, &str); 17] = [
     (Promise::Links, "Link counts are right"),
     (Promise::Permissions, "A new mode or owner holds on every mount"),
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
+    (Promise::Batches, "tarn batch succeeds only once its work is durable"),
     (Promise::Imports, "An import is whole or absent"),
     (Promise::Watched, "tarn watch reports every confirmed change"),
     (Promise::Undisturbed, "Unaffected mounts see no errors; nothing hangs"),

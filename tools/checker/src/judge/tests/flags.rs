@@ -3,7 +3,7 @@
 use super::*;
 
 const REJOIN: Mode = Mode { rejoin: true, async_close: false, read_only: false, visitor: false };
-const SYNCED: Action =
+pub(super) const SYNCED: Action =
     Action::Overwrite { slot: 0, size: SIZE, commit: Commit::Fsync, closing_dups: false };
 
 fn lose_a_rename_after(story: &mut Story, meanwhile: impl FnOnce(&mut Story)) {
