@@ -61,6 +61,9 @@ enum Benchmark {
     /// Delay the packets that are routed through a TUN device, for scripts/bench-hosts.sh.
     #[command(hide = true)]
     Delay(delay::Options),
+    /// One step of the main job, for the target `batch`.
+    #[command(hide = true)]
+    Step(resume::Step),
 }
 
 fn main() -> ExitCode {
@@ -86,6 +89,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
         Benchmark::Replay(options) => Testbed::measure(testbed, |bed| replay::run(bed, &options)),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
+        Benchmark::Step(step) => step.perform(),
         Benchmark::Delay(options) => delay::run(&options),
     }
 }

@@ -1,5 +1,6 @@
 //! The main job: resume a paused workspace on cold mounts, and finish a round of work in it.
 
+mod batched;
 mod round;
 mod session;
 
@@ -7,6 +8,7 @@ use std::ops::Add;
 
 use anyhow::{Context, Result};
 
+pub(crate) use self::batched::Step;
 use self::session::{Session, Timings};
 use crate::figures::Column;
 use crate::parallel;

@@ -7,7 +7,7 @@ mod raw_put;
 mod store;
 mod volume;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{env, fs, thread};
@@ -70,6 +70,8 @@ pub(crate) enum Target {
     Tarn,
     /// Tarn with its log in a second store, which imitates S3 Express.
     FastLog,
+    /// Tarn, with each step of `resume` or command of `tools` run by `tarn batch`.
+    Batch,
     /// The build given by --baseline.
     Baseline,
     /// A local directory that all workers share: never cold, and not durable at close.
@@ -83,6 +85,7 @@ impl Target {
         match self {
             Self::Tarn => "tarn",
             Self::FastLog => "fast-log",
+            Self::Batch => "batch",
             Self::Baseline => "baseline",
             Self::Disk => "disk",
             Self::Juicefs => "juicefs",
@@ -205,6 +208,13 @@ impl Testbed {
         Ok(self.options.binary(Target::Tarn)?.canonicalize()?)
     }
 
+    /// A command that runs its further arguments as a batch on the mount at `root`.
+    pub(crate) fn batch(&self, root: &Path) -> Result<Command> {
+        let mut batch = Command::new(self.tarn_binary()?);
+        batch.arg("batch").arg(root).arg("--");
+        Ok(batch)
+    }
+
     /// The target's own program, with the store's address and keys in its environment.
     fn command(&self, target: Target) -> Result<Command> {
         let mut command = Command::new(self.options.binary(target)?);
@@ -219,7 +229,7 @@ impl Options {
         match target {
             Target::Juicefs => Ok(self.juicefs.clone()),
             Target::Baseline => self.baseline.clone().context("`baseline` needs --baseline PATH"),
-            Target::Tarn | Target::FastLog | Target::Disk => match &self.tarn {
+            Target::Tarn | Target::Batch | Target::FastLog | Target::Disk => match &self.tarn {
                 Some(path) => Ok(path.clone()),
                 None => Ok(env::current_exe()?.with_file_name("tarn")),
             },

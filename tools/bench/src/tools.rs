@@ -133,7 +133,7 @@ impl Trial<'_> {
     }
 
     fn time(&self, volume: &Volume, mount: &Mount, pass: &str) -> Result<Answer> {
-        let wrapper = self.wrapper(volume.target, &mount.root);
+        let wrapper = self.wrapper(volume.target, &mount.root)?;
         let traffic_before = self.testbed.traffic(volume)?;
         let (requests_before, cpu_before) = (mount.kernel_requests()?, mount.cpu_seconds()?);
         let start = Instant::now();
@@ -161,9 +161,14 @@ impl Trial<'_> {
         Ok(answer)
     }
 
-    fn wrapper(&self, target: Target, root: &Path) -> Vec<String> {
+    fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
+        if target == Target::Batch {
+            let batch = self.testbed.batch(root)?;
+            let words = [batch.get_program()].into_iter().chain(batch.get_args());
+            return Ok(words.map(|word| word.to_string_lossy().into()).collect());
+        }
         let words = self.options.wrap.iter().filter(|_| target == Target::Tarn);
-        words.map(|word| word.replace("{root}", &root.to_string_lossy())).collect()
+        Ok(words.map(|word| word.replace("{root}", &root.to_string_lossy())).collect())
     }
 
     fn record(&self, volume: &Volume, section: &str, value: f64) {

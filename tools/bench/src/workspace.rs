@@ -76,6 +76,7 @@ impl Options {
 }
 
 /// A small file, named from the root of the workspace.
+#[derive(Serialize, serde::Deserialize)]
 pub(crate) struct SmallFile {
     pub(crate) path: String,
     pub(crate) text: String,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::Job;
 use crate::process::output;
@@ -17,7 +18,7 @@ const TESTS_AT_ONCE: usize = 8;
 
 /// Worker 0 is the editor, and the others are builders and testers in turn. With fewer than three,
 /// the editor takes the missing roles.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Worker {
     pub(super) index: usize,
     pub(super) of: usize,
@@ -48,6 +49,7 @@ impl Worker {
 }
 
 /// One worker's part in a round, with all that can be worked out before the clock starts.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Round {
     worker: Worker,
     number: usize,
@@ -61,7 +63,7 @@ pub(super) struct Round {
     tests: Vec<Test>,
 }
 
-type Step = fn(&Round, &Path) -> Result<()>;
+pub(super) type Step = fn(&Round, &Path) -> Result<()>;
 
 impl Round {
     pub(super) const STEPS: [(&'static str, Step); 7] = [
@@ -112,6 +114,16 @@ impl Round {
             executables: worker.share(Role::Builder, programs().map(Program::executable)),
             tests: worker.share(Role::Tester, tests),
         })
+    }
+
+    /// Whether this worker has anything to do in the step of that name.
+    pub(super) fn has_work_in(&self, step: &str) -> bool {
+        match step {
+            "compile" => !self.objects.is_empty(),
+            "link" => !self.executables.is_empty(),
+            "test" => !self.tests.is_empty(),
+            _ => self.worker.edits(),
+        }
     }
 
     fn status(&self, root: &Path) -> Result<()> {

@@ -4,11 +4,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use super::round::{Round, Worker};
+use super::batched::Batched;
+use super::round::{Round, Step, Worker};
 use super::{Job, total};
 use crate::crew::Meeting;
 use crate::parallel;
-use crate::testbed::{Testbed, Traffic, Volume};
+use crate::testbed::{Target, Testbed, Traffic, Volume};
 
 pub(super) struct Session<'a> {
     pub(super) testbed: &'a Testbed,
@@ -57,8 +58,16 @@ impl Session<'_> {
         let (mount, mounting) = clock.time("mount", || self.testbed.mount(self.volume))?;
         let root = mount.root.clone();
         let mut play = |round: &Round| -> Result<Vec<Phase>> {
-            let steps = Round::STEPS.iter();
-            steps.map(|(name, step)| Ok(clock.time(name, || step(round, &root))?.1)).collect()
+            let is_batched = self.volume.target == Target::Batch;
+            let batched = is_batched.then(|| Batched::prepare(self.testbed, round)).transpose()?;
+            let time = |&(name, step): &(_, Step)| {
+                let perform = || match &batched {
+                    Some(batched) => batched.perform(name, &root),
+                    None => step(round, &root),
+                };
+                Ok(clock.time(name, perform)?.1)
+            };
+            Round::STEPS.iter().map(time).collect()
         };
         let cold =
             Vec::from_iter([mounting].into_iter().chain(play(&first).context("cold round")?));

@@ -31,7 +31,7 @@ impl Testbed {
         match volume.target {
             Target::Disk => Ok(Mount::at(volume.location.clone().into())),
             Target::Juicefs => self.mount_juicefs(&volume.location, &[]),
-            Target::Tarn | Target::FastLog | Target::Baseline => {
+            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline => {
                 self.mount_tarn(volume, self.fresh_path("mount"), &[])
             }
         }
@@ -40,7 +40,10 @@ impl Testbed {
     /// The same, for a volume that has one mount at a time. If it is Tarn's, that is always at the
     /// same path, as on a platform's workers, and can tell its [`Mount::kernel_requests`].
     pub(crate) fn mount_alone(&self, volume: &Volume) -> Result<Mount> {
-        if !matches!(volume.target, Target::Tarn | Target::FastLog | Target::Baseline) {
+        if !matches!(
+            volume.target,
+            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline
+        ) {
             return self.mount(volume);
         }
         // Few other sockets use this loopback address, so the port stays free.

@@ -33,7 +33,7 @@ impl Testbed {
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {
         let name = self.fresh_prefix(target.name());
         let location = match target {
-            Target::Tarn | Target::FastLog | Target::Baseline => {
+            Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline => {
                 let url = format!("s3://{}/{name}", self.store.bucket);
                 let mut create = self.command(target)?;
                 create.args(["create", &url, "--from"]).arg(source);
@@ -76,7 +76,10 @@ impl Testbed {
     /// The address of the mount that hands out a Tarn volume's leases.
     pub(crate) fn steward(&self, volume: &Volume) -> Result<String> {
         ensure!(
-            matches!(volume.target, Target::Tarn | Target::FastLog | Target::Baseline),
+            matches!(
+                volume.target,
+                Target::Tarn | Target::Batch | Target::FastLog | Target::Baseline
+            ),
             "only Tarn has a steward"
         );
         let json =

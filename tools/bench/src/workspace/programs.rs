@@ -22,6 +22,7 @@ pub(crate) struct Program<'a> {
 }
 
 /// A shell command, and what it must leave in its log.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct Test {
     pub(crate) command: String,
     pub(crate) log: SmallFile,
