@@ -30,6 +30,8 @@ pub struct Census {
     pub sealed: Vec<Sealed>,
     /// What the volume holds.
     pub totals: Totals,
+    /// The URL of its fast log, if it has one.
+    pub fast_log: Option<String>,
 }
 
 /// One mount.
@@ -120,6 +122,7 @@ impl Census {
             mounts,
             sealed: inherited.chain(witnessed.iter().cloned()).collect(),
             totals: head.manifest.totals,
+            fast_log: head.log.as_ref().map(|log| log.url.clone()),
         })
     }
 }

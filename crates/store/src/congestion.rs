@@ -24,6 +24,9 @@ const ANSWERS_OWED_MAX: u32 = 4 * ANSWERS_PER_REFUSAL;
 /// How long a 503 is remembered, if too few requests follow it to tell whether it still holds.
 const THROTTLING_MEMORY: Duration = PUSHBACK_MAX.saturating_add(MEMORY);
 
+/// A store that has served none of a process's requests for this long is failing it.
+const FAILING_AFTER: Duration = Duration::from_secs(2);
+
 /// What a process's own requests say of the store, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -54,10 +57,13 @@ pub(crate) struct Congestion {
     wary_until: Moment,
     throttled_at: Option<Moment>,
     answers_owed: u32,
+    /// The first and the last of the requests that have gone unserved since one was served.
+    unserved: Option<(Moment, Moment)>,
 }
 
 impl Congestion {
     pub(crate) fn note_setback(&mut self, now: Moment, limit: Limit) {
+        self.note_unserved(now);
         let pushback = &mut self.pushback[limit as usize];
         *pushback = (*pushback * 3).clamp(PUSHBACK_FIRST, PUSHBACK_MAX);
         self.setbacks += 1;
@@ -69,6 +75,22 @@ impl Congestion {
         self.note_setback(now, limit);
         self.throttled_at = Some(now);
         self.answers_owed = ANSWERS_OWED_MAX.min(self.answers_owed + ANSWERS_PER_REFUSAL);
+    }
+
+    pub(crate) fn note_unserved(&mut self, now: Moment) {
+        let first = self.unserved.filter(|(_, last)| now - *last < FAILING_AFTER);
+        self.unserved = Some((first.map_or(now, |(first, _)| first), now));
+    }
+
+    pub(crate) fn note_served(&mut self) {
+        self.unserved = None;
+    }
+
+    /// Whether requests keep being sent, and none has been served for a while.
+    pub(crate) fn is_failing(&self, now: Moment) -> bool {
+        self.unserved.is_some_and(|(first, last)| {
+            last - first >= FAILING_AFTER && now - last < FAILING_AFTER
+        })
     }
 
     pub(crate) fn note_timely(&mut self, limit: Limit) {

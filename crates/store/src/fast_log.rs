@@ -51,7 +51,11 @@ impl LogState {
     }
 
     pub(crate) fn usage(&self) -> Usage {
-        self.bucket.get().and_then(|it| it.as_ref().ok()).map(Store::usage).unwrap_or_default()
+        self.bucket_in_use().map(Store::usage).unwrap_or_default()
+    }
+
+    fn bucket_in_use(&self) -> Option<&Store> {
+        self.bucket.get()?.as_ref().ok()
     }
 }
 
@@ -67,6 +71,13 @@ impl Store {
     /// The volume's fast log, if a head has been read and names one.
     pub fn fast_log(&self) -> Option<&FastLog> {
         self.log.named.get()?.as_ref()
+    }
+
+    /// Whether this process has been asking the fast log in vain for a couple of seconds. It may
+    /// still reach the head, but would make a steward that can neither store nor seal a lane.
+    pub fn is_cut_off_from_log(&self) -> bool {
+        let bucket = self.log.bucket_in_use();
+        bucket.is_some_and(|it| it.meter.readings.lock().congestion.is_failing(self.host.now()))
     }
 
     /// How many times as often commits may be sent as to an ordinary bucket. A fast log is taken to

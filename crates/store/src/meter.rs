@@ -177,6 +177,10 @@ impl Meter {
             }
             _ => {
                 readings.verdicts += 1;
+                match outcome {
+                    Err(RequestError::Refused(_)) => readings.congestion.note_unserved(now),
+                    _ => readings.congestion.note_served(),
+                }
                 if is_timely {
                     readings.congestion.note_timely(limit);
                 }

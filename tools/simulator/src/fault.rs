@@ -188,7 +188,9 @@ impl World {
             }
             Fault::Isolate => {
                 let peers = self.cut(Cut { process, kind: CutKind::Both }, duration);
-                futures::join!(peers, self.outage((Some(process), Outage::Silent), duration));
+                let side = if self.plan.fast_log.is_some() { Side::Both } else { Side::Main };
+                let stores = self.outage_on(side, (Some(process), Outage::Silent), duration);
+                futures::join!(peers, stores);
             }
             Fault::Cleanup => {
                 if let Some(client) = node.client() {
@@ -259,10 +261,14 @@ impl World {
     }
 
     pub(crate) async fn outage(&self, outage: (Option<usize>, Outage), duration: Duration) {
+        self.outage_on(self.plan.fast_log.unwrap_or(Side::Main), outage, duration).await;
+    }
+
+    async fn outage_on(&self, side: Side, outage: (Option<usize>, Outage), duration: Duration) {
         if outage.1 == Outage::Forbidden {
             chronicle::record(NOBODY, Fact::KeysRefused);
         }
-        let buckets = self.buckets_on(self.plan.fast_log.unwrap_or(Side::Main));
+        let buckets = self.buckets_on(side);
         buckets.iter().for_each(|bucket| bucket.outages.lock().push(outage));
         sleep(duration).await;
         for bucket in buckets {

@@ -240,6 +240,8 @@ impl Supervisor {
             trouble.note(sighting, state);
             takeover::grounds(trouble, state, &shared.setup.network.address(), reluctance)
         });
+        let would_be_stuck = shared.setup.may_store && shared.setup.store.is_cut_off_from_log();
+        let grounds = grounds.filter(|_| !would_be_stuck);
         let is_unreachable = trouble.steward_is_unreachable(now, Timing::FIRST_CONTACT);
         match (grounds, steward) {
             (Some(succession), _) if shared.setup.may_store => self.replace_sighted(succession),

@@ -313,7 +313,9 @@ impl Steward {
         self.advance_garbage();
         self.advance_retirement()?;
         self.advance_renewal();
-        if self.holds_others_up() && self.heir.is_none() {
+        // A nominee accepts only if it can reach the fast log, so an outage of that changes nothing.
+        if (self.holds_others_up() || self.setup.store.is_cut_off_from_log()) && self.heir.is_none()
+        {
             self.give_way();
         }
         Ok(())

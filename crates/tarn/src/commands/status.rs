@@ -77,6 +77,7 @@ impl Status {
         let totals = census.totals;
         let status = json!({
             "url": url,
+            "fast_log": census.fast_log,
             "epoch": census.epoch,
             "steward": census.steward,
             "steward_answered": census.steward_answered,
@@ -94,6 +95,7 @@ impl Status {
     fn text(&self) -> String {
         let Self { url, census, this_mount, rebuildable } = self;
         let mut lines = vec![("Volume", url.clone())];
+        lines.extend(census.fast_log.iter().map(|log| ("Log", log.clone())));
         lines.extend(this_mount.iter().map(|vitals| ("Here", describe_mount(vitals))));
         lines.push(("Steward", describe_steward(census)));
         lines.extend(census.mounts.iter().map(|mounted| ("Mount", describe_member(mounted))));

@@ -116,7 +116,8 @@ fn an_emptied_log_is_an_error_until_its_loss_is_accepted() {
 #[test]
 fn the_log_of_a_mounted_volume_stays_where_it_is() {
     let testbed = Testbed::with_fast_log(TARN);
-    let _mount = testbed.mount();
+    let mount = testbed.mount();
+    assert_eq!(testbed.status(mount.path())["fast_log"], FAST_LOG);
     let said = refusal(&testbed, &["move-log", VOLUME, "--remove", "--accept-loss"]);
     assert!(said.contains("it is mounted at"), "{said}");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tarn_simulator::Activity::*;
 use tarn_simulator::Fault::*;
 use tarn_simulator::Target::{All, Bystander, Logging, Member, Steward, Visitor};
-use tarn_simulator::{CutKind, Ending, Outage, run};
+use tarn_simulator::{CutKind, Ending, Outage, Side, run};
 
 use crate::scenario::Scenario;
 
@@ -335,5 +335,17 @@ fn a_steward_that_is_cut_off_stands_aside_again_after_an_outage() {
         let mut seals = transcript.lines().filter(|line| line.contains("sealing a mount's lane"));
         let is_right = seals.clone().count() > 0 && seals.all(|line| line.ends_with("writer=1"));
         assert!(is_right, "{transcript}seed {seed}, {outage_ms} ms");
+    }
+}
+
+/// It could still swap the head, so nobody replaced it, and nobody could be sealed.
+#[test]
+fn a_steward_that_is_cut_off_from_the_fast_log_alone_gives_way() {
+    for outage in [Outage::Silent, Outage::Failing] {
+        Scenario::new()
+            .with(|plan| (plan.mounts, plan.fast_log) = (4, Some(Side::Log)))
+            .strike(1000, Steward, StoreCut(outage), 45_000)
+            .strike(1500, Member, Kill, 45_000)
+            .reaches(&["the steward stands aside"]);
     }
 }
