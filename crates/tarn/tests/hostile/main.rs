@@ -56,20 +56,10 @@ attacks! {
     handles::many_locks,
     handles::many_waiters_for_locks,
     handles::many_unlinked_open_files,
+    handles::many_open_directories,
     handles::many_sequential_readers,
     handles::crowding_the_bystanders,
     handles::killed_in_the_middle_of_everything,
-}
-
-#[test]
-fn many_open_directories() {
-    withstand(handles::many_open_directories, Scale::Quick, Watched::No);
-}
-
-#[test]
-#[ignore = "fails: each started listing keeps 5.5 KB, so 180,000 of them pass the bound on memory"]
-fn many_open_directories_at_full_size() {
-    withstand(handles::many_open_directories, Scale::Full, Watched::No);
 }
 
 /// A watcher is told the whole path of everything that changes.
