@@ -109,3 +109,4 @@ These were read, and tried with their rules removed only where that is said.
 | The history checker requires that a mount which never wrote outlives a 40 s pause, where it required the opposite, and excuses nothing after an outage | **Not yet checked.** The second is stricter. Mounts that write are judged as before. |
 | A new working set may cost 1 MiB more for the old hint (`chunks/tests/reader/hint.rs`) | **Awaits a second look.** Looser by design: the hint's first megabyte is now [fetched beside its table](cold-reads.md). The bound on waits is unchanged. |
 | The history checker owes an unsynced change to other mounts only from the call that saves it, if its own mount stalls in between | **Not yet checked. Looser**, after `visitors` and `long-stalls` failed. Such a change used to be lost for good, which the judge excused. It is now made again and saved later, and the judge then held that it had been owed all along. Promise 2 speaks only of what follows a close or an fsync, and every confirmed change is judged as before. |
+| `it_fails_if_the_mount_lapses_even_if_that_has_rejoined` makes the mount lapse by losing a lock | **Awaits a second look.** It used a store outage, which no longer makes a mount lapse, so it waited for ever. The assertions are unchanged. |

@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
-use tarn_testbed::{Job, Mount, in_container, succeed, unprivileged, wait_until};
+use tarn_testbed::{Job, Mount, Signal, in_container, succeed, unprivileged, wait_until};
 
 use crate::{AS_NOBODY, Rig, assert_filled, open_to_all};
 
@@ -186,12 +186,33 @@ ctypes.memmove(address, b"mapped", 6)'
 #[test]
 fn it_fails_if_the_mount_lapses_even_if_that_has_rejoined() {
     let rig @ Rig { testbed, .. } = &Rig::new();
+    let steward = testbed.mount();
     let mount = testbed.mount_with(|command| command.arg("--rejoin"));
     let batch = Waiting::start(rig, &mount, "echo text > file");
-    testbed.set_store(r#"{"down": true}"#);
+    // A mount lapses when one of its locks is given away.
+    let mut holder = mount.spawn("flock contested sh -c 'echo held; sleep 600'");
+    holder.line().unwrap();
+    mount.signal(Signal::STOP);
+    steward.run("flock contested true");
+    mount.signal(Signal::CONT);
     wait_until("the mount has lapsed", || mount.log().contains("this mount has lapsed"));
-    testbed.set_store(r#"{"down": false}"#);
     wait_until("it writes again", || fs::write(mount.join("later"), "").is_ok());
     assert_eq!(batch.finish("echo more > other"), "125");
     assert_eq!(Waiting::start(rig, &mount, "echo again > file").finish(":"), "0");
+}
+
+#[test]
+fn it_fails_if_a_close_failed_even_if_the_command_took_no_notice() {
+    let Rig { tarn, testbed, .. } = &Rig::new();
+    let [here, there] = testbed.mounts();
+    // The append turns out not to fit only when it is committed.
+    let said = here.run(&format!(
+        r#"{tarn} batch . -- python3 -c '
+import os
+log = os.open("log", os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+os.truncate("{}", 2**63 - 1)
+print(os.write(log, b"text"))' || echo $?"#,
+        there.join("log").display()
+    ));
+    assert_eq!(said, "4\n125");
 }
