@@ -20,20 +20,30 @@ const RECENT_NAMES: u64 = 1024;
 /// The names by which files were last found. A file does not record its own, and a close names none.
 ///
 /// These are only hints, which each close checks. A file that has been crowded out closes durably.
-#[derive(Default)]
-pub(crate) struct RecentNames(Mutex<BTreeMap<u64, (Ino, Key)>>);
+/// Each slot has its own lock, since lookups on every thread come here.
+pub(crate) struct RecentNames(Box<[Slot]>);
+
+type Slot = Mutex<Option<(Ino, Key)>>;
+
+impl Default for RecentNames {
+    fn default() -> Self {
+        Self((0..RECENT_NAMES).map(|_| Slot::default()).collect())
+    }
+}
 
 impl RecentNames {
     pub(crate) fn note(&self, entry: Entry, name: &Key) {
         if entry.kind == Kind::File {
-            self.0.lock().insert(entry.ino.0 % RECENT_NAMES, (entry.ino, name.clone()));
+            *self.slot(entry.ino).lock() = Some((entry.ino, name.clone()));
         }
     }
 
     fn of(&self, file: Ino) -> Option<Key> {
-        let names = self.0.lock();
-        let (_, name) = names.get(&(file.0 % RECENT_NAMES)).filter(|(ino, _)| *ino == file)?;
-        Some(name.clone())
+        self.slot(file).lock().clone().filter(|(ino, _)| *ino == file).map(|(_, name)| name)
+    }
+
+    fn slot(&self, file: Ino) -> &Slot {
+        &self.0[(file.0 % RECENT_NAMES) as usize]
     }
 }
 
