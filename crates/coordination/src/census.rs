@@ -2,16 +2,13 @@
 //!
 //! Taking a census joins nothing and writes nothing, so it disturbs no mount and wakes no volume.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tarn_format::{Epoch, Head, Member, Steward, Totals, WriterId};
 use tarn_host::Channel;
 
 use crate::message::{Greeting, Message, split};
+use crate::timing::RESPITE;
 use crate::{MountError, Setup, head};
-
-const STEWARD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A volume's mounts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,7 +99,7 @@ impl Census {
     pub async fn take(setup: &Setup) -> Result<Self, MountError> {
         let (current, age) = head::read_patiently(setup).await?;
         let head = current.head;
-        let testimony = tokio::time::timeout(STEWARD_PATIENCE, ask_steward(setup, &head)).await;
+        let testimony = tokio::time::timeout(RESPITE, ask_steward(setup, &head)).await;
         let testimony = testimony.ok().flatten().filter(|it| it.epoch == head.epoch);
         let steward_answered = testimony.is_some();
         let (mounts, witnessed) = match testimony {

@@ -7,22 +7,13 @@ use tarn_host::Moment;
 use tarn_store::{Condition, Copies, Object, RequestError, Version};
 use tokio::time::{sleep, timeout};
 
-use crate::{MountError, Setup, Timing};
+use crate::timing::{EXCHANGE, FIRST_CONTACT, FIRST_SILENCE, GRACE, MOMENT, TRIP, TURN};
+use crate::{MountError, Setup};
 
 /// A request for the head that takes this long is sent again, since validity is running out.
-const RESEND_AFTER: Duration = Duration::from_millis(350);
-/// Less often as it ages, but a mount must hear from its steward within a second of an outage's end.
-const RESEND_AFTER_MAX: Duration = Duration::from_millis(600);
+const RESEND_AFTER: Duration = EXCHANGE.saturating_add(TRIP);
 /// A write is taken for lost once it has been out this many times as long as a later read took.
 const OVERTAKEN_FACTOR: u32 = 3;
-/// How long a command's first request may go unanswered. A swamped store can be that slow.
-const FIRST_SILENCE_MAX: Duration = Duration::from_secs(20);
-/// Some stores keep the losers of a race waiting for seconds. A read tells them sooner.
-const LOOK_AFTER: Duration = Duration::from_millis(150);
-/// How long a read that is on its way gets to explain a failed write, before another is sent.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(60);
-const READ_DEADLINE: Duration = Duration::from_millis(1500);
-const HURRIED_READ_PAUSE: Duration = Duration::from_millis(60);
 
 /// A head, and the version that a swap must name to replace it.
 #[derive(Clone, Debug)]
@@ -64,7 +55,7 @@ pub(crate) async fn read(
     let insist = async || loop {
         match get().await {
             Err(RequestError::Throttled) if precedence == Precedence::First => {
-                sleep(setup.jittered(HURRIED_READ_PAUSE)).await;
+                sleep(setup.jittered(TRIP)).await;
             }
             Err(RequestError::Throttled) if setup.store.pushback() < RESEND_AFTER => {
                 sleep(setup.backed_off(Duration::ZERO)).await;
@@ -90,7 +81,7 @@ pub(crate) async fn read(
             second = spare => second,
         }
     };
-    interpret(timeout(READ_DEADLINE, hedged).await.unwrap_or_else(|_| Err(timed_out())))
+    interpret(timeout(GRACE, hedged).await.unwrap_or_else(|_| Err(timed_out())))
 }
 
 /// The same for a command's first contact. It waits its turn at a store that answers at all, and
@@ -102,9 +93,9 @@ pub(crate) async fn read_patiently(
     let (began, mut reads) = (host.now(), Copies::default());
     loop {
         reads.send(host.now(), store.direct().get(Head::KEY, None));
-        let mut wait = setup.backed_off(2 * RESEND_AFTER).min(FIRST_SILENCE_MAX / 4);
-        let (mut error, mut patience) = (timed_out(), FIRST_SILENCE_MAX);
-        let is_there = || store.silence() < Timing::TURN;
+        let mut wait = setup.backed_off(2 * RESEND_AFTER).min(FIRST_SILENCE / 4);
+        let (mut error, mut patience) = (timed_out(), FIRST_SILENCE);
+        let is_there = || store.silence() < TURN;
         while let Ok(answer) = timeout(wait, reads.first_finished()).await {
             error = match answer {
                 Err(error @ (RequestError::Throttled | RequestError::Unknown(_))) => error,
@@ -112,9 +103,9 @@ pub(crate) async fn read_patiently(
             };
             let pause = setup.backed_off(Duration::ZERO);
             wait = if is_there() { pause } else { pause.min(RESEND_AFTER) };
-            patience = Timing::FIRST_CONTACT;
+            patience = FIRST_CONTACT;
         }
-        if host.now() - began >= if is_there() { Timing::TURN } else { patience } {
+        if host.now() - began >= if is_there() { TURN } else { patience } {
             return interpret(Err(error));
         }
     }
@@ -168,8 +159,9 @@ pub(crate) async fn swap(
         store.direct().put(Head::KEY, body.clone(), Condition::Unchanged(expected.clone())).await
     };
     let (mut writes, mut looks) = (Copies::default(), Copies::default());
+    // Some stores keep the losers of a race waiting for seconds, and a read tells them sooner.
     // Newcomers often start together, and then all but one lose, and must read who has won.
-    let mut look_after = if precedence == Precedence::Last { Duration::ZERO } else { LOOK_AFTER };
+    let mut look_after = if precedence == Precedence::Last { Duration::ZERO } else { 3 * TRIP };
     let look = async |asked: Moment| (asked, store.direct().get(Head::KEY, None).await);
     let (mut write_at, mut look_at) = (sent, None);
     let (mut written_at, mut is_overtaken) = (sent, false);
@@ -183,11 +175,11 @@ pub(crate) async fn swap(
             } else {
                 look_at = Some(now);
             }
-            let jitter = Duration::from_millis(host.random() % 100);
-            write_at = now + ((now - sent) / 4).clamp(RESEND_AFTER, RESEND_AFTER_MAX) + jitter;
+            let jitter = MOMENT * (host.random() % 100) as u32 / 100;
+            write_at = now + ((now - sent) / 4).clamp(RESEND_AFTER, 2 * EXCHANGE) + jitter;
             // The write will show a rival, and a strained store has no reads to spare.
             look_at = look_at.or((!store.is_strained()).then_some(now + look_after));
-            look_after = LOOK_AFTER;
+            look_after = 3 * TRIP;
         }
         if look_at.take_if(|at| now >= *at).is_some() {
             looks.send(now, look(now));
@@ -211,7 +203,7 @@ pub(crate) async fn swap(
                 // Even a failed condition may have failed against an earlier copy of this very write.
                 Err(error) => {
                     has_conflicted |= matches!(error, RequestError::Conflict);
-                    let wait = if looks.is_empty() { Duration::ZERO } else { LOOK_AGAIN_AFTER };
+                    let wait = if looks.is_empty() { Duration::ZERO } else { TRIP };
                     look_at = Some(host.now() + wait);
                     continue;
                 }

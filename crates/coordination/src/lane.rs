@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::segment::{self, Segment};
 use tarn_format::{ObjectId, WriterId};
@@ -16,6 +18,7 @@ use tarn_host::{HostRef, Moment};
 use tarn_store::{Created, Store, StoreError, Urgency};
 
 use crate::message::Stored;
+use crate::timing;
 
 /// The most PUTs that a writer has in flight.
 pub(crate) const WINDOW: u64 = 16;
@@ -33,8 +36,23 @@ pub(crate) struct Lane {
     pub(crate) reader: Reader,
     pub(crate) writer: WriterId,
     pub(crate) host: HostRef,
-    /// Until when nobody can be expected to have replaced the steward that wants the lane sealed.
-    pub(crate) mandate: std::sync::Arc<parking_lot::Mutex<Moment>>,
+    pub(crate) mandate: Mandate,
+}
+
+/// Until when nobody can be expected to have replaced the steward that wants a lane sealed.
+#[derive(Clone, Default)]
+pub(crate) struct Mandate(Arc<Mutex<Moment>>);
+
+impl Mandate {
+    pub(crate) fn after_swap(sent: Moment, now: Moment) -> Self {
+        let mandate = Self::default();
+        mandate.renew(sent, now);
+        mandate
+    }
+
+    pub(crate) fn renew(&self, sent: Moment, now: Moment) {
+        *self.0.lock() = (sent + timing::PATIENCE).max(now + timing::HICCUP);
+    }
 }
 
 /// The slots above a lane's seal that may hold spare seals, or segments that came too late.
@@ -119,8 +137,8 @@ impl Lane {
 
     async fn fill(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {
         // A late seal is safe, but would suspend a mount that a successor has taken back.
-        while self.host.now() >= *self.mandate.lock() {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        while self.host.now() >= *self.mandate.0.lock() {
+            tokio::time::sleep(timing::ROUND).await;
         }
         self.visit(slots, |key| async move {
             Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {

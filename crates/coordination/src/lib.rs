@@ -17,6 +17,7 @@
 
 mod census;
 mod config;
+mod election;
 mod error;
 mod head;
 mod lane;
@@ -25,11 +26,13 @@ mod message;
 mod mount;
 mod previews;
 mod steward;
+mod timing;
 
 pub use census::{Census, Leases, MountState, Mounted, Sealed};
-pub use config::{Setup, Timing};
+pub use config::Setup;
 pub use error::{MountError, Unavailable};
 pub use mount::{
     Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake,
     Transaction, Vitals,
 };
+pub use timing::Timing;

@@ -293,7 +293,7 @@ fn has_its_frames(loose: &LooseBatch) -> bool {
 }
 
 /// The sending half of a link. Sending cannot fail: a broken link shows at the receiving half.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Sender(tokio::sync::mpsc::UnboundedSender<Bytes>);
 
 /// The receiving half of a link.

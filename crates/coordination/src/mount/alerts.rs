@@ -10,17 +10,10 @@ use futures::FutureExt;
 use tarn_format::Ino;
 use tokio::sync::{mpsc, oneshot};
 
+use super::listeners::Alert;
 use super::state::State;
 use super::{Mount, Shared};
 use crate::message::ToSteward;
-
-/// Word that files' bytes have changed. Closes on other mounts wait until it is dropped, though only
-/// for a few seconds.
-pub struct Alert {
-    /// `None` if it could be any, since this mount has been out of touch.
-    pub files: Option<Vec<Ino>>,
-    _heeded: oneshot::Sender<()>,
-}
 
 /// The listener's end.
 pub type Alerts = mpsc::UnboundedReceiver<Alert>;

@@ -8,9 +8,10 @@ use tokio::time::timeout;
 
 use super::Shared;
 use super::supervisor::Signal;
-use crate::Timing;
+use crate::election::Event;
 use crate::message::{Greeting, split};
 use crate::steward::Applicant;
+use crate::timing::LEASE;
 
 /// Takes the calls of other mounts: those that want a steward, and stewards that want this mount.
 pub(super) async fn answer_callers(shared: Arc<Shared>) {
@@ -18,7 +19,7 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
         let (sender, mut receiver) = split(shared.setup.network.accept(Channel::Control).await);
         let callee = Arc::downgrade(&shared);
         let answer = async move {
-            let greeting = timeout(Timing::LEASE, receiver.next()).await.ok()??;
+            let greeting = timeout(LEASE, receiver.next()).await.ok()??;
             let shared = callee.upgrade()?;
             match greeting {
                 Greeting::Join(join) => {
@@ -34,13 +35,13 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                     let is_here = shared.with_state(|state| {
                         if state.writer.is_none() {
                             // An earlier steward's welcome may be on its way, with the id just denied.
-                            state.epoch = state.epoch.max(steward.epoch);
+                            state.hear_of(steward.epoch);
                         }
                         state.writer_id() == Some(writer)
                     });
                     sender.send(&is_here);
                     if is_here {
-                        shared.signal(Signal::Redirect(steward));
+                        shared.tell_election(Event::Called(steward));
                     }
                 }
             }

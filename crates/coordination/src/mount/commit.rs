@@ -12,17 +12,17 @@ use tarn_host::Moment;
 
 use super::outbox::Pending;
 use super::pacing::Role;
-use super::state::{State, Writer};
+use super::state::State;
+use super::writer::Writer;
 use super::{Mount, Shared};
 use crate::Unavailable;
 use crate::lease::Mode;
 use crate::message::ToSteward;
 use crate::previews::{News, Preview};
+use crate::timing::FLUSH;
 
 /// More than this would hold up the leases that queue behind it on the link.
 pub(super) const OFFER_BYTES_MAX: usize = 256 << 10;
-/// A batch that is not durable after this long tries the other route too.
-const SLOW: Duration = Duration::from_secs(1);
 const SLOW_OFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES_MAX: usize = 4 << 20;
 
@@ -218,7 +218,7 @@ impl Shared {
         };
         let is_ours_to_store = |pending: &Pending| {
             !pending.in_lane
-                && (!pending.offered || !steward_stores_offers || now - pending.since > SLOW)
+                && (!pending.offered || !steward_stores_offers || now - pending.since > FLUSH)
         };
         while writer.outbox.closed().any(is_ours_to_store) {
             let opens_at = writer.lane.opens_at(
@@ -279,7 +279,7 @@ impl State {
         let (Some(writer), Some(session)) = (&self.writer, &self.session) else { return false };
         let mut secret = writer.outbox.closed().filter(|pending| !pending.offered);
         let bytes: usize = secret.clone().map(|pending| pending.bytes).sum();
-        let is_slow = secret.clone().any(|pending| self.now - pending.since > SLOW);
+        let is_slow = secret.clone().any(|pending| self.now - pending.since > FLUSH);
         let can_ride =
             self.shares_lane && bytes <= OFFER_BYTES_MAX && secret.any(|pending| !pending.in_lane);
         !session.hosts_steward && (can_ride || (is_slow && bytes <= SLOW_OFFER_BYTES_MAX))

@@ -4,16 +4,14 @@
 //! few round trips in all, and mounts that work side by side soon stop disturbing each other.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use rangemap::{RangeMap, RangeSet};
 use tarn_format::{Ino, Key, KeyRange, Part};
 use tarn_host::Moment;
 
 use crate::lease::{Claim, Lease, Mode, Surrender, intersection};
+use crate::timing::RECENT;
 
-/// A key counts as in use for between one and two of these.
-const RECENT: Duration = Duration::from_millis(700);
 const RECENT_KEYS_MAX: usize = 4096;
 /// Misses this many inodes apart are one piece of work, moving through the tree.
 const NEARBY_INODES: u64 = 32;
@@ -202,6 +200,8 @@ impl Holdings {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

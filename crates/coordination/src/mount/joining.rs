@@ -11,8 +11,9 @@ use super::Shared;
 use super::holdings::Holdings;
 use super::own_lane::OwnLane;
 use super::session::Session;
-use super::state::{State, Writer};
+use super::state::State;
 use super::view::View;
+use super::writer::Writer;
 use crate::lease::{Mode, is_leased};
 use crate::message::{Heartbeat, Join, Mark, Progress, Sender, ToSteward, Welcome};
 use crate::previews::{News, Preview, Previews};
@@ -65,7 +66,7 @@ impl Shared {
         }
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
         let suspended = state.writer.as_ref().filter(|writer| writer.is_suspended);
-        let heartbeat = state.first_heartbeat();
+        let heartbeat = self.liveness.lock().heartbeat(state.now);
         let join = Join {
             writer: state.writer_id().or(reserved),
             address: self.setup.network.address(),
@@ -125,6 +126,7 @@ impl Shared {
             sender.send(&ToSteward::CollectGarbage);
         }
         state.shares_lane = welcome.share_lane;
+        self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         state.session = Some(Session {
             sender,
             hosts_steward: joining.hosts_steward,
@@ -135,36 +137,23 @@ impl Shared {
             grants_seen: 0,
             releasing: Vec::new(),
             valid_until: Moment::default(),
-            heartbeat: joining.heartbeat,
-            renewed_for: Moment::default(),
-            heard_at: state.now,
-            unanswered_since: None,
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);
-        if let (None, Some(hint)) = (state.lease_until, welcome.manifest.hint) {
+        if let Some(hint) = welcome.manifest.hint.filter(|_| state.is_mounting()) {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();
         self.setup.host.spawn(async move { index.warm().await }.boxed());
         self.rearm.notify_one();
+        self.quicken.notify_one();
         self.progress.notify_waiters();
     }
 }
 
 impl State {
-    /// For a link that has brought no grant yet.
-    pub(super) fn first_heartbeat(&self) -> Heartbeat {
-        Heartbeat {
-            sent: self.now.0,
-            in_use: self.is_in_use(),
-            hears_steward: true,
-            grants_settled: 0,
-        }
-    }
-
     fn progress(&self) -> Option<Progress> {
-        let (writer, (revision, _)) = self.writer.as_ref().zip(self.revision)?;
+        let (writer, revision) = self.writer.as_ref().zip(self.liveness.lock().revision())?;
         let mut applied = self.view.applied.clone();
         for BatchId { writer, sequence } in writer.outbox.closed().rev().map(|it| it.loose.batch.id)
         {

@@ -1,35 +1,43 @@
 //! One mount's side of the protocol.
 //!
-//! All its state is behind one lock, which is never held across a wait. An operation that lacks
-//! a lease or an index block gives up, waits for it, and runs again from the start.
+//! The modules come in two layers. The lower one is data, each type with its own rules: [`view`],
+//! [`holdings`], [`outbox`], [`redo`], [`own_lane`], [`session`] and [`writer`], gathered in [`state`]
+//! behind one lock that is never held across a wait, and [`liveness`] behind another. The upper one
+//! acts on that data when a program calls ([`run`], [`commit`]), when the steward speaks
+//! ([`following`], [`joining`], [`recall`]) or when time passes ([`ticker`], [`supervisor`]).
 
 mod alerts;
 mod callers;
 mod commit;
 mod feed;
+mod following;
 mod holdings;
 mod in_use;
 mod joining;
+mod listeners;
+mod liveness;
+mod losses;
 mod outbox;
 mod own_lane;
 mod pacing;
 mod recall;
+mod record;
 mod redo;
 mod revival;
 mod run;
+mod segments;
 mod session;
 mod state;
 mod supervisor;
-mod takeover;
 mod ticker;
 mod transaction;
 mod view;
 mod vigil;
 mod vitals;
+mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
@@ -38,39 +46,40 @@ use tarn_host::Task;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-pub use self::alerts::{Alert, Alerts};
+pub use self::alerts::Alerts;
 pub use self::feed::Feed;
 pub use self::in_use::{InUse, Stake};
-pub use self::revival::Life;
+pub use self::listeners::Alert;
+use self::liveness::Liveness;
 use self::state::State;
 use self::supervisor::Signal;
 pub use self::transaction::{ChunkSource, Incomplete, Transaction};
 pub use self::view::Generation;
 pub use self::vitals::Vitals;
+pub use self::writer::Life;
+use crate::election::Event;
 use crate::message::ToSteward;
-use crate::{MountError, Setup, Timing, Unavailable};
-
-/// Longer than any recovery that is going well.
-const MOUNT_DEADLINE: Duration = Duration::from_secs(25);
-/// How long a mount with nothing left to save tries to leave in good order.
-const LEAVE_DEADLINE: Duration = Duration::from_secs(10);
-/// The same for a steward, which may have the volume to fold and sweep.
-const CLOSE_DEADLINE: Duration = Duration::from_secs(60);
+use crate::timing::{CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, TURN, VALIDITY};
+use crate::{MountError, Setup, Unavailable, head};
 
 /// A mount's view of the volume, and its right to change it. Dropping it is a crash.
 pub struct Mount {
     shared: Arc<Shared>,
-    _tasks: [Task; 5],
+    _tasks: [Task; 6],
 }
 
 struct Shared {
     setup: Setup,
     reader: Reader,
     state: Mutex<State>,
+    /// Taken after the state, by whoever needs both.
+    liveness: Arc<Mutex<Liveness>>,
     /// Signalled whenever something that an operation may be waiting for has changed.
     progress: Notify,
     /// Wakes the ticker when one of its deadlines has moved closer.
     rearm: Notify,
+    /// The same for the task that sends heartbeats.
+    quicken: Notify,
     signals: mpsc::UnboundedSender<Signal>,
     in_use: in_use::Registry,
     next_name: AtomicU64,
@@ -79,8 +88,8 @@ struct Shared {
 impl Mount {
     /// Joins the volume's steward, or becomes it, and returns once operations can run.
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
-        let sighting = supervisor::first_sighting(&setup).await?;
-        let head = &sighting.current.head;
+        let sighting = head::read_patiently(&setup).await?;
+        let head = &sighting.0.head;
         if setup.may_store || !head.is_all_folded() {
             // Once it is in the head, a mount that cannot use the log could not even be sealed.
             setup.store.check_log().await.map_err(MountError::Log)?;
@@ -96,12 +105,15 @@ impl Mount {
             setup.cache.clone(),
         );
         let (signals, inbox) = mpsc::unbounded_channel();
+        let state = State::new(reader.clone(), head, host.now());
         let shared = Arc::new(Shared {
-            state: Mutex::new(State::new(reader.clone(), head, host.now())),
+            liveness: state.liveness.clone(),
+            state: Mutex::new(state),
             setup,
             reader,
             progress: Notify::new(),
             rearm: Notify::new(),
+            quicken: Notify::new(),
             signals,
             in_use: in_use::Registry::default(),
             // A copy of the volume has the same writers, and a cache may have served them.
@@ -110,14 +122,15 @@ impl Mount {
         let tasks = [
             Task::spawn(&host, supervisor::supervise(shared.clone(), sighting, inbox)),
             Task::spawn(&host, callers::answer_callers(shared.clone())),
-            Task::spawn(&host, ticker::tick(shared.clone())),
+            Task::spawn(&host, shared.clone().beat()),
+            Task::spawn(&host, shared.clone().tick()),
             Task::spawn(&host, shared.clone().redo_whatever_is_lost()),
             Task::spawn(&host, shared.clone().fetch_small_files()),
         ];
         let mount = Self { shared, _tasks: tasks };
         let joined = mount.shared.until(|state| match &state.mount_failure {
             Some(error) => Some(Err(error.clone())),
-            None => state.lease_until.map(|_| Ok(())),
+            None => (!state.is_mounting()).then_some(Ok(())),
         });
         tokio::select! {
             biased;
@@ -132,15 +145,17 @@ impl Mount {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
             state.is_leaving = true;
+            self.shared.liveness.lock().begin_leaving();
             self.shared.dispatch(state);
             match &state.session {
                 Some(session) if session.hosts_steward => CLOSE_DEADLINE,
                 _ if self.shared.setup.may_store => LEAVE_DEADLINE,
                 // A visitor cannot replace a dead steward, and others may be slow to.
-                _ => Timing::VALIDITY,
+                _ => VALIDITY,
             }
         });
-        self.shared.signal(Signal::Starving);
+        self.shared.quicken.notify_one();
+        self.shared.rearm.notify_one();
         let left = self.shared.until(|state| state.writer.is_none().then_some(()));
         if timeout(deadline, left).await.is_err() {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
@@ -243,7 +258,7 @@ async fn give_up_mounting(setup: &Setup) -> MountError {
     sleep(MOUNT_DEADLINE).await;
     let setbacks = setup.store.setbacks();
     if setbacks > 0 {
-        sleep(Timing::TURN - MOUNT_DEADLINE).await;
+        sleep(TURN - MOUNT_DEADLINE).await;
     }
     match setup.store.setbacks() > setbacks {
         true => MountError::StoreUnreachable("it is throttling requests, or swamped".into()),
@@ -255,17 +270,18 @@ impl Drop for Mount {
     fn drop(&mut self) {
         // These own tasks that refer back to the state.
         let mut state = self.shared.state.lock();
+        self.shared.liveness.lock().disconnect();
         (state.writer, state.session, state.vigil, state.view.next) = (None, None, None, None);
     }
 }
 
 impl Shared {
     /// Locks the state and reads the clock, noticing first of all whether this process has been
-    /// stopped for a whole lease. The ticker comes here every second, whatever the store does.
+    /// stopped for a whole lease. While that matters the ticker comes here every second.
     fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let before = std::mem::replace(&mut state.now, self.setup.host.now());
-        if state.now - before > Timing::LEASE && self.holds_write_lease(&state, before) {
+        if state.now - before > LEASE && self.holds_write_lease(&state, before) {
             let reason =
                 format!("it was stopped for {:?} while it was writing", state.now - before);
             self.lapse(&mut state, &reason);
@@ -287,6 +303,10 @@ impl Shared {
     async fn fetch_small_files(self: Arc<Self>) {
         let catalog = || self.with_state(|state| state.view.index.clone()).catalog();
         self.reader.fetch_small_files(catalog).await;
+    }
+
+    fn tell_election(&self, event: Event) {
+        self.signal(Signal::Election(event));
     }
 
     fn signal(&self, signal: Signal) {

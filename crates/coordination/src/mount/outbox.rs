@@ -3,38 +3,20 @@
 //! They stay in the order in which the view took them, and leave by any route in that order. So
 //! no lane ever holds a batch without those that it depends on, unless they are already durable.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tarn_format::{Batch, BatchId, InlineChunk, Ino, Key, KeyRange, LooseBatch};
+use tarn_format::{Batch, BatchId, Ino, Key, KeyRange, LooseBatch};
 use tarn_host::Moment;
 
+use super::record::Record;
 use super::redo::Redo;
-use crate::Timing;
 use crate::lease::is_leased;
+use crate::timing::FLUSH;
 
 /// The open batch is closed at this size, so that a segment or a message stays modest.
 const BATCH_BYTES_MAX: usize = 2 << 20;
-
-/// What one or more operations change.
-#[derive(Clone, Default)]
-pub(super) struct Record {
-    pub(super) changes: BTreeMap<Key, Option<Bytes>>,
-    pub(super) chunks: Vec<(InlineChunk, Bytes)>,
-    pub(super) freed_bytes: u64,
-}
-
-impl Record {
-    /// Roughly the bytes of its keys and values.
-    pub(super) fn metadata_bytes(&self) -> usize {
-        let size = |(key, value): (&Key, &Option<Bytes>)| {
-            key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len)
-        };
-        self.changes.iter().map(size).sum()
-    }
-}
 
 pub(super) struct Outbox {
     /// The name that the open batch will have.
@@ -95,7 +77,7 @@ impl Outbox {
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;
-        self.close_at.get_or_insert(now + Timing::FLUSH);
+        self.close_at.get_or_insert(now + FLUSH);
         if self.open_bytes >= BATCH_BYTES_MAX {
             self.close_within(now, Duration::ZERO);
         }

@@ -48,10 +48,13 @@ pub(super) struct Pacing {
     series: u32,
     /// The batches that last landed, less those sent since.
     expected: usize,
+    /// A moving average of how long a segment takes to land.
+    latency: Option<Duration>,
 }
 
 impl Pacing {
-    /// When the next segment may leave. Every wait is divided by `tempo`.
+    /// When the next segment may leave. Every wait is divided by `tempo`, or by more if the store
+    /// is so quick that a segment would otherwise wait for longer than it takes to store.
     pub(super) fn next_at(
         &self,
         role: Role,
@@ -59,6 +62,8 @@ impl Pacing {
         batches: usize,
         tempo: u32,
     ) -> Moment {
+        let measured = self.latency.map_or(1.0, |latency| SHARED_PACE.div_duration_f32(latency));
+        let tempo = tempo.max(measured as u32);
         if role == Role::Shared {
             return self.last_sent + SHARED_PACE / tempo;
         }
@@ -95,6 +100,10 @@ impl Pacing {
 
     pub(super) fn note_awaited(&mut self, now: Moment) {
         self.last_awaited = now;
+    }
+
+    pub(super) fn note_latency(&mut self, latency: Duration) {
+        self.latency = Some(self.latency.map_or(latency, |average| (average * 7 + latency) / 8));
     }
 
     pub(super) fn note_landed(&mut self, now: Moment, batches: usize) {
@@ -136,6 +145,17 @@ mod tests {
             .collect();
         assert_eq!(copies[11..17], [4, 6, 6, 6, 4, 4]);
         assert_eq!(copies[26..28], [4, 6]);
+    }
+
+    #[test]
+    fn the_shared_lane_keeps_its_pace_unless_the_store_is_quicker_than_that() {
+        let wait = |latency_ms| {
+            let mut pacing = Pacing::default();
+            pacing.note_latency(Duration::from_millis(latency_ms));
+            pacing.send(at(0), Role::Shared, false, 1);
+            pacing.next_at(Role::Shared, false, 1, 1) - at(0)
+        };
+        assert_eq!([80, 20, 2, 0].map(|ms| wait(ms).as_millis()), [24, 24, 2, 0]);
     }
 
     #[test]

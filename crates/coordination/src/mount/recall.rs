@@ -4,20 +4,16 @@
 //! that wrote them. That does not wait for the store, so a live mount always answers in time.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_format::Key;
 
 use super::Shared;
 use super::commit::OFFER_BYTES_MAX;
-use super::session::Session;
 use super::state::State;
 use crate::lease::{Claim, Mode, Surrender, overlap};
 use crate::message::ToSteward;
-
-/// How long a large batch gets to become durable, which spares everybody carrying it.
-const LARGE_BATCH_PATIENCE: Duration = Duration::from_millis(300);
+use crate::timing::EXCHANGE;
 
 /// Ranges that are being given back.
 #[derive(Default)]
@@ -67,10 +63,8 @@ impl Shared {
     }
 
     pub(super) fn shed_clutter(self: &Arc<Self>, state: &mut State) {
-        let Some(session) = state.session.as_mut().filter(|it| it.unanswered_since.is_none())
-        else {
-            return;
-        };
+        let is_answered = self.liveness.lock().unanswered_since().is_none();
+        let Some(session) = state.session.as_mut().filter(|_| is_answered) else { return };
         let mut release = Release::default();
         for wanted in session.holdings.clutter(state.now) {
             if !session.pinned(state.now).any(|pinned| overlap(&pinned.needed, &wanted)) {
@@ -99,7 +93,8 @@ impl Shared {
             if let Some(ticket) = large {
                 let revealed =
                     shared.until(|state| (!state.has_secrets_through(ticket)).then_some(()));
-                let _ = tokio::time::timeout(LARGE_BATCH_PATIENCE, revealed).await;
+                // A large batch gets a chance to become durable, which spares everybody carrying it.
+                let _ = tokio::time::timeout(EXCHANGE, revealed).await;
             }
             shared.with_state(|state| {
                 if state.link_number != link_number {
@@ -136,25 +131,5 @@ impl State {
     fn has_secrets_through(&self, ticket: u64) -> bool {
         let mut closed = self.writer.iter().flat_map(|writer| writer.outbox.closed());
         closed.any(|pending| pending.ticket <= ticket && !pending.offered)
-    }
-}
-
-impl Session {
-    /// No release that is still to be sent was decided before this many grants had arrived.
-    pub(super) fn grants_settled(&self) -> u64 {
-        self.releasing.iter().copied().min().unwrap_or(self.grants_seen)
-    }
-
-    fn end_release(&mut self, grants_seen: u64) {
-        if let Some(position) = self.releasing.iter().position(|seen| *seen == grants_seen) {
-            self.releasing.swap_remove(position);
-        }
-    }
-
-    fn pinned(&self, now: tarn_host::Moment) -> impl Iterator<Item = &Claim> {
-        self.requests
-            .values()
-            .filter(move |request| now < request.pinned_until)
-            .flat_map(|request| &request.claims)
     }
 }

@@ -5,13 +5,14 @@
 //! ones again, in order and before anything else, under ordinary leases. If the premises still
 //! hold, the result is as if the calls had been slow. If one does not, the mount lapses.
 
+mod replay;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tarn_format::{FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId};
 
-use super::outbox::Record;
-use super::transaction::{Incomplete, Transaction};
+use super::record::Record;
 use super::view::View;
 use crate::lease::Lease;
 
@@ -52,18 +53,6 @@ enum Premise {
     /// What was read could not be noted, so the transaction cannot be made again.
     Unknown,
 }
-
-/// Why a step was not taken.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Setback {
-    /// The mount must lapse, for this reason.
-    Conflict(&'static str),
-    Unavailable(crate::Unavailable),
-}
-
-const CHANGED: Setback =
-    Setback::Conflict("another mount has changed what its unsaved changes were based on");
-const LOCK_LOST: Setback = Setback::Conflict("a lock that it held has been given to another mount");
 
 impl Redo {
     /// Logs a transaction of batch `sequence` that used `leases`. Its `record` must not be in the
@@ -183,44 +172,6 @@ impl Redo {
         self.pending.extend(lost.into_iter().map(Step::Repeat));
     }
 
-    /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
-    pub(super) fn step(&self, transaction: &mut Transaction<'_>) -> Result<(), Setback> {
-        let writer = transaction.writer();
-        match self.pending.front() {
-            None => {}
-            Some(Step::ConfirmLocks { ino, will_change: true }) => {
-                let locks = transaction.get_bytes(&Key::new(*ino, Part::Locks))?;
-                if locks_of(writer, &locks).is_empty() {
-                    return Err(LOCK_LOST);
-                }
-            }
-            Some(Step::ConfirmLocks { ino, will_change: false }) => {
-                // Another suspended mount may have taken the lock, and not stored that. Counting a
-                // change tells it, when it resumes in turn, that the lock has been in use.
-                let mut is_held = false;
-                edit_locks(transaction, *ino, |locks| is_held = locks.iter().any(held_by(writer)))?;
-                if !is_held {
-                    return Err(LOCK_LOST);
-                }
-            }
-            Some(Step::DropLocks(ino)) => {
-                edit_locks(transaction, *ino, |locks| locks.retain(|it| it.writer != writer))?
-            }
-            Some(Step::Repeat(change)) => {
-                // It runs to the end either way, so that all its leases are asked for at once.
-                let mut holds = true;
-                for premise in &change.premises {
-                    holds &= self.holds(premise, transaction)?;
-                }
-                transaction.repeat(&change.record);
-                if !holds {
-                    return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the files whose bytes the step may have changed, if there was a step to take.
     pub(super) fn finish_step(&mut self) -> Option<Vec<Ino>> {
         let step = self.pending.pop_front()?;
@@ -234,28 +185,6 @@ impl Redo {
         let inodes =
             change.record.changes.keys().filter(|key| key.part() == Some(Part::Attributes));
         Some(inodes.map(Key::ino).collect())
-    }
-
-    fn holds(&self, premise: &Premise, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
-        let (key, then) = match premise {
-            Premise::Value(key, then) => (key, then),
-            Premise::Empty(range) => return Ok(reader.scan(range, 1)?.is_empty()),
-            Premise::Unknown => return Ok(false),
-        };
-        let now = reader.get_bytes(key)?;
-        let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
-        Ok(match (key.part(), was_untouched) {
-            // Only this writer's own steps can have changed the queue or the counter.
-            (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
-            _ if now != *then => false,
-            (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
-            // Nobody knows which names came and went, so none in that directory may have.
-            (Some(Part::Entry(_)), None) if now.is_none() => {
-                let found = reader.scan(&tallies_of(key.ino()), Seat::COUNT.into())?;
-                self.tallies.get(&key.ino()) == Some(&Some(without_seat(found, reader.seat())))
-            }
-            _ => true,
-        })
     }
 }
 
@@ -272,19 +201,6 @@ impl Change {
     }
 }
 
-impl From<Incomplete> for Setback {
-    /// Nobody sees this one: the transaction is run again, or fails for its own reason.
-    fn from(_: Incomplete) -> Self {
-        Self::Unavailable(crate::Unavailable::Unreadable)
-    }
-}
-
-impl From<crate::Unavailable> for Setback {
-    fn from(why: crate::Unavailable) -> Self {
-        Self::Unavailable(why)
-    }
-}
-
 /// The locks in a value of [`Part::Locks`], without the queue.
 fn held(value: &Option<Bytes>) -> Vec<FileLock> {
     let locks = value.as_ref().and_then(|bytes| Vec::<FileLock>::decode(bytes).ok());
@@ -297,21 +213,6 @@ fn locks_of(writer: WriterId, value: &Option<Bytes>) -> Vec<FileLock> {
 
 fn held_by(writer: WriterId) -> impl Fn(&FileLock) -> bool {
     move |lock| lock.writer == writer && lock.family != LockFamily::Queued
-}
-
-fn edit_locks(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    edit: impl FnOnce(&mut Vec<FileLock>),
-) -> Result<(), Incomplete> {
-    let key = Key::new(ino, Part::Locks);
-    let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
-    let counter = FileLock::counter_after(&locks);
-    locks.retain(|lock| lock.writer != counter.writer);
-    edit(&mut locks);
-    locks.push(counter);
-    transaction.put(key, &locks);
-    Ok(())
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

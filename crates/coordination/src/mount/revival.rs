@@ -7,11 +7,8 @@ use tarn_format::Ino;
 
 use super::Mount;
 use super::state::State;
+use super::writer::Life;
 use crate::Unavailable;
-
-/// The time from a mount's start, or from a revival, until its next revival.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Life(pub(super) u64);
 
 impl Mount {
     /// From now on a lapse lasts only until this mount has a lease as a new writer.
@@ -34,9 +31,9 @@ impl Mount {
 }
 
 impl State {
-    /// To be called when the lease has been renewed.
+    /// To be called when a steward has answered a heartbeat.
     pub(super) fn revive_if_allowed(&mut self) {
-        if self.may_revive && self.lease_until > Some(self.now) && self.lapse.take().is_some() {
+        if self.may_revive && self.lapse.take().is_some() {
             tracing::warn!("this mount writes again, but not through files opened before now");
             self.life.0 += 1;
             self.lost_earlier.append(&mut self.lost);

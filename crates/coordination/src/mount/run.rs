@@ -11,27 +11,20 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::outbox::Outbox;
-use super::redo::Setback;
-use super::state::State;
+use super::session::Request;
+use super::state::{Look, State};
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
-use super::vigil::Look;
 use super::{Mount, Shared};
+use crate::Unavailable;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
-use crate::{Timing, Unavailable};
+use crate::timing::{COMPLAINT, OPERATION_DEADLINE, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
-/// How often a stalled operation says what it is waiting for.
-const COMPLAINT: Duration = Duration::from_secs(5);
-/// An operation fails once it has complained this often, which takes a lease and a resumption.
-const WAITS_MAX: u32 = (Timing::LEASE.as_secs() / COMPLAINT.as_secs()) as u32 + 2;
-/// How long a grant is kept for an operation that has run, and waits for a block or another grant.
-/// It doubles with each turn that the operation has lost, so the oldest wins any deadlock.
-const PIN: Duration = Duration::from_millis(200);
-/// How long it is kept for one that has yet to get a processor.
-pub(super) const PIN_MAX: Duration = Duration::from_millis(1000);
+/// An operation fails once it has complained this often.
+const WAITS_MAX: u32 = (OPERATION_DEADLINE.as_secs() / COMPLAINT.as_secs()) as u32;
 const PINS_MAX: usize = 3;
 
 /// What an attempt needs before the next one.
@@ -80,31 +73,8 @@ impl Mount {
 }
 
 impl Shared {
-    /// Takes the steps that each suspension leaves, while every other operation waits.
-    pub(super) async fn redo_whatever_is_lost(self: Arc<Self>) {
-        loop {
-            self.until(|state| (state.must_redo() && !state.is_leaving).then_some(())).await;
-            let is_due = |state: &State| state.has_validity() && state.must_redo();
-            let mut writer = None;
-            let step = self.run(is_due, |transaction| {
-                writer = Some(transaction.writer());
-                transaction.writer.outbox.redo.step(transaction)
-            });
-            let reason = match step.await {
-                Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
-                Err(Setback::Conflict(reason)) => reason,
-                Err(Setback::Unavailable(_)) => "its unsaved changes could not be made again",
-            };
-            self.with_state(|state| {
-                if state.writer_id() == writer {
-                    self.lapse(state, reason);
-                }
-            });
-        }
-    }
-
     /// Runs a transaction, at a moment when the state `is_ready` for it.
-    async fn run<T, E: From<Unavailable>>(
+    pub(super) async fn run<T, E: From<Unavailable>>(
         self: &Arc<Self>,
         is_ready: impl Fn(&State) -> bool + Copy,
         mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
@@ -117,6 +87,7 @@ impl Shared {
                 let look = *first_look.get_or_insert(state.next_look());
                 let outcome = shared.attempt(state, is_ready(state), look, &pins, &mut operation);
                 if outcome.is_err() {
+                    // The operation that has lost the most turns wins any deadlock between pins.
                     state.shorten(&pins, PIN * (1 << turns.min(3)));
                 }
                 (look, outcome)
@@ -176,12 +147,10 @@ impl Shared {
             let _waiting = shared.waiting();
             // The steward speaks of a new index before it deletes anything, so ask it something.
             let (asked_at, look) = shared.with_state(|state| {
-                shared.send_heartbeat(state);
+                shared.liveness.lock().beat(state.now);
                 (state.now, state.next_look())
             });
-            let has_answered = |state: &State| {
-                state.session.as_ref().is_some_and(|session| session.renewed_for >= asked_at)
-            };
+            let has_answered = |_: &State| shared.liveness.lock().answered_for() >= Some(asked_at);
             shared.wait_for_steward(look, has_answered).await?;
             let generation = shared.with_state(|state| {
                 state.view.switch_index(&shared.setup);
@@ -203,7 +172,8 @@ impl Shared {
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<Result<T, E>, Lack> {
-        self.note_use(state);
+        state.used_at = state.now;
+        self.note_use(state.now);
         if state.is_leaving {
             return Ok(Err(Unavailable::Unreachable.into()));
         }
@@ -250,13 +220,13 @@ impl Shared {
     fn conclude(self: &Arc<Self>, state: &mut State, effects: Effects, succeeded: bool) {
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
-        let used_at = session.unanswered_since.unwrap_or(state.now);
+        let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);
         let record = effects.record;
         let has_changes = succeeded && !record.changes.is_empty();
         if has_changes {
             let (sequence, fresh) = (writer.outbox.open_id().sequence, writer.fresh_keys());
             writer.outbox.redo.log(&state.view, sequence, &effects.leases, &fresh, record.clone());
-            writer.changed_at = Some(state.now);
+            state.changed_at = Some(state.now);
             tracing::trace!(writer = writer.id.0, sequence, "made a change");
         }
         // While a step is pending, the transaction can only have been that step.
@@ -324,11 +294,16 @@ impl Shared {
     }
 
     pub(super) fn waiting(&self) -> Waiting<'_> {
-        self.with_state(|state| {
-            self.note_use(state);
-            state.operations_waiting += 1;
-        });
+        self.note_use(self.setup.host.now());
+        self.liveness.lock().begin_waiting();
         Waiting(self)
+    }
+
+    fn note_use(&self, now: Moment) {
+        if self.liveness.lock().note_use(now) {
+            self.rearm.notify_one();
+            self.quicken.notify_one();
+        }
     }
 }
 
@@ -403,19 +378,9 @@ impl State {
     }
 }
 
-/// A request for leases, from when it is sent until its operation has run.
-pub(super) struct Request {
-    pub(super) claims: Vec<Claim>,
-    pub(super) granted: Option<oneshot::Sender<()>>,
-    pub(super) pinned_until: Moment,
-}
-
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.with_state(|state| {
-            state.used_at = state.now;
-            state.operations_waiting -= 1;
-        });
+        self.0.liveness.lock().end_waiting(self.0.setup.host.now());
     }
 }
 

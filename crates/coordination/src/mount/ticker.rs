@@ -3,83 +3,61 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tarn_host::Moment;
+use tokio::sync::Notify;
 
 use super::Shared;
-use super::session::Session;
 use super::state::State;
-use super::supervisor::Signal;
-use crate::Timing;
-use crate::message::{Heartbeat, ToSteward};
-
-/// How often a mount that is in use checks on its steward and its slow batches.
-const WATCHFUL: Duration = Duration::from_millis(100);
-const HOUSEKEEPING: Duration = Duration::from_secs(1);
-
-pub(super) async fn tick(shared: Arc<Shared>) {
-    let mut housekeeping_at = Moment::default();
-    loop {
-        let nap = shared.with_state(|state| {
-            if state.now >= housekeeping_at {
-                housekeeping_at = state.now + HOUSEKEEPING;
-                shared.shed_clutter(state);
-                shared.report_reads(state);
-            }
-            state.ticker_wakes_at = shared.do_what_is_due(state);
-            state.ticker_wakes_at - state.now
-        });
-        let _ = tokio::time::timeout(nap, shared.rearm.notified()).await;
-    }
-}
+use crate::election::Event;
+use crate::message::ToSteward;
+use crate::timing::{MOMENT, RESPITE};
 
 impl Shared {
-    /// Returns when to come back.
-    fn do_what_is_due(self: &Arc<Self>, state: &mut State) -> Moment {
-        let is_storing = state.writer.as_ref().is_some_and(|writer| !writer.outbox.is_empty());
-        let is_in_use = state.is_in_use();
-        let interval = if is_in_use { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
-        let is_due =
-            |last: Heartbeat| last.in_use != is_in_use || state.now >= Moment(last.sent) + interval;
-        // A mount that is waiting for something finds out at once whether its steward is still there.
-        let is_uneasy = |session: &Session| {
-            state.operations_waiting > 0
-                && state.now - session.heard_at >= WATCHFUL
-                && session.unanswered_since.is_none()
-        };
-        // A steward that nobody hears must learn of that before it renews the head again.
-        let is_deaf = |it: &Session| it.heartbeat.hears_steward && !it.hears_steward(state.now);
-        let has_news = |it: &Session| is_due(it.heartbeat) || is_uneasy(it) || is_deaf(it);
-        if state.session.as_ref().is_some_and(has_news) {
-            self.send_heartbeat(state);
+    /// Sends heartbeats, and tells the election when they are not being answered as they should be.
+    /// It never takes the lock on the state.
+    pub(super) async fn beat(self: Arc<Self>) {
+        loop {
+            let now = self.setup.host.now();
+            let next = self.liveness.lock().beat_if_due(now);
+            if !self.liveness.lock().is_served(now) {
+                self.tell_election(Event::Tick);
+            }
+            self.sleep_until(next, &self.quicken).await;
         }
-        self.answer_recalls(state);
-        if !state.is_served() {
-            self.signal(Signal::Starving);
-        }
-        let heartbeat_at =
-            state.session.as_ref().map(|session| Moment(session.heartbeat.sent) + interval);
-        let is_asking = state.session.as_ref().is_some_and(|it| it.unanswered_since.is_some());
-        let check_at = state.now
-            + match (is_in_use || is_storing, is_asking) {
-                (true, _) => WATCHFUL,
-                (false, true) => Timing::HICCUP,
-                (false, false) => interval,
-            };
-        [self.dispatch_due(state), heartbeat_at].into_iter().flatten().fold(check_at, Moment::min)
     }
 
-    pub(super) fn send_heartbeat(&self, state: &mut State) {
-        let (sent, in_use) = (state.now.0, state.is_in_use());
-        if let Some(session) = &mut state.session {
-            session.heartbeat = Heartbeat {
-                sent,
-                in_use,
-                hears_steward: session.hears_steward(state.now),
-                grants_settled: session.grants_settled(),
-            };
-            session.unanswered_since.get_or_insert(state.now);
-            session.sender.send(&ToSteward::Heartbeat(session.heartbeat));
+    /// Closes batches, sends segments and answers recalls when their time has come.
+    pub(super) async fn tick(self: Arc<Self>) {
+        let mut housekeeping_at = Moment::default();
+        loop {
+            let next = self.with_state(|state| {
+                if state.now >= housekeeping_at {
+                    housekeeping_at = state.now + RESPITE;
+                    self.shed_clutter(state);
+                    self.report_reads(state);
+                }
+                let next = self.do_what_is_due(state);
+                state.ticker_wakes_at = next.unwrap_or(state.now + Duration::MAX);
+                next
+            });
+            self.sleep_until(next, &self.rearm).await;
         }
+    }
+
+    /// Returns when to come back, if ever.
+    fn do_what_is_due(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
+        self.answer_recalls(state);
+        if let Some(session) = &state.session {
+            self.liveness.lock().settle_grants(session.grants_settled());
+        }
+        let is_storing = state.writer.as_ref().is_some_and(|writer| !writer.outbox.is_empty());
+        let check = match is_storing || self.liveness.lock().is_in_use(state.now) {
+            true => Some(MOMENT),
+            // Coming here is what shows that this process has not been stopped.
+            false => self.holds_write_lease(state, state.now).then_some(RESPITE),
+        };
+        self.dispatch_due(state).into_iter().chain(check.map(|it| state.now + it)).min()
     }
 
     pub(super) fn report_reads(&self, state: &State) {
@@ -87,6 +65,15 @@ impl Shared {
             && let Some(reads) = self.reader.take_reads()
         {
             state.send(&ToSteward::Reads(reads));
+        }
+    }
+
+    async fn sleep_until(&self, deadline: Option<Moment>, alarm: &Notify) {
+        let timer = deadline.map(|at| tokio::time::sleep(at - self.setup.host.now()));
+        tokio::select! {
+            biased;
+            () = alarm.notified() => {}
+            Some(()) = OptionFuture::from(timer) => {}
         }
     }
 }

@@ -12,10 +12,9 @@ use tokio::sync::oneshot;
 
 use super::holdings::Holdings;
 use super::in_use::{Registry, Stake};
-use super::outbox::Record;
-use super::revival::Life;
-use super::state::Writer;
+use super::record::Record;
 use super::view::{Generation, View};
+use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
 use crate::message::Roster;
 

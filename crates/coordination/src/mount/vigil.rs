@@ -6,7 +6,6 @@
 //! and nothing else, whether their writers are dead or not. Any other head ends the vigil.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_format::{Head, Key, Seat, WriterId};
@@ -15,31 +14,15 @@ use tarn_upkeep::Tails;
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
-use super::feed::Tap;
 use super::holdings::Holdings;
-use super::state::{State, Writer};
-use super::supervisor::Signal;
+use super::listeners::Tap;
+use super::state::{Look, State, Vigil};
+use super::writer::Writer;
+use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::lease::{Lease, Mode};
 use crate::message::{Mark, Roster};
-
-/// How often to look for the sake of a feed, or after a failure.
-const LOOK_INTERVAL: Duration = Duration::from_millis(300);
-
-/// The number of a look, counted as they begin.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Look(u64);
-
-pub(super) struct Vigil {
-    /// The latest look that the view shows.
-    confirmed_by: Look,
-    /// The latest look that an operation is waiting for.
-    awaited: Look,
-    /// What a transaction needs: the right to read everything, and somebody to be.
-    pub(super) holdings: Holdings,
-    pub(super) nobody: Writer,
-    _looking: Task,
-}
+use crate::timing::EXCHANGE;
 
 impl State {
     /// The first look that will begin from now on.
@@ -63,11 +46,13 @@ impl Shared {
         state.vigil_since(look).is_some()
     }
 
-    /// Takes a look instead of going to a steward that calls, which may still have no store. If it
-    /// has, its next swap ends the vigil. False if there is no vigil.
-    pub(super) fn vigil_answers_call(&self, state: &mut State) -> bool {
-        self.has_looked(state, state.next_look());
-        state.vigil.is_some()
+    /// Takes a look because a steward has called. If that has the store, its next swap ends the
+    /// vigil. False if there is no vigil.
+    pub(super) fn vigil_answers_call(&self) -> bool {
+        self.with_state(|state| {
+            self.has_looked(state, state.next_look());
+            state.vigil.is_some()
+        })
     }
 
     /// Answers from the store alone, for as long as `head` stands.
@@ -103,7 +88,7 @@ impl Shared {
                         tracing::error!("cannot read the volume, and will keep trying: {why}");
                     }
                     complaint = why;
-                    sleep(self.setup.backed_off(LOOK_INTERVAL)).await;
+                    sleep(self.setup.backed_off(EXCHANGE)).await;
                     continue;
                 }
             };
@@ -113,14 +98,14 @@ impl Shared {
                 let Some(vigil) = state.vigil.as_mut().filter(|_| is_current) else { return };
                 if !stands {
                     self.disconnect(state);
-                    return self.signal(Signal::Starving);
+                    return self.tell_election(Event::Tick);
                 }
                 vigil.confirmed_by = look;
                 let count = tails.batches().count();
                 if shown.replace(count) != Some(count) {
                     self.show(state, &head, &tails);
                 }
-                state.lease_until = Some(state.now);
+                self.liveness.lock().note_renewal(state.now);
                 self.progress.notify_waiters();
             });
         }
@@ -132,7 +117,7 @@ impl Shared {
             |state: &State| state.vigil.as_ref().is_some_and(|it| it.awaited > it.confirmed_by);
         let is_followed = |state: &State| state.taps.iter().any(Tap::is_open);
         self.until(|state| (is_awaited(state) || is_followed(state)).then_some(())).await;
-        let _ = timeout(LOOK_INTERVAL, self.until(|state| is_awaited(state).then_some(()))).await;
+        let _ = timeout(EXCHANGE, self.until(|state| is_awaited(state).then_some(()))).await;
         self.with_state(|state| {
             state.last_look = state.next_look();
             state.last_look
@@ -162,7 +147,7 @@ impl Shared {
             tracing::trace!(writer = writer.0, sequence, "showing a writer's batches");
         }
         tracing::trace!(writer = head.next_writer.0, "showing all of the writers before");
-        if let (None, Some(hint)) = (state.lease_until, head.manifest.hint) {
+        if let Some(hint) = head.manifest.hint.filter(|_| state.is_mounting()) {
             self.reader.follow_hint(hint);
         }
         let index = state.view.index.clone();

@@ -1,11 +1,12 @@
 //! Letting mounts in: registering newcomers, and welcoming them and those that return.
 
-use tarn_format::{BatchId, DurableBatch, Member, Seat, WriterId};
+use tarn_format::{BatchId, DurableBatch, WriterId};
 use tarn_host::Task;
 
 use super::peer::{Peer, PeerLink, Standing};
 use super::suspension::Missed;
 use super::{End, Event, Steward};
+use crate::election::enrol;
 use crate::message::{Join, Mark, Receiver, Sender, ToMount, Welcome};
 
 /// A mount that has dialled and asked to join.
@@ -15,17 +16,6 @@ pub(crate) struct Applicant {
     pub(crate) receiver: Receiver,
     /// Whether it is the mount that hosts the steward.
     pub(crate) is_host: bool,
-}
-
-/// A new writer's entry, if a seat is free.
-pub(crate) fn enrol(
-    writer: WriterId,
-    address: String,
-    taken: impl Iterator<Item = Seat> + Clone,
-) -> Option<Member> {
-    let seat =
-        (0..Seat::COUNT).map(Seat).find(|seat| !taken.clone().any(|other| other == *seat))?;
-    Some(Member { writer, seat, address, folded_slot: 0, folded_sequence: 0, end: None })
 }
 
 impl Steward {

@@ -9,19 +9,10 @@ use tarn_format::Epoch;
 use tarn_host::{Moment, Task};
 
 use super::peer::{Peer, Standing};
-use super::{End, Event, HICCUP, Steward, Succession};
-use crate::Timing;
+use super::{End, Event, Steward, Succession};
 use crate::head::{self, Precedence};
 use crate::message::ToMount;
-
-/// Whoever spoke this recently need not be asked.
-const JUST_NOW: Duration = Duration::from_millis(100);
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
-/// Time for a mount that is on the alert to take over. One that is idle takes longer to notice.
-const ABSTENTION: Duration = Duration::from_millis(3500);
-const IDLE_ABSTENTION: Duration = Duration::from_secs(5);
-/// More than another mount gets, since replacing the steward stalls everybody.
-const HOST_GRACE: Duration = Duration::from_secs(3);
+use crate::timing;
 
 #[derive(Default)]
 pub(super) struct Backing {
@@ -51,7 +42,7 @@ impl Steward {
                 > self.abstention()
                 && !is_in_the_way;
         }
-        let is_backed = self.backing.confirmed_at.is_some_and(|at| now - at < JUST_NOW)
+        let is_backed = self.backing.confirmed_at.is_some_and(|at| now - at < timing::MOMENT)
             || self.has_support_since(now);
         if !is_backed {
             self.call_roll();
@@ -62,16 +53,16 @@ impl Steward {
     pub(super) fn advance_backing(&mut self) {
         let Some(called_at) = self.backing.called_at else { return };
         let waited = self.now - called_at;
-        if self.backing.look.is_none() && waited > JUST_NOW {
+        if self.backing.look.is_none() && waited > timing::MOMENT {
             self.look();
         }
         if self.has_support_since(called_at) {
             self.backing = Backing { confirmed_at: Some(self.now), ..Backing::default() };
-            if (HICCUP..self.abstention()).contains(&waited) {
+            if (timing::HICCUP..self.abstention()).contains(&waited) {
                 // When a cut heals, some are heard before the rest.
                 self.renewal.steady_since = self.now;
             }
-        } else if waited > self.abstention() + Timing::RENEWAL && self.holds_others_up() {
+        } else if waited > self.abstention() + timing::RENEWAL && self.holds_others_up() {
             // It cannot carry on if nobody takes over, and a mount that can may have come since.
             self.call_roll();
         }
@@ -81,7 +72,7 @@ impl Steward {
     fn look(&mut self) {
         let setup = self.setup.clone();
         self.backing.look = Some(self.job(async move {
-            tokio::time::sleep(LOOK_INTERVAL).await;
+            tokio::time::sleep(2 * timing::MOMENT).await;
             let read = head::read(&setup, Precedence::First).await;
             Event::Looked(read.ok().map(|(current, _)| current.head.epoch))
         }));
@@ -108,7 +99,7 @@ impl Steward {
 
     fn has_support_since(&self, since: Moment) -> bool {
         let supports = |peer: &&Peer| {
-            since - peer.heard_at < JUST_NOW
+            since - peer.heard_at < timing::MOMENT
                 && peer.heartbeat.is_none_or(|(heartbeat, _)| heartbeat.hears_steward)
         };
         let (rivals, supporters) = (self.rivals().count(), self.rivals().filter(supports).count());
@@ -136,7 +127,7 @@ impl Steward {
 
     fn abstention(&self) -> Duration {
         let are_alert = self.recovery.is_some() || self.rivals().all(Peer::is_in_use);
-        if are_alert { ABSTENTION } else { IDLE_ABSTENTION }
+        if are_alert { timing::ABSTENTION } else { timing::IDLE_ABSTENTION }
     }
 
     /// A steward cannot seal its own mount, so it must let a successor do that.
@@ -147,8 +138,8 @@ impl Steward {
         let waited = |since: Moment| self.now - since.max(self.renewal.awake_since);
         let is_stuck = match host.standing {
             // Until it has joined nobody is served, so there is no reason to be lenient.
-            Standing::Absent => waited(host.heard_at) > HOST_GRACE,
-            _ => host.demands.values().any(|since| waited(*since) > HOST_GRACE),
+            Standing::Absent => waited(host.heard_at) > timing::HOST_GRACE,
+            _ => host.demands.values().any(|since| waited(*since) > timing::HOST_GRACE),
         };
         let is_visited = self.others().any(|peer| peer.is_live() && !peer.may_store);
         is_stuck && (is_visited || self.rivals().next().is_some())

@@ -7,8 +7,6 @@ mod collection;
 mod folding;
 mod sweeping;
 
-use std::time::Duration;
-
 use tarn_format::{Garbage, WriterId};
 use tarn_host::{Moment, Task};
 use tarn_upkeep::{Revision, Survey, Swept, UpkeepError};
@@ -17,12 +15,7 @@ use self::collection::Collection;
 use self::sweeping::Sweep;
 use super::Steward;
 use crate::message::{Mark, ToMount};
-
-/// Sweeps stay out of the way of a resume, and of each other.
-const FIRST_SWEEP_DELAY: Duration = Duration::from_secs(20);
-const SWEEP_SPACING: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_secs(2);
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+use crate::timing;
 
 pub(super) struct Chores {
     folding: Option<Task>,
@@ -64,7 +57,7 @@ impl Chores {
             unfolded_since: None,
             checked_at: Moment::default(),
             next_fold_at: now,
-            next_sweep_at: now + FIRST_SWEEP_DELAY,
+            next_sweep_at: now + timing::FIRST_SWEEP,
             collection: None,
             collectors: Vec::new(),
             has_failed: false,
@@ -103,12 +96,12 @@ impl Steward {
         match std::mem::replace(&mut self.chores.sweep, Sweep::Idle) {
             Sweep::Done(swept) => {
                 self.chores.frozen_runs = 0;
-                self.chores.next_sweep_at = self.now + SWEEP_SPACING;
+                self.chores.next_sweep_at = self.now + timing::SWEEP_SPACING;
                 return self.stage(swept.apply(&self.manifest), 0, Vec::new());
             }
             other => self.chores.sweep = other,
         }
-        if self.advance_collection() || self.now - self.chores.checked_at < CHECK_INTERVAL {
+        if self.advance_collection() || self.now - self.chores.checked_at < timing::MOMENT {
             return;
         }
         self.chores.checked_at = self.now;
@@ -128,7 +121,7 @@ impl Steward {
                 match revision {
                     Ok(revision) => self.stage(revision, batches, marks),
                     Err(error) => {
-                        self.chores.next_fold_at = self.now + RETRY_DELAY;
+                        self.chores.next_fold_at = self.now + 2 * timing::RESPITE;
                         self.chores.unfolded_since = Some(Moment::default());
                         self.abandon("fold", &error);
                     }
@@ -144,7 +137,7 @@ impl Steward {
             Finished::Survey(Err(error)) | Finished::Sweep(Err(error)) => {
                 self.chores.sweep = Sweep::Idle;
                 self.chores.frozen_runs = 0;
-                self.chores.next_sweep_at = self.now + FIRST_SWEEP_DELAY;
+                self.chores.next_sweep_at = self.now + timing::FIRST_SWEEP;
                 self.abandon("sweep", &error);
             }
         }

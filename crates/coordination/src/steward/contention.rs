@@ -4,15 +4,12 @@
 //! and never has to disturb another.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tarn_format::{Ino, Key, Part, Seat};
 use tarn_host::Moment;
 
 use crate::lease::Claim;
-
-/// How long a directory is remembered after somebody last wrote in it, or asked to.
-const MEMORY: Duration = Duration::from_secs(3);
+use crate::timing;
 
 #[derive(Debug, Default)]
 pub(super) struct Contention {
@@ -44,10 +41,10 @@ impl Contention {
     }
 
     pub(super) fn expire(&mut self, now: Moment) {
-        if now - self.expired_at > MEMORY / 4 {
+        if now - self.expired_at > timing::LINGER / 4 {
             self.expired_at = now;
-            self.last_writers.retain(|_, (_, at)| now - *at < MEMORY);
-            self.contended.retain(|_, at| now - *at < MEMORY);
+            self.last_writers.retain(|_, (_, at)| now - *at < timing::LINGER);
+            self.contended.retain(|_, at| now - *at < timing::LINGER);
         }
     }
 }

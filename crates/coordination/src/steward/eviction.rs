@@ -8,14 +8,10 @@ use tarn_format::{LaneEnd, WriterId};
 use tarn_host::{Channel, DialError, Moment};
 
 use super::peer::{Demand, Standing};
-use super::{End, Event, HICCUP, Steward};
-use crate::Timing;
+use super::{End, Event, Steward};
 use crate::lane::Lane;
 use crate::message::{Greeting, Stored, ToMount, Whereabouts, split};
-
-/// Time enough for a writer to answer a summons, or for its port to be found closed.
-const SURVEY_DELAY: Duration = Duration::from_millis(50);
-const LANE_RETRY: Duration = Duration::from_secs(1);
+use crate::timing;
 
 /// What came of a summons.
 pub(super) enum Summoned {
@@ -47,10 +43,10 @@ impl Steward {
                     sender.send(&Greeting::Summons { writer, steward: steward.clone() });
                     Some(if receiver.next().await? { Summoned::Coming } else { Summoned::Gone })
                 };
-                if let Ok(Some(outcome)) = tokio::time::timeout(Duration::from_secs(1), ask).await {
+                if let Ok(Some(outcome)) = tokio::time::timeout(timing::RESPITE, ask).await {
                     return Event::Summoned { writer, outcome };
                 }
-                tokio::time::sleep(Duration::from_millis(50)).await;
+                tokio::time::sleep(timing::TRIP).await;
             }
         });
         let now = self.now;
@@ -67,11 +63,11 @@ impl Steward {
             // A summons can overtake the end of the old link, or the welcome that was sent on it.
             (Standing::Absent, Summoned::Coming) => {
                 (peer.heard_at, peer.is_gone) = (self.now, false);
-                self.summon(writer, HICCUP);
+                self.summon(writer, timing::HICCUP);
             }
             (Standing::Absent, Summoned::Gone) if peer.accounted_for => {
                 peer.is_gone = true;
-                self.summon(writer, HICCUP);
+                self.summon(writer, timing::HICCUP);
             }
             (Standing::Absent, Summoned::Refused) if !peer.is_presumed_dead => peer.is_gone = true,
             (Standing::Absent, _) => {
@@ -85,14 +81,16 @@ impl Steward {
     /// Silence counts only while the store is answering us: a fault that wide may be the network's.
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
         let peer = &self.peers[&writer];
-        if peer.in_arrears && peer.recalled_at().is_some_and(|since| self.now - since > HICCUP) {
+        if peer.in_arrears
+            && peer.recalled_at().is_some_and(|since| self.now - since > timing::HICCUP)
+        {
             // It has just dialled, so the fault is neither the network's nor ours.
             return self.seal(writer, "it joined again, and still did not give back a lease");
         }
         let overdue = peer.demands.iter().find(|(_, since)| self.waited(**since) > peer.grace);
         let reason = match overdue {
             Some((demand, _)) => demand.neglect(),
-            None if self.waited(peer.heard_at) > Timing::LEASE => "its lease has run out",
+            None if self.waited(peer.heard_at) > timing::LEASE => "its lease has run out",
             None => return,
         };
         if self.may_blame() {
@@ -118,7 +116,8 @@ impl Steward {
     pub(super) fn survey_lane(&mut self, writer: WriterId) {
         let (lane, first) = self.unknown_part_of(writer);
         let survey = async move {
-            tokio::time::sleep(SURVEY_DELAY).await;
+            // Time enough for it to answer a summons, or for its port to be found closed.
+            tokio::time::sleep(timing::TRIP).await;
             lane.survey(first).await.ok()
         };
         let (survey, surveyed) = survey.remote_handle();
@@ -163,7 +162,7 @@ impl Steward {
             Ok(slots) => slots,
             Err(error) => {
                 tracing::error!(%writer, "cannot read a lane, and will keep trying: {error}");
-                self.read_lane(writer, LANE_RETRY);
+                self.read_lane(writer, timing::RESPITE);
                 return Ok(());
             }
         };

@@ -3,15 +3,12 @@
 //! Names are never reused, so a deposed steward that wakes and carries on does no harm.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tarn_format::{Garbage, Head};
 use tarn_host::{Moment, Task};
 
 use super::{Event, Steward};
-
-/// Lets reads that began on the old index finish. Only for speed: a slower one starts again.
-const REPRIEVE: Duration = Duration::from_secs(2);
+use crate::timing;
 
 pub(super) struct GarbageList {
     lots: VecDeque<Lot>,
@@ -63,7 +60,7 @@ impl Steward {
         let revision = self.committed.head.revision;
         let nobody_reads = self.committed.head.steward.is_none();
         for lot in self.garbage.lots.iter_mut().filter(|lot| lot.revision <= revision) {
-            lot.due.get_or_insert(self.now + REPRIEVE);
+            lot.due.get_or_insert(self.now + timing::REPRIEVE);
         }
         let is_due = |lot: &&Lot| lot.due.is_some_and(|due| nobody_reads || self.now >= due);
         let due = self.garbage.lots.iter().take_while(is_due);
@@ -85,12 +82,11 @@ impl Steward {
     }
 
     pub(super) fn handle_deleted(&mut self, succeeded: bool) {
-        const RETRY_DELAY: Duration = Duration::from_secs(30);
         let (_, count) = self.garbage.deleting.take().expect("a deletion was started");
         if succeeded || self.committed.head.steward.is_none() {
             self.garbage.lots.drain(..count);
         } else {
-            self.garbage.lots[0].due = Some(self.now + RETRY_DELAY);
+            self.garbage.lots[0].due = Some(self.now + timing::LEASE);
             self.end_collection(false);
         }
     }

@@ -5,20 +5,13 @@
 //! successor that cannot swap the head would stall everybody for seconds, so a mount is named only
 //! once it has shown that it can write to the store.
 
-use std::time::Duration;
-
 use tarn_format::{Epoch, WriterId};
 use tarn_host::Moment;
 
 use super::peer::{Demand, Peer, Standing};
 use super::{End, Steward, Succession};
-use crate::Timing;
 use crate::message::{ToMount, Whereabouts};
-
-/// How long one nominee has before the next is asked too.
-const NOMINATION: Duration = Duration::from_millis(250);
-/// How long a steward waits to be deposed. Its last renewal must still give validity.
-const INTERREGNUM_MAX: Duration = Duration::from_millis(500);
+use crate::timing;
 
 /// The mount that has been handed the head. From then on the steward can record nothing.
 pub(super) struct Heir {
@@ -95,7 +88,7 @@ impl Steward {
 
     /// Asks one mount after another. False once all have had their time.
     fn nominate(&mut self) -> bool {
-        if self.last_nomination().is_some_and(|at| self.now - at < NOMINATION) {
+        if self.last_nomination().is_some_and(|at| self.now - at < timing::NOMINATION) {
             return true;
         }
         let Some(nominee) = self.next_nominee() else { return false };
@@ -112,7 +105,7 @@ impl Steward {
         // The silent will be sealed, which may leave this mount alone to close the volume.
         let silent = self.peers.values_mut().filter(|peer| peer.is_silent(now));
         silent.for_each(|peer| peer.demand(Demand::SignOfLife, now));
-        if last_nomination.is_some_and(|at| self.waited(at) > Timing::VALIDITY) && self.may_blame()
+        if last_nomination.is_some_and(|at| self.waited(at) > timing::VALIDITY) && self.may_blame()
         {
             // Sealing them would turn their outage into lost work.
             tracing::warn!(
@@ -146,7 +139,7 @@ impl Steward {
     /// The heir drops its link once it has swapped the head, and only then do the others move.
     pub(super) fn await_heir(&mut self) -> Result<(), End> {
         let Some(Heir { writer, named_at }) = self.heir else { return Ok(()) };
-        if self.peer(writer).link.is_some() && self.now - named_at < INTERREGNUM_MAX {
+        if self.peer(writer).link.is_some() && self.now - named_at < timing::INTERREGNUM {
             return Ok(());
         }
         self.peer(writer).link = None;

@@ -34,7 +34,7 @@ use tarn_host::{Moment, Task};
 use tarn_upkeep::Upkeep;
 use tokio::sync::mpsc;
 
-pub(crate) use self::admission::{Applicant, enrol};
+pub(crate) use self::admission::Applicant;
 use self::backing::Backing;
 use self::chores::{Chores, Finished};
 use self::eviction::Summoned;
@@ -44,19 +44,17 @@ use self::ledger::{Gap, Ledger};
 use self::offers::Offers;
 use self::peer::{Peer, Standing};
 use self::recovery::Recovery;
-pub(crate) use self::recovery::Succession;
 use self::renewal::Renewal;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
 use self::table::LeaseTable;
 use self::testimony::Eviction;
 use self::traffic::Traffic;
-use crate::Setup;
+use crate::election::{Claim, Succession};
 use crate::head::{Swap, Versioned};
 use crate::message::{Message, Sender, Stored, ToMount, ToSteward};
 use crate::previews::Previews;
-
-const HICCUP: Duration = crate::Timing::HICCUP;
+use crate::{Setup, timing};
 
 /// How a mount came to be steward.
 pub(crate) struct Term {
@@ -64,13 +62,7 @@ pub(crate) struct Term {
     pub(crate) current: Versioned,
     /// When it sent the swap that wrote that head.
     pub(crate) sent: Moment,
-    /// When the last validity that any predecessor gave out ends.
-    pub(crate) inherited_validity: Moment,
-    pub(crate) succession: Succession,
-    /// When its mount noticed that it was not being served.
-    pub(crate) troubled_since: Moment,
-    /// The hosting mount's id, if it has one yet.
-    pub(crate) host_writer: Option<WriterId>,
+    pub(crate) claim: Claim,
     /// Whether its predecessor was sharing its lane.
     pub(crate) shares_lane: bool,
 }
@@ -222,14 +214,14 @@ impl Steward {
             garbage: GarbageList::inherited(head),
             renewal: Renewal::new(term.sent, now),
             backing: Backing::default(),
-            host_writer: term.host_writer,
+            host_writer: term.claim.writer,
             lobby: VecDeque::new(),
             links_opened: 0,
             recovery: Some(Recovery::default()),
-            succession: term.succession,
-            inherited_validity: term.inherited_validity,
+            succession: term.claim.succession,
+            inherited_validity: term.claim.inherited_validity,
             strays_until: if head.stray_validity {
-                term.inherited_validity
+                term.claim.inherited_validity
             } else {
                 Moment::default()
             },
@@ -246,7 +238,7 @@ impl Steward {
             evictions: VecDeque::new(),
             committed: term.current,
         };
-        steward.begin_recovery(term.troubled_since);
+        steward.begin_recovery(term.claim.silent_since);
         steward
     }
 
@@ -264,7 +256,7 @@ impl Steward {
             let nap = self.nap();
             let _ = tokio::time::timeout(nap, inbox.recv_many(&mut events, EVENTS_AT_ONCE)).await;
             let before = std::mem::replace(&mut self.now, self.setup.host.now());
-            if self.now - before > nap + HICCUP {
+            if self.now - before > nap + timing::HICCUP {
                 // It was this process that fell silent, not the others.
                 (self.renewal.steady_since, self.renewal.awake_since) = (self.now, self.now);
             }
@@ -324,17 +316,16 @@ impl Steward {
     /// How long nothing can become due by time alone. Coarse, since `advance` is cheap.
     fn nap(&self) -> Duration {
         let unsettled = |peer: &Peer| peer.standing != Standing::Present && !peer.holds_nothing();
-        if self.rounds.has_pending() {
-            rounds::SPACING
-        } else if self.retirement.is_some()
+        if self.rounds.has_pending()
+            || self.retirement.is_some()
             || self.now < self.strays_until
             || self.peers.values().any(unsettled)
         {
-            Duration::from_millis(20)
+            timing::ROUND
         } else if self.wants_authority() {
-            Duration::from_millis(50)
+            timing::TRIP
         } else {
-            Duration::from_millis(250)
+            timing::HICCUP / 2
         }
     }
 

@@ -8,14 +8,13 @@ use futures::future::RemoteHandle;
 use tarn_format::{LooseBatch, Member};
 use tarn_host::{Moment, Task};
 
-use super::HICCUP;
 use super::admission::Applicant;
 use super::handover::Candidacy;
 use super::offers::Burden;
 use super::suspension::Missed;
-use crate::Timing;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Sender, Stored, ToMount};
+use crate::timing;
 
 pub(super) struct Peer {
     /// Its entry in the next head.
@@ -125,7 +124,7 @@ impl Peer {
             valid_until: Moment::default(),
             demands: BTreeMap::new(),
             in_arrears: false,
-            grace: Timing::GRACE,
+            grace: timing::GRACE,
             is_presumed_dead: false,
             is_gone: false,
             lapse: None,
@@ -164,8 +163,8 @@ impl Peer {
 
     /// Whether it has missed a heartbeat by a clear margin.
     pub(super) fn is_silent(&self, now: Moment) -> bool {
-        let interval = if self.is_in_use() { Timing::HEARTBEAT } else { Timing::IDLE_HEARTBEAT };
-        self.is_live() && now - self.heard_at > interval + HICCUP
+        let interval = if self.is_in_use() { timing::HEARTBEAT } else { timing::IDLE_HEARTBEAT };
+        self.is_live() && now - self.heard_at > interval + timing::HICCUP
     }
 
     /// Since when it has left a recall unanswered.

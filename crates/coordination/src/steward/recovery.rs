@@ -8,29 +8,8 @@ use tarn_format::{DurableBatch, Head, LooseBatch, WriterId};
 use tarn_host::Moment;
 
 use super::peer::{Peer, Standing};
-use super::{End, Steward};
-use crate::Timing;
-
-/// The least that is left of a predecessor's grace after the others have already waited for it.
-const PREDECESSOR_GRACE: Duration = Duration::from_millis(300);
-/// Time for busy mounts to work off what has piled up, without a fold to compete with.
-const BACKLOG: Duration = Duration::from_secs(1);
-
-/// What became of the last steward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Succession {
-    /// It stepped down.
-    Vacancy,
-    /// A newcomer found its port closed, so other closed ports are taken for dead mounts too.
-    Crash,
-    /// It let the head stand still.
-    Silence(WriterId),
-    /// A newcomer watched the head stand for longer than even an idle steward lets it, and in all
-    /// that time no other mount took over.
-    Desertion,
-    /// The head has stood for so long that every writer in it has lapsed.
-    Abandonment,
-}
+use super::{End, Steward, Succession};
+use crate::timing;
 
 /// What has been found so far.
 #[derive(Default)]
@@ -53,7 +32,8 @@ impl Steward {
             let is_predecessor =
                 matches!(succession, Succession::Silence(silent) if silent == writer);
             if is_predecessor {
-                peer.grace = (troubled_since + Timing::GRACE - self.now).max(PREDECESSOR_GRACE);
+                // The others have already waited for it.
+                peer.grace = (troubled_since + timing::GRACE - self.now).max(timing::EXCHANGE);
             }
             peer.is_presumed_dead =
                 is_predecessor || matches!(succession, Succession::Crash | Succession::Desertion);
@@ -83,7 +63,8 @@ impl Steward {
             self.ledger.publish(durable)?;
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.traffic.shares_lane() {
-                self.chores.put_off_folding(self.now + BACKLOG);
+                // Busy mounts work off what has piled up, without a fold to compete with.
+                self.chores.put_off_folding(self.now + timing::RESPITE);
             }
         }
         Ok(())

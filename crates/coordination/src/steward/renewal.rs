@@ -7,18 +7,15 @@ use tarn_host::{Moment, Task};
 
 use super::peer::Standing;
 use super::{End, Event, Steward};
-use crate::Timing;
 use crate::head::{self, Precedence, Swap};
+use crate::lane::Mandate;
 use crate::message::ToMount;
-
-/// A mount that sits on a recall for this long gets no more validity until it answers.
-const RECALL_PATIENCE: Duration = Duration::from_millis(350);
+use crate::timing;
 
 pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
     renewed_at: Moment,
-    /// Until when no other mount has grounds to take over.
-    pub(super) mandate: std::sync::Arc<parking_lot::Mutex<Moment>>,
+    pub(super) mandate: Mandate,
     /// Since when this process has been running without a pause.
     pub(super) awake_since: Moment,
     /// Since when that authority has been unbroken.
@@ -34,9 +31,7 @@ impl Renewal {
     pub(super) fn new(renewed_at: Moment, now: Moment) -> Self {
         Self {
             renewed_at,
-            mandate: std::sync::Arc::new(
-                (renewed_at + Timing::PATIENCE).max(now + Timing::HICCUP).into(),
-            ),
+            mandate: Mandate::after_swap(renewed_at, now),
             awake_since: now,
             steady_since: now,
             head_has_changed: false,
@@ -76,7 +71,7 @@ impl Steward {
     }
 
     pub(super) fn advance_renewal(&mut self) {
-        let interval = if self.wants_authority() { Timing::RENEWAL } else { Timing::IDLE_RENEWAL };
+        let interval = if self.wants_authority() { timing::RENEWAL } else { timing::IDLE_RENEWAL };
         let is_due = self.renewal.is_wanted || self.now - self.renewal.renewed_at >= interval;
         if is_due && !self.renewal.is_in_flight() && !self.is_closing_volume() && self.is_backed() {
             self.swap(self.next_head());
@@ -85,7 +80,7 @@ impl Steward {
 
     /// Only a steward that is sure of the store, and is not itself the one cut off, blames others.
     pub(super) fn may_blame(&mut self) -> bool {
-        self.now < self.renewal.renewed_at + Timing::VALIDITY && self.is_backed()
+        self.now < self.renewal.renewed_at + timing::VALIDITY && self.is_backed()
     }
 
     /// How much of the time `since` counts against another mount.
@@ -128,11 +123,11 @@ impl Steward {
         // A gap that a successor chose is no reason to give the silent their time all over again.
         let stood_aside = self.recovery.is_some()
             && self.backing.is_in_doubt()
-            && self.now - sent < Timing::RENEWAL;
-        if self.now >= self.renewal.renewed_at + Timing::VALIDITY && !stood_aside {
+            && self.now - sent < timing::RENEWAL;
+        if self.now >= self.renewal.renewed_at + timing::VALIDITY && !stood_aside {
             self.renewal.steady_since = self.now;
         }
-        *self.renewal.mandate.lock() = (sent + Timing::PATIENCE).max(self.now + Timing::HICCUP);
+        self.renewal.mandate.renew(sent, self.now);
         self.committed = *current;
         self.renewal.in_flight = None;
         self.renewal.renewed_at = sent;
@@ -156,22 +151,23 @@ impl Steward {
             return;
         };
         let left_of = |term: Duration| (renewed_at + term - arrived).min(term);
-        let is_stalling = peer.recalled_at().is_some_and(|since| now - since > RECALL_PATIENCE);
+        let is_stalling =
+            peer.recalled_at().is_some_and(|since| now - since > timing::RECALL_PATIENCE);
         if is_stalling {
             tracing::debug!(%writer, "withholding validity until a recall is answered");
         }
         let validity = if heartbeat.in_use && !is_stalling && !is_unwelcome {
-            left_of(Timing::VALIDITY)
+            left_of(timing::VALIDITY)
         } else {
             Duration::ZERO
         };
         if !validity.is_zero() {
-            peer.valid_until = peer.valid_until.max(arrived + validity + Timing::DRIFT);
+            peer.valid_until = peer.valid_until.max(arrived + validity + timing::DRIFT);
         }
         peer.send(&ToMount::Renewed {
             sent: heartbeat.sent,
             validity,
-            lease: left_of(Timing::LEASE),
+            lease: left_of(timing::LEASE),
             revision,
         });
     }

@@ -1,18 +1,12 @@
 //! What a steward does when its own mount leaves: hand over, or close the volume.
 
-use std::time::Duration;
-
 use tarn_format::{Head, ObjectId, Place};
 use tarn_host::{Moment, Task};
 
 use super::peer::{Peer, Standing};
 use super::{End, Event, Steward};
 use crate::message::ToMount;
-
-/// Mounts tend to leave together. Hearing from them first saves handing over to each in turn.
-const FAREWELLS: Duration = Duration::from_millis(60);
-/// How long a handover waits for a fold, which may fail or be outrun.
-const TIDYING: Duration = Duration::from_secs(1);
+use crate::timing;
 
 pub(super) struct Retirement {
     began: Moment,
@@ -29,8 +23,9 @@ enum Hint {
 }
 
 impl Retirement {
+    /// Whether a handover may still wait for a fold, which may fail or be outrun.
     pub(super) fn may_tidy_up(&self, now: Moment) -> bool {
-        now - self.began < TIDYING
+        now - self.began < timing::RESPITE
     }
 }
 
@@ -83,7 +78,7 @@ impl Steward {
                 self.others().filter(has_no_validity).map(|peer| peer.record.writer).collect();
             done.into_iter().for_each(|visitor| self.handle_leave(visitor));
             Ok(())
-        } else if self.now - retirement.began >= FAREWELLS {
+        } else if self.now - retirement.began >= timing::FAREWELLS {
             self.hand_over()
         } else {
             Ok(())

@@ -4,7 +4,6 @@
 //! announcements for a few milliseconds costs a close nothing.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use tarn_format::WriterId;
 use tarn_host::Moment;
@@ -12,14 +11,7 @@ use tarn_host::Moment;
 use super::{Standing, Steward};
 use crate::message::{Message, ToMount};
 use crate::previews::News;
-
-pub(super) const SPACING: Duration = Duration::from_millis(16);
-/// An answer that takes longer than this has outlasted any usual PUT.
-const TARDY: Duration = Duration::from_millis(250);
-/// An idle mount has no validity to wait out, but its kernel may be serving a file. It gets this long
-/// to answer, and is then passed over until it does.
-const IDLE_PATIENCE: Duration = Duration::from_secs(2);
-const COMPLAINT_SPACING: Duration = Duration::from_secs(10);
+use crate::timing;
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -53,8 +45,8 @@ impl Rounds {
         if let Some(round) = self.open.iter_mut().find(|round| round.number == number) {
             round.awaited.remove(&writer);
             let delay = now - round.begun_at;
-            if delay > TARDY && now >= self.quiet_until {
-                self.quiet_until = now + COMPLAINT_SPACING;
+            if delay > timing::EXCHANGE && now >= self.quiet_until {
+                self.quiet_until = now + timing::COMPLAINT;
                 tracing::warn!(%writer, ?delay, "a slow mount is holding up the others' closes");
             }
         }
@@ -90,7 +82,7 @@ impl Steward {
 
     pub(super) fn advance_rounds(&mut self) {
         let now = self.now;
-        if self.rounds.has_pending() && now - self.rounds.begun_at >= SPACING {
+        if self.rounds.has_pending() && now - self.rounds.begun_at >= timing::ROUND {
             self.begin_round();
         }
         let is_over = |round: &mut Round| {
@@ -121,9 +113,11 @@ impl Steward {
             if announced.keys().any(|other| other != writer) && peer.standing != Standing::Joined {
                 peer.send_encoded(message.clone());
                 let mut until = peer.valid_until;
+                // An idle mount has no validity to wait out, but its kernel may be serving a file.
                 if has_files && peer.standing == Standing::Present {
-                    until = until
-                        .max(*rounds.alerted_at.entry(*writer).or_insert(self.now) + IDLE_PATIENCE);
+                    until = until.max(
+                        *rounds.alerted_at.entry(*writer).or_insert(self.now) + timing::VALIDITY,
+                    );
                 }
                 awaited.insert(*writer, until);
             }

@@ -12,10 +12,10 @@ use tarn_format::{DurableBatch, Garbage, Key, WriterId};
 use super::admission::Applicant;
 use super::peer::{Peer, Standing};
 use super::{End, Steward};
-use crate::Timing;
 use crate::lane::{RESUMPTION_GAP, slots_beyond_seal};
 use crate::lease::leaves_no_trace;
 use crate::message::ToMount;
+use crate::timing;
 
 /// Several times what a busy workspace removes in a lease. They must fit in one welcome.
 const MISSED_KEYS_MAX: usize = 100_000;
@@ -87,7 +87,7 @@ impl Steward {
         // Nobody should have to wait for a mount that has crashed before tidying up after it.
         let is_in_the_way =
             self.chores.is_collecting() || self.retirement.is_some() || !self.lobby.is_empty();
-        if self.waited(peer.heard_at) > Timing::LEASE + Timing::GRACE
+        if self.waited(peer.heard_at) > timing::LEASE + timing::GRACE
             || (peer.is_gone && is_in_the_way)
         {
             tracing::debug!(%writer, "a suspended mount has not come back");

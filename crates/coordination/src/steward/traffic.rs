@@ -10,9 +10,10 @@ use tarn_host::Moment;
 
 use super::Steward;
 use crate::message::ToMount;
+use crate::timing;
 
 /// One commit leaks away in this time: about the rate that the shared lane itself would cost.
-const LEAK_INTERVAL: Duration = Duration::from_millis(11);
+const LEAK_INTERVAL: Duration = timing::SHARED_PUT;
 /// How long a full bucket takes to empty.
 const CAPACITY: Duration = LEAK_INTERVAL.saturating_mul(250);
 

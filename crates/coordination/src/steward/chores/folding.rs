@@ -1,7 +1,5 @@
 //! When to fold the lanes into the index, and forgetting the writers whose lanes are all folded.
 
-use std::time::Duration;
-
 use tarn_format::{DurableBatch, Garbage, Member, WriterId};
 use tarn_upkeep::Revision;
 
@@ -10,9 +8,9 @@ use crate::lane::slots_beyond_seal;
 use crate::message::Mark;
 use crate::steward::peer::Standing;
 use crate::steward::{Event, Steward};
+use crate::timing;
 
 /// These bound what a mount must read after a crash, and what every mount keeps in memory.
-const UNFOLDED_AGE_MAX: Duration = Duration::from_secs(10);
 const UNFOLDED_SLOTS_MAX: u64 = 160;
 const UNFOLDED_BYTES_MAX: usize = 16 << 20;
 /// About a second of the shared lane.
@@ -48,7 +46,7 @@ impl Steward {
                 durable.batch.chunks.iter().map(|chunk| chunk.length as usize).sum();
             chunk_bytes + durable.batch.metadata_size() * METADATA_WEIGHT
         };
-        self.now - since >= UNFOLDED_AGE_MAX
+        self.now - since >= timing::FOLDING
             || self.peers.values().any(|peer| {
                 peer.holds_nothing()
                     && peer.record.end.is_some_and(|end| end.sealed)

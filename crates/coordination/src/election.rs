@@ -1,0 +1,448 @@
+//! Which mount is the steward: one state machine, which does no I/O and has no clock.
+//!
+//! ```text
+//!              not served                    grounds, or named as successor
+//!  Following ─────────────► Watching ──────────────────────────────────────► Claiming
+//!      ▲ ◄───────────────── ▲  │  ▲ ◄─────────────────────────────────────────  │
+//!      │      served        │  └──┘ reads the head, and       swap lost         │ swap won
+//!      │                    │       dials whoever it names                      ▼
+//!      │                    └──────────────────────────────────────────────── InOffice
+//!      └────────────────────────── term over ──────────────────────────────────┘
+//! ```
+//!
+//! Taking over early is always safe, only rude: it may suspend a live writer. So these rules are
+//! about manners. Safety comes from the swap, and from waiting out the validity given before it.
+//! When a term ends is the steward's decision (`steward/backing.rs`, `steward/handover.rs`).
+
+#[cfg(test)]
+mod tests;
+mod watch;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tarn_format::{Epoch, Head, LaneEnd, Member, Seat, Steward, WriterId};
+use tarn_host::Moment;
+
+use self::watch::Watch;
+use crate::MountError;
+use crate::head::Versioned;
+use crate::message::Whereabouts;
+use crate::timing::{
+    DRIFT, EXCHANGE, HEARTBEAT, LEASE, LINGER, PATIENCE, RENEWAL, TRIP, VALIDITY, WELCOME_DEADLINE,
+};
+
+/// One mount's part in choosing a steward.
+///
+/// Call [`Self::handle`] with each event, and with [`Event::Tick`] at [`Self::next_timeout`] or when
+/// the mount may have stopped being served. Then carry out all that [`Self::poll_action`] returns.
+pub(crate) struct Election {
+    address: String,
+    may_store: bool,
+    phase: Phase,
+    /// The link that it has, or is opening.
+    link: Option<Link>,
+    is_reading: bool,
+    read_at: Moment,
+    next_read_at: Moment,
+    /// Newcomers that a firewall keeps apart would otherwise depose each other without end.
+    has_held_office: bool,
+    /// A mount that could not hold the office lets the others go first until then.
+    reluctant_until: Moment,
+    actions: VecDeque<Action>,
+}
+
+enum Phase {
+    /// A steward serves it, or it needs none. It never reads the head.
+    Following,
+    Watching(Box<Watch>),
+    /// Its swap of the head is on its way.
+    Claiming(Box<Watch>),
+    InOffice {
+        epoch: Epoch,
+        since: Moment,
+    },
+}
+
+struct Link {
+    steward: Whereabouts,
+    began: Moment,
+}
+
+/// What the election must know of its mount.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Facts {
+    pub(crate) now: Moment,
+    pub(crate) identity: Option<Identity>,
+    /// The highest epoch that it has heard of.
+    pub(crate) epoch: Epoch,
+    /// The latest revision of the head that a steward has spoken of, and when it first did.
+    pub(crate) revision: Option<(u64, Moment)>,
+    pub(crate) is_served: bool,
+    /// Whether no steward has served it yet.
+    pub(crate) is_mounting: bool,
+    pub(crate) is_leaving: bool,
+    /// Whether it could not store a segment, although it can reach the head.
+    pub(crate) is_cut_off_from_log: bool,
+    pub(crate) in_use_since: Option<Moment>,
+    /// When the steward last said anything, if it has been welcomed on its present link.
+    pub(crate) heard_at: Option<Moment>,
+    /// When the last heartbeat that any steward answered had been sent.
+    pub(crate) answered_at: Moment,
+}
+
+/// A writer, between one suspension or resumption and the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub(crate) writer: WriterId,
+    pub(crate) is_suspended: bool,
+    pub(crate) suspensions: u64,
+}
+
+pub(crate) enum Event {
+    Tick,
+    /// A read or a claim has ended, and the next should wait for `pause`.
+    Answered {
+        answer: Answer,
+        pause: Duration,
+    },
+    /// A steward has summoned this mount, or one that is leaving has said who succeeds it.
+    Called(Whereabouts),
+    /// A steward that is leaving has handed this mount the head.
+    Named(Box<Versioned>),
+    Connected,
+    LinkEnded {
+        was_refused: bool,
+    },
+    TermEnded(Epoch),
+    Failed(MountError),
+    /// The mount has been suspended or has lost its id, and with that any link and any office.
+    Restart,
+}
+
+pub(crate) enum Answer {
+    /// The head and its age, read some time after the mount had taken on `identity`.
+    Head {
+        current: Box<Versioned>,
+        age: Option<Duration>,
+        identity: Option<Identity>,
+    },
+    Unreadable(MountError),
+    Won {
+        claim: Claim,
+        current: Box<Versioned>,
+        sent: Moment,
+    },
+    Refused(String),
+    Nothing,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// These two are answered with [`Event::Answered`]. Each replaces any that is on its way.
+    ReadHead,
+    Claim {
+        claim: Claim,
+        current: Box<Versioned>,
+    },
+    /// Give up the read or the claim that is on its way.
+    Cancel,
+    /// Give up any link, and join this steward.
+    Dial(Whereabouts),
+    /// Start a steward, give up any link, and join it.
+    TakeOffice {
+        claim: Claim,
+        current: Box<Versioned>,
+        sent: Moment,
+    },
+    LeaveOffice,
+    Disconnect,
+    Suspend(WriterId),
+    Expire(WriterId),
+    /// For a visitor: answer from the store alone, for as long as this head stands.
+    BeginVigil(Box<Head>),
+    Fail(MountError),
+}
+
+/// On what terms a mount takes office.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Claim {
+    pub(crate) succession: Succession,
+    /// When the last validity that any predecessor gave out ends.
+    pub(crate) inherited_validity: Moment,
+    /// From when the predecessor's silence is counted.
+    pub(crate) silent_since: Moment,
+    /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
+    pub(crate) writer: Option<WriterId>,
+}
+
+/// What became of the last steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Succession {
+    /// It stepped down.
+    Vacancy,
+    /// A newcomer found its port closed, so other closed ports are taken for dead mounts too.
+    Crash,
+    /// It let the head stand still.
+    Silence(WriterId),
+    /// A newcomer watched the head stand for longer than even an idle steward lets it, and in all
+    /// that time no other mount took over.
+    Desertion,
+    /// A newcomer found that the head had stood for longer than a lease.
+    Abandonment,
+}
+
+impl Election {
+    pub(crate) fn new(address: String, may_store: bool, now: Moment) -> Self {
+        Self {
+            address,
+            may_store,
+            phase: Phase::Following,
+            link: None,
+            is_reading: false,
+            read_at: now,
+            next_read_at: now,
+            has_held_office: false,
+            reluctant_until: Moment::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Moment> {
+        (matches!(self.phase, Phase::Watching(_)) && !self.is_reading).then_some(self.next_read_at)
+    }
+
+    pub(crate) fn handle(&mut self, facts: &Facts, event: Event) {
+        let has_left = facts.is_leaving && facts.identity.is_none();
+        let needs_steward = !facts.is_served && !has_left;
+        match &self.phase {
+            Phase::Following if needs_steward => self.begin_watching(facts.now),
+            Phase::Watching(_) if !needs_steward => self.phase = Phase::Following,
+            _ => {}
+        }
+        match event {
+            Event::Tick if self.next_timeout().is_some_and(|at| at <= facts.now) => {
+                self.is_reading = true;
+                self.actions.push_back(Action::ReadHead);
+            }
+            Event::Tick => {}
+            Event::Answered { answer, pause } => self.handle_answer(facts, answer, pause),
+            Event::Called(steward) => {
+                if steward.epoch >= facts.epoch && !has_left && !self.is_linked_to(facts, &steward)
+                {
+                    if let Some(epoch) = self.leave_office(facts.now) {
+                        tracing::info!(%epoch, "no longer the steward: its successor has called");
+                    }
+                    self.dial(facts.now, steward);
+                }
+            }
+            Event::Named(current) => self.claim(facts, current, facts.now, Succession::Vacancy),
+            Event::Connected => {
+                self.watch().into_iter().for_each(|it| it.note_connection(facts.now))
+            }
+            Event::LinkEnded { was_refused } => self.handle_link_end(facts, was_refused),
+            Event::TermEnded(ended) => {
+                if matches!(self.phase, Phase::InOffice { epoch, .. } if epoch == ended) {
+                    self.leave_office(facts.now);
+                }
+            }
+            Event::Failed(error) => self.fail(facts.now, error),
+            Event::Restart => {
+                self.leave_office(facts.now);
+                (self.link, self.is_reading, self.next_read_at) = (None, false, facts.now);
+                self.end_claim();
+                self.actions.extend([Action::Cancel, Action::Disconnect]);
+            }
+        }
+    }
+
+    fn handle_answer(&mut self, facts: &Facts, answer: Answer, pause: Duration) {
+        let now = facts.now;
+        self.end_claim();
+        (self.is_reading, self.read_at, self.next_read_at) = (false, now, now + pause);
+        match (answer, &mut self.phase) {
+            (Answer::Won { claim, current, sent }, _) if current.head.epoch >= facts.epoch => {
+                let epoch = current.head.epoch;
+                (self.phase, self.has_held_office) = (Phase::InOffice { epoch, since: now }, true);
+                let steward = Whereabouts { epoch, address: self.address.clone() };
+                self.link = Some(Link { steward, began: now });
+                self.actions.push_back(Action::TakeOffice { claim, current, sent });
+            }
+            (Answer::Refused(why), _) => self.fail(now, MountError::HeadUnwritable(why)),
+            (Answer::Unreadable(error), Phase::Watching(watch)) => watch.note_failure(now, &error),
+            (Answer::Head { current, age, identity }, Phase::Watching(watch))
+                if !facts.is_served =>
+            {
+                let ending = ending(&current.head, identity.filter(|_| identity == facts.identity));
+                watch.note_head(facts, *current, age);
+                match ending {
+                    Some(action) => self.actions.push_back(action),
+                    None => self.consider(facts),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Acts on the head that has just been read.
+    fn consider(&mut self, facts: &Facts) {
+        let Phase::Watching(watch) = &self.phase else { return };
+        let Some(current) = watch.current().cloned() else { return };
+        let (now, head) = (facts.now, &current.head);
+        let reluctance = if now < self.reluctant_until { VALIDITY } else { Duration::ZERO };
+        let grounds = watch.grounds(facts, &self.address, reluctance);
+        let steward = (head.steward.as_ref())
+            .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
+        let is_unattended = steward.is_none()
+            || (grounds.is_some() && watch.nobody_took_over(now))
+            || watch.steward_gives_no_validity(facts);
+        match (grounds, steward) {
+            _ if !self.may_store && is_unattended => {
+                (self.link, self.next_read_at) = (None, now);
+                self.actions.push_back(Action::BeginVigil(Box::new(current.head)));
+            }
+            (Some(succession), _) if self.may_store && !facts.is_cut_off_from_log => {
+                self.claim(facts, Box::new(current), watch.first_seen(), succession)
+            }
+            (None, Some(steward)) if facts.is_mounting && watch.steward_is_unreachable(now) => {
+                self.fail(now, MountError::StewardUnreachable(steward.address))
+            }
+            (_, Some(steward)) if self.should_dial(facts, &steward) => self.dial(now, steward),
+            _ => {}
+        }
+    }
+
+    fn handle_link_end(&mut self, facts: &Facts, was_refused: bool) {
+        let Some(ended) = self.link.take() else { return };
+        // A steward cannot do without its own mount's link.
+        self.leave_office(facts.now);
+        self.actions.push_back(Action::Disconnect);
+        if !was_refused {
+            return self.next_read_at = self.read_at + TRIP;
+        }
+        self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
+        // For a running mount a refusal may be a firewall, and haste would gain little: writes must
+        // wait out the old validity anyway.
+        if let Phase::Watching(watch) = &self.phase
+            && facts.is_mounting
+            && self.may_store
+            && !self.has_held_office
+            && let Some(current) = watch.may_have_crashed(ended.steward.epoch)
+        {
+            self.claim(facts, Box::new(current.clone()), watch.first_seen(), Succession::Crash);
+        }
+    }
+
+    /// Sets out to replace the head that is `current`, which was first seen at `seen`.
+    fn claim(&mut self, facts: &Facts, mut current: Box<Versioned>, seen: Moment, why: Succession) {
+        let watch = match std::mem::replace(&mut self.phase, Phase::Following) {
+            Phase::Watching(watch) | Phase::Claiming(watch) => watch,
+            _ => Box::new(Watch::new(facts.now)),
+        };
+        let head = &mut current.head;
+        let writer = facts.identity.map(|it| it.writer).or_else(|| {
+            let taken = head.members.iter().map(|member| member.seat);
+            head.members.push(enrol(head.next_writer, self.address.clone(), taken)?);
+            head.next_writer.0 += 1;
+            head.members.last().map(|member| member.writer)
+        });
+        head.epoch.0 += 1;
+        head.steward =
+            Some(Steward { address: self.address.clone(), writer: writer.unwrap_or_default() });
+        let claim = Claim {
+            succession: why,
+            // If the swap wins, no renewal has followed the one that was seen.
+            inherited_validity: seen + VALIDITY + DRIFT,
+            silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
+            writer,
+        };
+        self.phase = Phase::Claiming(watch);
+        self.actions.push_back(Action::Claim { claim, current });
+    }
+
+    fn end_claim(&mut self) {
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Following) {
+            Phase::Claiming(watch) => Phase::Watching(watch),
+            other => other,
+        };
+    }
+
+    /// Returns the epoch of the term that this has ended, if there was one.
+    fn leave_office(&mut self, now: Moment) -> Option<Epoch> {
+        let Phase::InOffice { epoch, since } = self.phase else { return None };
+        if now - since < 2 * LINGER {
+            self.reluctant_until = now + LEASE;
+        }
+        self.begin_watching(now);
+        self.actions.push_back(Action::LeaveOffice);
+        Some(epoch)
+    }
+
+    fn begin_watching(&mut self, now: Moment) {
+        self.phase = Phase::Watching(Box::new(Watch::new(now)));
+    }
+
+    fn watch(&mut self) -> Option<&mut Watch> {
+        match &mut self.phase {
+            Phase::Watching(watch) | Phase::Claiming(watch) => Some(watch),
+            _ => None,
+        }
+    }
+
+    /// A steward that leaves names its successor, but another mount may win that epoch instead.
+    fn is_linked_to(&self, facts: &Facts, steward: &Whereabouts) -> bool {
+        let is_settled = matches!(self.phase, Phase::InOffice { .. }) || facts.heard_at.is_some();
+        self.link.as_ref().is_some_and(|Link { steward: linked, .. }| {
+            linked.epoch > steward.epoch
+                || (linked.epoch == steward.epoch
+                    && (is_settled || linked.address == steward.address))
+        })
+    }
+
+    fn should_dial(&self, facts: &Facts, steward: &Whereabouts) -> bool {
+        let is_stuck = |link: &Link| match facts.heard_at {
+            Some(heard_at) => facts.now - heard_at > PATIENCE,
+            None => facts.now - link.began > WELCOME_DEADLINE,
+        };
+        steward.epoch >= facts.epoch
+            && (!self.is_linked_to(facts, steward) || self.link.as_ref().is_some_and(is_stuck))
+    }
+
+    fn dial(&mut self, now: Moment, steward: Whereabouts) {
+        self.link = Some(Link { steward: steward.clone(), began: now });
+        self.next_read_at = now + EXCHANGE;
+        self.actions.push_back(Action::Dial(steward));
+    }
+
+    fn fail(&mut self, now: Moment, error: MountError) {
+        self.next_read_at = now + RENEWAL;
+        self.actions.push_back(Action::Fail(error));
+    }
+}
+
+/// What to do if `head` shows that the lane of the writer with `identity` has ended.
+fn ending(head: &Head, identity: Option<Identity>) -> Option<Action> {
+    let Identity { writer, is_suspended, .. } = identity?;
+    match head.member(writer).map(|member| member.end) {
+        Some(None) => None,
+        Some(Some(LaneEnd { sealed: true, .. })) => {
+            (!is_suspended).then_some(Action::Suspend(writer))
+        }
+        _ => Some(Action::Expire(writer)),
+    }
+}
+
+/// A new writer's entry, if a seat is free.
+pub(crate) fn enrol(
+    writer: WriterId,
+    address: String,
+    taken: impl Iterator<Item = Seat> + Clone,
+) -> Option<Member> {
+    let seat =
+        (0..Seat::COUNT).map(Seat).find(|seat| !taken.clone().any(|other| other == *seat))?;
+    Some(Member { writer, seat, address, folded_slot: 0, folded_sequence: 0, end: None })
+}

@@ -1,0 +1,200 @@
+//! What a mount has seen of the head since it stopped being served, and what that entitles it to.
+
+use std::time::Duration;
+
+use tarn_format::Epoch;
+use tarn_host::Moment;
+
+use super::{Facts, Succession};
+use crate::MountError;
+use crate::head::Versioned;
+use crate::timing::{
+    EXCHANGE, FIRST_CONTACT, FLUSH, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE,
+    PATIENCE, RESPITE, TRIP, VALIDITY,
+};
+
+/// The store's clock counts whole seconds.
+const AGE_ERROR: Duration = Duration::from_secs(1);
+
+pub(super) struct Watch {
+    began: Moment,
+    sighting: Option<Sighting>,
+    store_failed_at: Option<Moment>,
+    /// When the present steward was first heard of.
+    steward_seen_at: Moment,
+    /// When it was first reached.
+    connected_at: Option<Moment>,
+    /// How often it has renewed the head since it was first heard of.
+    renewals: u32,
+    /// When the renewal that showed it to be alive was seen.
+    revived_at: Moment,
+}
+
+/// One version of the head.
+struct Sighting {
+    current: Versioned,
+    /// By the store's clock, when last read.
+    age: Option<Duration>,
+    /// The earliest that this mount knew of it, whether from the store or the steward.
+    first_seen: Moment,
+    first_read: Moment,
+    /// When this mount last had news of the head before, which bounds what `age` can truly be.
+    followed: Option<Moment>,
+}
+
+impl Watch {
+    pub(super) fn new(now: Moment) -> Self {
+        Self {
+            began: now,
+            sighting: None,
+            store_failed_at: None,
+            steward_seen_at: now,
+            connected_at: None,
+            renewals: 0,
+            revived_at: now,
+        }
+    }
+
+    pub(super) fn began(&self) -> Moment {
+        self.began
+    }
+
+    pub(super) fn current(&self) -> Option<&Versioned> {
+        self.sighting.as_ref().map(|seen| &seen.current)
+    }
+
+    /// When the [current](Self::current) head was first known of.
+    pub(super) fn first_seen(&self) -> Moment {
+        self.sighting.as_ref().map_or(self.began, |seen| seen.first_seen)
+    }
+
+    pub(super) fn note_connection(&mut self, now: Moment) {
+        self.connected_at.get_or_insert(now);
+    }
+
+    pub(super) fn note_failure(&mut self, now: Moment, error: &MountError) {
+        if self.store_failed_at.replace(now).is_none() {
+            tracing::warn!("cannot read the head: {error}");
+        }
+    }
+
+    pub(super) fn note_head(&mut self, facts: &Facts, current: Versioned, age: Option<Duration>) {
+        let now = facts.now;
+        let last_read = self.sighting.as_ref().map(|old| old.first_read);
+        let followed = last_read.max(facts.revision.map(|(_, heard_at)| heard_at));
+        let mut seen = Sighting { current, age, first_seen: now, first_read: now, followed };
+        match self.sighting.take() {
+            Some(old) if old.current.version == seen.current.version => {
+                seen = Sighting { age, ..old }
+            }
+            Some(old) if old.current.head.epoch == seen.current.head.epoch => {
+                if !self.steward_is_alive() {
+                    self.revived_at = now;
+                }
+                self.renewals += 1;
+            }
+            Some(_) => (self.steward_seen_at, self.renewals, self.connected_at) = (now, 0, None),
+            None => {}
+        }
+        if let Some((_, heard_at)) = facts.revision.filter(|it| it.0 == seen.current.head.revision)
+        {
+            seen.first_seen = seen.first_seen.min(heard_at);
+        }
+        self.sighting = Some(seen);
+    }
+
+    /// Why the mount at `address` should take over now, if it should.
+    pub(super) fn grounds(
+        &self,
+        facts: &Facts,
+        address: &str,
+        reluctance: Duration,
+    ) -> Option<Succession> {
+        let (now, seen) = (facts.now, self.sighting.as_ref()?);
+        let (head, age) = (&seen.current.head, seen.age(now));
+        if age > LEASE && facts.is_mounting {
+            return Some(Succession::Abandonment);
+        }
+        let Some(steward) = &head.steward else { return Some(Succession::Vacancy) };
+        let awaits_successor = facts.epoch > head.epoch;
+        if steward.address == address && !awaits_successor {
+            // It was this mount, or one that died and left it the port.
+            return Some(if facts.is_mounting { Succession::Crash } else { Succession::Vacancy });
+        }
+        // Silence counts only while the store is answering.
+        let answering_since = self.store_failed_at.unwrap_or_default();
+        // A live steward renews briskly for a listed mount that is in use or astray, and for one
+        // that has asked to join. To anybody else it may simply be idle.
+        let urged_since = match facts.identity {
+            Some(_) => Some(facts.in_use_since.map_or(self.began, |since| since.min(self.began))),
+            None => self.connected_at,
+        };
+        // If the steward has stood aside because it is cut off, those who cannot hear it go first.
+        let deference = match facts.heard_at.is_some_and(|at| now - at < IDLE_HEARTBEAT) {
+            // It has named a successor, who may not have heard because this mount is cut off.
+            _ if facts.is_leaving && awaits_successor => RESPITE,
+            true => EXCHANGE,
+            false => Duration::ZERO,
+        };
+        let is_dead = match urged_since {
+            Some(since) => {
+                now - seen.first_seen.max(answering_since).max(since)
+                    >= PATIENCE + deference + reluctance
+            }
+            // A renewal that is overdue is sent as soon as the store is back.
+            None => {
+                (now - seen.first_seen).max(age) >= IDLE_RENEWAL + VALIDITY
+                    && now - answering_since >= VALIDITY
+            }
+        };
+        // A steward that has only just got the store back needs a moment to show it.
+        (is_dead && now - seen.first_read >= HICCUP - TRIP).then_some(match urged_since {
+            None if facts.is_mounting => Succession::Desertion,
+            _ => Succession::Silence(steward.writer),
+        })
+    }
+
+    /// The head, if it names the steward of `epoch` and that has shown no sign of life.
+    pub(super) fn may_have_crashed(&self, epoch: Epoch) -> Option<&Versioned> {
+        self.current().filter(|current| current.head.epoch == epoch && !self.steward_is_alive())
+    }
+
+    /// Whether the steward is alive, and has not taken a call for as long as a newcomer will try.
+    pub(super) fn steward_is_unreachable(&self, now: Moment) -> bool {
+        // A steward that has only just come back gets the time that a call takes.
+        let waited = (now - self.steward_seen_at).min((now - self.revived_at) * 2);
+        // It is called alive only just after a renewal, since it may have stopped again.
+        let has_just_renewed =
+            self.sighting.as_ref().is_some_and(|seen| now - seen.first_read < HEARTBEAT);
+        self.steward_is_alive()
+            && has_just_renewed
+            && self.connected_at.is_none()
+            && waited > FIRST_CONTACT
+    }
+
+    /// For a visitor, which has grounds to take over but cannot: whether by now every writer has
+    /// run out of validity, and stored what it did with that.
+    pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
+        let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
+        self.sighting.as_ref().is_some_and(|seen| stood(seen) > VALIDITY + FLUSH)
+    }
+
+    /// The same if the steward answers, but its swaps are too slow to leave any validity to give.
+    pub(super) fn steward_gives_no_validity(&self, facts: &Facts) -> bool {
+        let is_answering = facts.heard_at.is_some() && facts.now - facts.answered_at < RESPITE;
+        is_answering && facts.now - self.began > 2 * (VALIDITY + FLUSH)
+    }
+
+    /// One renewal proves nothing: a steward may die with a swap on its way.
+    fn steward_is_alive(&self) -> bool {
+        self.renewals >= 2
+    }
+}
+
+impl Sighting {
+    /// If a store whose clocks disagree were believed, mounts would depose each other for ever.
+    fn age(&self, now: Moment) -> Duration {
+        let age = self.age.unwrap_or_default().saturating_sub(AGE_ERROR);
+        self.followed.map_or(age, |followed| age.min(now - followed))
+    }
+}

@@ -1,0 +1,228 @@
+//! Acting on what the steward says.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tarn_chunks::Peer;
+use tarn_format::{DurableBatch, Manifest};
+use tarn_host::{Moment, Task};
+use tarn_store::Version;
+
+use super::Shared;
+use super::joining::Joining;
+use super::state::State;
+use super::view::NextIndex;
+use super::writer::Writer;
+use crate::Setup;
+use crate::election::Event;
+use crate::head::Versioned;
+use crate::message::{Mark, Receiver, Roster, Sender, ToMount, ToSteward};
+use crate::previews::News;
+use crate::timing::{PIN_MAX, REPRIEVE};
+
+impl Shared {
+    /// Follows a steward until the link breaks or is given up.
+    pub(super) async fn follow(
+        self: &Arc<Self>,
+        joining: Joining,
+        sender: Sender,
+        receiver: &mut Receiver,
+    ) {
+        let mut unwelcomed = Some(sender);
+        while let Some(message) = receiver.next().await {
+            let flow = self.with_state(|state| {
+                match (message, &unwelcomed) {
+                    _ if state.link_number != joining.link_number => return ControlFlow::Break(()),
+                    (ToMount::RollCall, Some(sender)) => sender
+                        .send(&ToSteward::Heartbeat(self.liveness.lock().heartbeat(state.now))),
+                    (ToMount::Welcome(welcome), Some(_)) if welcome.epoch >= state.epoch => {
+                        let sender = unwelcomed.take().expect("just seen");
+                        self.handle_welcome(state, *welcome, sender, &joining);
+                    }
+                    (message, _) => return self.handle_message(state, message),
+                }
+                ControlFlow::Continue(())
+            });
+            if flow.is_break() {
+                return;
+            }
+        }
+    }
+
+    fn handle_message(self: &Arc<Self>, state: &mut State, message: ToMount) -> ControlFlow<()> {
+        let now = state.now;
+        let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else {
+            if matches!(message, ToMount::Suspended | ToMount::Expired) {
+                self.handle_farewell(state, message);
+            }
+            return ControlFlow::Break(());
+        };
+        self.liveness.lock().note_heard(now);
+        match message {
+            ToMount::Renewed { sent, validity, lease, revision } => {
+                // Counting from the send means that a reply delayed by a pause buys no time.
+                let sent = Moment(sent);
+                if !validity.is_zero() && sent + validity < now {
+                    tracing::debug!("validity ran out on its way here");
+                }
+                session.valid_until = session.valid_until.max(sent + validity);
+                self.liveness.lock().note_answer(sent, validity, lease);
+                self.liveness.lock().note_revision(now, revision);
+                state.revive_if_allowed();
+                self.progress.notify_waiters();
+            }
+            ToMount::Grant { request, leases } => {
+                session.grants_seen += 1;
+                leases.into_iter().for_each(|lease| session.holdings.add(lease));
+                if let Some(request) = session.requests.get_mut(&request) {
+                    request.pinned_until = now + PIN_MAX;
+                    request.granted = None;
+                }
+            }
+            ToMount::Recall { recall, claims } => {
+                state.recalls_received += 1;
+                session.recalls.push((recall, claims));
+                self.answer_recalls(state);
+            }
+            // Its lane may have ended, so a visitor could find a batch there that is then lost.
+            ToMount::Carry(_) if session.has_asked_to_leave && !session.hosts_steward => {}
+            ToMount::Carry(loose) => {
+                if state.view.apply_loose(&loose) {
+                    let id = loose.batch.id;
+                    tracing::trace!(
+                        writer = id.writer.0,
+                        sequence = id.sequence,
+                        "carrying a batch"
+                    );
+                    writer.outbox.push(now, loose);
+                    self.dispatch(state);
+                }
+            }
+            ToMount::Publish(batches) => self.handle_publish(state, &batches),
+            ToMount::Preview { round, news } => self.handle_preview(state, round, news),
+            ToMount::Announced { sequence } => {
+                writer.unannounced.retain(|(later, _)| *later > sequence);
+                self.progress.notify_waiters();
+            }
+            ToMount::Folded { manifest, marks } => {
+                writer.note_folded(&marks, &self.setup);
+                self.handle_folded(state, &manifest, marks);
+            }
+            ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::ShareLane(share) => state.shares_lane = share,
+            ToMount::Condemn(orphans) => {
+                session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
+            }
+            ToMount::GarbageCollected { succeeded } => {
+                state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
+            }
+            ToMount::RollCall => self.liveness.lock().beat(now),
+            ToMount::Nominate => self.handle_nomination(state),
+            ToMount::Succeed { head, version } => {
+                let current = Versioned { head: *head, version: Version(version) };
+                self.tell_election(Event::Named(Box::new(current)));
+            }
+            farewell => {
+                self.handle_farewell(state, farewell);
+                return ControlFlow::Break(());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn handle_farewell(&self, state: &mut State, message: ToMount) {
+        match (message, state.writer_id()) {
+            (ToMount::Suspended, Some(writer)) => return self.suspend(state, writer),
+            (ToMount::Expired, Some(writer)) => return self.expire(state, writer),
+            (ToMount::Suspended | ToMount::Expired, None) => return,
+            (ToMount::Goodbye, _) => state.writer = None,
+            (ToMount::Redirect(successor), _) => {
+                state.hear_of(successor.epoch);
+                self.tell_election(Event::Called(successor));
+            }
+            _ => tracing::warn!("the steward said something out of turn"),
+        }
+        self.disconnect(state);
+    }
+
+    fn handle_nomination(self: &Arc<Self>, state: &State) {
+        let (shared, link_number) = (self.clone(), state.link_number);
+        let answer = async move {
+            if shared.setup.store.may_write().await.unwrap_or(false) {
+                shared.with_state(|state| state.send_on(link_number, &ToSteward::Willing));
+            }
+        };
+        self.setup.host.spawn(answer.boxed());
+    }
+
+    fn handle_publish(self: &Arc<Self>, state: &mut State, batches: &[DurableBatch]) {
+        let Some(writer) = &mut state.writer else { return };
+        state.taps.retain(|tap| tap.pass(batches));
+        let mut was_awaited = false;
+        for durable in batches {
+            state.view.apply_durable(durable);
+            was_awaited |= writer.outbox.remove(durable.batch.id);
+        }
+        if was_awaited {
+            self.progress.notify_waiters();
+            self.dispatch(state);
+        }
+    }
+
+    fn handle_preview(self: &Arc<Self>, state: &mut State, round: u64, news: News) {
+        let News { mut previews, files } = news;
+        previews.retain(|preview| Some(preview.batch.writer) != state.writer_id());
+        // A writer may have ended since it announced, and then its batch may never come.
+        let is_member = |writer| state.roster.members.iter().any(|(member, _)| *member == writer);
+        state
+            .view
+            .add_previews(previews.into_iter().filter(|preview| is_member(preview.batch.writer)));
+        self.answer_round(state, round, files);
+    }
+
+    fn handle_folded(self: &Arc<Self>, state: &mut State, manifest: &Manifest, marks: Vec<Mark>) {
+        state.view.switch_index(&self.setup);
+        let index = state.view.index.with_runs(&manifest.runs);
+        // An idle mount fetches nothing until it is used.
+        let (shared, to_warm) =
+            (self.clone(), self.liveness.lock().is_in_use(state.now).then(|| index.clone()));
+        let warming = Task::spawn(&self.setup.host, async move {
+            if let Some(index) = to_warm {
+                // The old index will not be there for much longer.
+                let _ = tokio::time::timeout(REPRIEVE / 2, index.warm()).await;
+            }
+            shared.with_state(|state| state.view.switch_index(&shared.setup));
+            shared.progress.notify_waiters();
+        });
+        state.view.next =
+            Some(NextIndex { index, totals: manifest.totals, marks, _warming: warming });
+    }
+
+    pub(super) fn handle_roster(&self, state: &mut State, roster: Roster) {
+        // A dead mount may have left this one its address, and a read would then wait for itself.
+        let (me, here) = (state.writer_id(), self.setup.network.address());
+        let peers = (roster.members.iter())
+            .filter(|(writer, address)| Some(*writer) == me || *address != here)
+            .map(|(writer, address)| Peer { writer: *writer, address: address.clone() });
+        self.reader.set_peers(
+            state.writer_id().unwrap_or_default(),
+            roster.steward,
+            peers.collect(),
+        );
+        state
+            .view
+            .previews
+            .retain(|batch| roster.members.iter().any(|(member, _)| *member == batch.writer));
+        state.watches.clear();
+        state.roster = roster;
+    }
+}
+
+impl Writer {
+    pub(super) fn note_folded(&mut self, marks: &[Mark], setup: &Setup) {
+        if let Some(mark) = marks.iter().find(|mark| mark.writer == self.id) {
+            setup.discard(self.lane.take_folded(mark.slot));
+        }
+    }
+}

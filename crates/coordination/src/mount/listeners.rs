@@ -1,0 +1,45 @@
+//! What a mount hands to those who listen for other mounts' changes (`alerts.rs` and `feed.rs`).
+
+use std::sync::Arc;
+
+use tarn_format::{Batch, DurableBatch, Ino};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+/// How far a feed's reader may fall behind.
+const BACKLOG_BYTES_MAX: usize = 4 << 20;
+/// Roughly what a change takes in memory besides its key and value.
+const CHANGE_BYTES: usize = 80;
+
+/// Word that files' bytes have changed. Closes on other mounts wait until it is dropped, though only
+/// for a few seconds.
+pub struct Alert {
+    /// `None` if it could be any, since this mount has been out of touch.
+    pub files: Option<Vec<Ino>>,
+    pub(super) _heeded: oneshot::Sender<()>,
+}
+
+/// The mount's end of a feed.
+pub(super) struct Tap {
+    batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>,
+    room: Arc<Semaphore>,
+}
+
+impl Tap {
+    pub(super) fn new(batches: mpsc::UnboundedSender<(Arc<Batch>, OwnedSemaphorePermit)>) -> Self {
+        Self { batches, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        !self.batches.is_closed()
+    }
+
+    /// False if the feed is over.
+    pub(super) fn pass(&self, batches: &[DurableBatch]) -> bool {
+        batches.iter().all(|DurableBatch { batch, .. }| {
+            let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
+            let room =
+                self.room.clone().try_acquire_many_owned(bytes.min(BACKLOG_BYTES_MAX) as u32);
+            room.is_ok_and(|room| self.batches.send((batch.clone(), room)).is_ok())
+        })
+    }
+}

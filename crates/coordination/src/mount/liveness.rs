@@ -1,0 +1,240 @@
+//! Heartbeats, and what their answers say about the steward.
+//!
+//! This has a lock of its own and does no I/O but to queue a heartbeat. So a mount goes on showing
+//! that it is alive however long a transaction holds the rest of its state.
+
+use std::time::Duration;
+
+use tarn_host::Moment;
+
+use crate::election::Facts;
+use crate::message::{Heartbeat, Sender, ToSteward};
+use crate::timing::{
+    HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, MOMENT, PATIENCE, VALIDITY,
+};
+
+pub(super) struct Liveness {
+    used_at: Moment,
+    in_use_since: Moment,
+    operations_waiting: usize,
+    is_leaving: bool,
+    /// From a welcome until that link is given up.
+    contact: Option<Contact>,
+    /// When the last swap of the head that this mount has been told of was sent, at the latest.
+    /// `None` until it has been served.
+    renewed_at: Option<Moment>,
+    answered_at: Moment,
+    revision: Option<(u64, Moment)>,
+}
+
+struct Contact {
+    sender: Sender,
+    /// The last one sent.
+    heartbeat: Heartbeat,
+    grants_settled: u64,
+    valid_until: Moment,
+    /// When the last heartbeat that was answered had been sent.
+    answered_for: Moment,
+    heard_at: Moment,
+    /// When the first heartbeat since then was sent.
+    unanswered_since: Option<Moment>,
+}
+
+impl Liveness {
+    pub(super) fn new(now: Moment) -> Self {
+        Self {
+            used_at: now,
+            in_use_since: now,
+            operations_waiting: 0,
+            is_leaving: false,
+            contact: None,
+            renewed_at: None,
+            answered_at: now,
+            revision: None,
+        }
+    }
+
+    /// Notes an operation. Returns whether the mount was idle, and so has had to ask for validity.
+    pub(super) fn note_use(&mut self, now: Moment) -> bool {
+        let was_idle = !self.is_in_use(now);
+        self.used_at = now;
+        if was_idle {
+            self.in_use_since = now;
+            self.beat(now);
+        }
+        was_idle
+    }
+
+    pub(super) fn begin_waiting(&mut self) {
+        self.operations_waiting += 1;
+    }
+
+    pub(super) fn end_waiting(&mut self, now: Moment) {
+        (self.used_at, self.operations_waiting) = (now, self.operations_waiting - 1);
+    }
+
+    pub(super) fn begin_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Takes up a link on which `heartbeat` went with the join.
+    pub(super) fn connect(&mut self, now: Moment, sender: Sender, heartbeat: Heartbeat) {
+        let (valid_until, answered_for) = Default::default();
+        self.contact = Some(Contact {
+            sender,
+            heartbeat,
+            grants_settled: 0,
+            valid_until,
+            answered_for,
+            heard_at: now,
+            unanswered_since: None,
+        });
+    }
+
+    pub(super) fn disconnect(&mut self) {
+        self.contact = None;
+    }
+
+    /// The steward has said something.
+    pub(super) fn note_heard(&mut self, now: Moment) {
+        if let Some(contact) = &mut self.contact {
+            (contact.heard_at, contact.unanswered_since) = (now, None);
+        }
+    }
+
+    /// The steward has answered the heartbeat that was `sent`.
+    pub(super) fn note_answer(&mut self, sent: Moment, validity: Duration, lease: Duration) {
+        if let Some(contact) = &mut self.contact {
+            contact.valid_until = contact.valid_until.max(sent + validity);
+            (contact.answered_for, self.answered_at) = (sent, sent);
+        }
+        self.note_renewal(Moment((sent + lease).0.saturating_sub(LEASE)));
+    }
+
+    pub(super) fn note_renewal(&mut self, at: Moment) {
+        self.renewed_at = self.renewed_at.max(Some(at));
+    }
+
+    pub(super) fn note_revision(&mut self, now: Moment, revision: u64) {
+        if self.revision.is_none_or(|(known, _)| known != revision) {
+            self.revision = Some((revision, now));
+        }
+    }
+
+    /// No release that is still to be sent was decided before `count` grants had arrived.
+    pub(super) fn settle_grants(&mut self, count: u64) {
+        self.contact.iter_mut().for_each(|contact| contact.grants_settled = count);
+    }
+
+    /// The heartbeat to send now.
+    pub(super) fn heartbeat(&self, now: Moment) -> Heartbeat {
+        Heartbeat {
+            sent: now.0,
+            in_use: self.is_in_use(now),
+            hears_steward: self.contact.as_ref().is_none_or(|contact| contact.hears_steward(now)),
+            grants_settled: self.contact.as_ref().map_or(0, |contact| contact.grants_settled),
+        }
+    }
+
+    pub(super) fn beat(&mut self, now: Moment) {
+        let heartbeat = self.heartbeat(now);
+        if let Some(contact) = &mut self.contact {
+            contact.heartbeat = heartbeat;
+            contact.unanswered_since.get_or_insert(now);
+            contact.sender.send(&ToSteward::Heartbeat(heartbeat));
+        }
+    }
+
+    /// Sends a heartbeat if one is due, and returns when to be called again.
+    pub(super) fn beat_if_due(&mut self, now: Moment) -> Option<Moment> {
+        let (next, interval) = (self.heartbeat(now), self.interval(now));
+        let Contact { heartbeat: last, heard_at, unanswered_since, .. } = *self.contact.as_ref()?;
+        // A steward that nobody hears must learn of that before it renews the head again.
+        let has_news = last.in_use != next.in_use || (last.hears_steward && !next.hears_steward);
+        // A mount that is waiting for something finds out at once whether its steward is there.
+        let is_uneasy =
+            self.operations_waiting > 0 && now - heard_at >= MOMENT && unanswered_since.is_none();
+        if has_news || is_uneasy || now >= Moment(last.sent) + interval {
+            self.beat(now);
+        }
+        let contact = self.contact.as_ref()?;
+        let check = match (next.in_use, contact.unanswered_since) {
+            (true, _) => MOMENT,
+            (false, Some(_)) => HICCUP,
+            (false, None) => interval,
+        };
+        Some((now + check).min(Moment(contact.heartbeat.sent) + interval))
+    }
+
+    pub(super) fn is_in_use(&self, now: Moment) -> bool {
+        now - self.used_at < LINGER || self.operations_waiting > 0 || self.is_leaving
+    }
+
+    /// Whether the steward has been answering. If not, this mount may soon be suspended, so it
+    /// makes no more changes and stores those that it has made at once.
+    pub(super) fn is_in_touch(&self, now: Moment) -> bool {
+        self.answered_for().is_some_and(|sent| now - sent < self.interval(now) + HICCUP)
+    }
+
+    /// Whether the steward is giving this mount all that it should.
+    pub(super) fn is_served(&self, now: Moment) -> bool {
+        let Some(contact) = &self.contact else { return false };
+        // With less than this left it has missed a renewal, unless it has only just woken.
+        let has_validity = contact.valid_until - now > VALIDITY - PATIENCE + MOMENT
+            || now - self.in_use_since < HEARTBEAT;
+        // The steward may have renewed the head and not said so. Every wait for it runs from when
+        // that renewal is first seen, so it is looked for at the first late answer.
+        let is_ignored = contact.unanswered_since.is_some_and(|since| now - since >= MOMENT);
+        let is_renewed = self.renewed_at.is_some_and(|at| now - at < IDLE_RENEWAL + 2 * VALIDITY);
+        match self.is_in_use(now) {
+            true => is_renewed && has_validity && !is_ignored,
+            false => is_renewed && contact.hears_steward(now),
+        }
+    }
+
+    pub(super) fn is_mounting(&self) -> bool {
+        self.renewed_at.is_none()
+    }
+
+    pub(super) fn renewed_at(&self) -> Option<Moment> {
+        self.renewed_at
+    }
+
+    pub(super) fn revision(&self) -> Option<u64> {
+        self.revision.map(|(revision, _)| revision)
+    }
+
+    /// When the last heartbeat that was answered on the present link had been sent.
+    pub(super) fn answered_for(&self) -> Option<Moment> {
+        self.contact.as_ref().map(|contact| contact.answered_for)
+    }
+
+    pub(super) fn unanswered_since(&self) -> Option<Moment> {
+        self.contact.as_ref()?.unanswered_since
+    }
+
+    /// Its part of what an election must know.
+    pub(super) fn facts(&self, now: Moment) -> Facts {
+        Facts {
+            now,
+            revision: self.revision,
+            is_mounting: self.is_mounting(),
+            is_leaving: self.is_leaving,
+            in_use_since: self.is_in_use(now).then_some(self.in_use_since),
+            heard_at: self.contact.as_ref().map(|contact| contact.heard_at),
+            answered_at: self.answered_at,
+            ..Facts::default()
+        }
+    }
+
+    fn interval(&self, now: Moment) -> Duration {
+        if self.is_in_use(now) { HEARTBEAT } else { IDLE_HEARTBEAT }
+    }
+}
+
+impl Contact {
+    /// A steward answers every heartbeat, so even an idle mount can tell.
+    fn hears_steward(&self, now: Moment) -> bool {
+        self.unanswered_since.is_none_or(|since| now - since < HICCUP)
+    }
+}

@@ -1,0 +1,94 @@
+//! The three ways in which a mount can lose some of what it has.
+//!
+//! A broken link costs its validity. A suspension also costs its leases, and the work of making
+//! again what it had not stored. A lapse costs those changes, and so the right to write.
+
+use tarn_format::WriterId;
+use tarn_host::Moment;
+
+use super::Shared;
+use super::own_lane::OwnLane;
+use super::state::State;
+use super::writer::Writer;
+use crate::election::Event;
+use crate::timing::LEASE;
+
+impl Shared {
+    /// Gives up the link, or the vigil. What is not durable now goes to this mount's own lane.
+    pub(super) fn disconnect(&self, state: &mut State) {
+        state.link_number += 1;
+        state.vigil = None;
+        self.liveness.lock().disconnect();
+        self.quicken.notify_one();
+        if let (Some(session), Some(writer)) = (state.session.take(), &mut state.writer) {
+            if self.setup.may_store {
+                writer.retained = session.holdings;
+            } else {
+                // It cannot store what it carries, so it gives up the leases that came with that.
+                writer.outbox.abandon_carried();
+            }
+        }
+        state.watches.clear();
+        self.rearm.notify_one();
+        self.progress.notify_waiters();
+    }
+
+    /// Stops using the lane and the leases of `writer`, which is sealed, and asks to resume.
+    pub(super) fn suspend(&self, state: &mut State, writer: WriterId) {
+        if !self.setup.may_store || state.is_leaving {
+            return self.expire(state, writer);
+        }
+        let is_news = |current: &Writer| current.id == writer && !current.is_suspended;
+        if !state.writer.as_ref().is_some_and(is_news) {
+            return;
+        }
+        tracing::warn!(%writer, "this mount has been suspended, and will ask to resume");
+        self.disconnect(state);
+        let writer = state.writer.as_mut().expect("just seen");
+        writer.outbox.redo.suspend(&state.view, writer.seat);
+        writer.outbox.restart(writer.outbox.open_id());
+        writer.lane = OwnLane::after(writer.lane.settled_slot());
+        (writer.retained, writer.changed_files) = Default::default();
+        (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
+        self.tell_election(Event::Restart);
+    }
+
+    /// Carries on as a new writer, since the id of `writer` is no longer kept for it.
+    pub(super) fn expire(&self, state: &mut State, writer: WriterId) {
+        if state.writer_id() != Some(writer) {
+            return;
+        }
+        // A mount that was given up early, being taken for dead, loses only what it still holds.
+        let renewed_at = self.liveness.lock().renewed_at();
+        let as_of = renewed_at.filter(|at| state.now - *at > LEASE).unwrap_or(state.now + LEASE);
+        if self.holds_write_lease(state, as_of) {
+            self.lapse(state, "it was suspended, and did not come back within its lease");
+        } else {
+            tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
+            self.start_afresh(state);
+        }
+    }
+
+    /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open
+    /// for writing, or it changed something in the lease's length before `as_of`.
+    pub(super) fn holds_write_lease(&self, state: &State, as_of: Moment) -> bool {
+        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.redo.has_changes());
+        let has_changed = state.changed_at.is_some_and(|at| as_of - at < LEASE);
+        state.lapse.is_none() && (has_unsaved || has_changed || self.in_use.has_stakes())
+    }
+
+    pub(super) fn lapse(&self, state: &mut State, reason: &str) {
+        let until = if state.may_revive { "has rejoined" } else { "is mounted again" };
+        tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
+        state.lapse = Some(reason.into());
+        self.in_use.forfeit_stakes();
+        state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
+        self.start_afresh(state);
+    }
+
+    fn start_afresh(&self, state: &mut State) {
+        state.writer = None;
+        self.disconnect(state);
+        self.tell_election(Event::Restart);
+    }
+}

@@ -1,0 +1,24 @@
+//! Changes that are not yet part of a closed batch.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tarn_format::{InlineChunk, Key};
+
+/// What one or more operations change.
+#[derive(Clone, Default)]
+pub(super) struct Record {
+    pub(super) changes: BTreeMap<Key, Option<Bytes>>,
+    pub(super) chunks: Vec<(InlineChunk, Bytes)>,
+    pub(super) freed_bytes: u64,
+}
+
+impl Record {
+    /// Roughly the bytes of its keys and values.
+    pub(super) fn metadata_bytes(&self) -> usize {
+        let size = |(key, value): (&Key, &Option<Bytes>)| {
+            key.as_bytes().len() + value.as_ref().map_or(0, Bytes::len)
+        };
+        self.changes.iter().map(size).sum()
+    }
+}

@@ -1,0 +1,138 @@
+//! Taking the steps that a suspension has left, each as a transaction.
+
+use std::sync::Arc;
+
+use tarn_format::{FileLock, Ino, Key, Part, Seat};
+
+use super::{Premise, Redo, Step, held, held_by, locks_of, tallies_of, without_seat};
+use crate::Unavailable;
+use crate::mount::Shared;
+use crate::mount::state::State;
+use crate::mount::transaction::{Incomplete, Transaction};
+
+/// Why a step was not taken.
+#[derive(Clone, Copy, Debug)]
+enum Setback {
+    /// The mount must lapse, for this reason.
+    Conflict(&'static str),
+    Unavailable(Unavailable),
+}
+
+const CHANGED: Setback =
+    Setback::Conflict("another mount has changed what its unsaved changes were based on");
+const LOCK_LOST: Setback = Setback::Conflict("a lock that it held has been given to another mount");
+
+impl Shared {
+    /// Takes the steps that each suspension leaves, while every other operation waits.
+    pub(in crate::mount) async fn redo_whatever_is_lost(self: Arc<Self>) {
+        loop {
+            self.until(|state| (state.must_redo() && !state.is_leaving).then_some(())).await;
+            let is_due = |state: &State| state.has_validity() && state.must_redo();
+            let mut writer = None;
+            let step = self.run(is_due, |transaction| {
+                writer = Some(transaction.writer());
+                transaction.writer.outbox.redo.step(transaction)
+            });
+            let reason = match step.await {
+                Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
+                Err(Setback::Conflict(reason)) => reason,
+                Err(Setback::Unavailable(_)) => "its unsaved changes could not be made again",
+            };
+            self.with_state(|state| {
+                if state.writer_id() == writer {
+                    self.lapse(state, reason);
+                }
+            });
+        }
+    }
+}
+
+impl Redo {
+    /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
+    fn step(&self, transaction: &mut Transaction<'_>) -> Result<(), Setback> {
+        let writer = transaction.writer();
+        match self.pending.front() {
+            None => {}
+            Some(Step::ConfirmLocks { ino, will_change: true }) => {
+                let locks = transaction.get_bytes(&Key::new(*ino, Part::Locks))?;
+                if locks_of(writer, &locks).is_empty() {
+                    return Err(LOCK_LOST);
+                }
+            }
+            Some(Step::ConfirmLocks { ino, will_change: false }) => {
+                // Another suspended mount may have taken the lock, and not stored that. Counting a
+                // change tells it, when it resumes in turn, that the lock has been in use.
+                let mut is_held = false;
+                edit_locks(transaction, *ino, |locks| is_held = locks.iter().any(held_by(writer)))?;
+                if !is_held {
+                    return Err(LOCK_LOST);
+                }
+            }
+            Some(Step::DropLocks(ino)) => {
+                edit_locks(transaction, *ino, |locks| locks.retain(|it| it.writer != writer))?
+            }
+            Some(Step::Repeat(change)) => {
+                // It runs to the end either way, so that all its leases are asked for at once.
+                let mut holds = true;
+                for premise in &change.premises {
+                    holds &= self.holds(premise, transaction)?;
+                }
+                transaction.repeat(&change.record);
+                if !holds {
+                    return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn holds(&self, premise: &Premise, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
+        let (key, then) = match premise {
+            Premise::Value(key, then) => (key, then),
+            Premise::Empty(range) => return Ok(reader.scan(range, 1)?.is_empty()),
+            Premise::Unknown => return Ok(false),
+        };
+        let now = reader.get_bytes(key)?;
+        let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
+        Ok(match (key.part(), was_untouched) {
+            // Only this writer's own steps can have changed the queue or the counter.
+            (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
+            _ if now != *then => false,
+            (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
+            // Nobody knows which names came and went, so none in that directory may have.
+            (Some(Part::Entry(_)), None) if now.is_none() => {
+                let found = reader.scan(&tallies_of(key.ino()), Seat::COUNT.into())?;
+                self.tallies.get(&key.ino()) == Some(&Some(without_seat(found, reader.seat())))
+            }
+            _ => true,
+        })
+    }
+}
+
+impl From<Incomplete> for Setback {
+    /// Nobody sees this one: the transaction is run again, or fails for its own reason.
+    fn from(_: Incomplete) -> Self {
+        Self::Unavailable(Unavailable::Unreadable)
+    }
+}
+
+impl From<Unavailable> for Setback {
+    fn from(why: Unavailable) -> Self {
+        Self::Unavailable(why)
+    }
+}
+
+fn edit_locks(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    edit: impl FnOnce(&mut Vec<FileLock>),
+) -> Result<(), Incomplete> {
+    let key = Key::new(ino, Part::Locks);
+    let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
+    let counter = FileLock::counter_after(&locks);
+    locks.retain(|lock| lock.writer != counter.writer);
+    edit(&mut locks);
+    locks.push(counter);
+    transaction.put(key, &locks);
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Putting segments in this mount's lane.
+
+use std::sync::Arc;
+
+use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
+use tarn_host::{Moment, Task};
+use tarn_store::Created;
+
+use super::Shared;
+use super::pacing::Role;
+use super::state::State;
+use super::writer::Writer;
+use crate::message::ToSteward;
+use crate::timing::RESPITE;
+
+impl Shared {
+    pub(super) fn append_segment(
+        self: &Arc<Self>,
+        now: Moment,
+        writer: &mut Writer,
+        batches: Vec<LooseBatch>,
+        role: Role,
+    ) {
+        let lane = &mut writer.lane;
+        let copies = lane.pacing.send(now, role, lane.is_sending(), batches.len());
+        let (slot, settled_slot) = (lane.next_slot(), lane.settled_slot());
+        let put = self.clone().put_segment(writer.id, slot, settled_slot, batches, copies);
+        lane.send(now, Task::spawn(&self.setup.host, put));
+    }
+
+    async fn put_segment(
+        self: Arc<Self>,
+        writer: WriterId,
+        slot: u64,
+        settled_slot: u64,
+        batches: Vec<LooseBatch>,
+        copies: u32,
+    ) {
+        let object = ObjectId::Segment { writer, slot };
+        let (body, batches) = segment::encode(self.reader.volume(), object, settled_slot, &batches);
+        if let Err(why) = segment::decode(self.reader.volume(), object, &body) {
+            // In the lane it would stop every later mount from recovering the volume.
+            let reason = format!("{object} could not be read back: {why}");
+            return self.with_state(|state| self.lapse(state, &reason));
+        }
+        // A slot's bytes never change once sent, and nothing but a suspension or a lapse ends the trying.
+        let (store, key) = (&self.setup.store, object.to_string());
+        let created = loop {
+            match store.create_racing(&key, body.clone(), copies).await {
+                Ok(created) => break created,
+                Err(error) => tracing::warn!("still trying to store {object}: {error}"),
+            }
+            tokio::time::sleep(RESPITE).await;
+        };
+        match created {
+            Created::Won => {
+                self.reader.remember(object, body);
+                self.with_state(|state| self.landed(state, writer, slot, batches));
+            }
+            Created::Taken(_) => {
+                tracing::debug!("found a seal at {object}");
+                self.with_state(|state| {
+                    if state.writer.as_ref().is_some_and(|it| it.lane.is_in_flight(slot)) {
+                        self.suspend(state, writer);
+                    }
+                });
+            }
+        }
+    }
+
+    fn landed(
+        self: &Arc<Self>,
+        state: &mut State,
+        id: WriterId,
+        slot: u64,
+        batches: Vec<DurableBatch>,
+    ) {
+        let is_awaited = |writer: &&mut Writer| writer.id == id && writer.lane.is_in_flight(slot);
+        let Some(Writer { lane, outbox, .. }) = state.writer.as_mut().filter(is_awaited) else {
+            return;
+        };
+        for stored in lane.land(state.now, slot, batches) {
+            // A batch that another lane stored first may be folded by now, and is left alone.
+            for durable in stored.batches.iter().filter(|durable| outbox.remove(durable.batch.id)) {
+                if durable.batch.id.writer != id {
+                    tracing::trace!("stored another mount's batch first");
+                }
+                state.view.apply_durable(durable);
+            }
+            if let Some(session) = &state.session {
+                session.sender.send(&ToSteward::Stored(stored));
+            }
+        }
+        self.progress.notify_waiters();
+        self.dispatch(state);
+    }
+}

@@ -1,0 +1,61 @@
+//! A mount as the head knows it: an id, a seat and a lane.
+
+use std::collections::VecDeque;
+
+use tarn_format::{BatchId, Ino, Key, KeyRange, Seat, WriterId};
+
+use super::holdings::Holdings;
+use super::outbox::Outbox;
+use super::own_lane::OwnLane;
+use crate::election::Identity;
+use crate::previews::News;
+
+/// What belongs to one registration.
+pub(super) struct Writer {
+    pub(super) id: WriterId,
+    pub(super) seat: Seat,
+    pub(super) inodes_created: u32,
+    pub(super) outbox: Outbox,
+    pub(super) lane: OwnLane,
+    /// Between two links: the leases that it held. They are good for as long as the head lists it.
+    pub(super) retained: Holdings,
+    /// The files that the open batch changes, and that were not private.
+    pub(super) changed_files: Vec<Ino>,
+    /// The news of each batch that not every mount has had.
+    pub(super) unannounced: VecDeque<(u64, News)>,
+    /// Whether it knows that its lane is sealed, and has yet to be welcomed back.
+    pub(super) is_suspended: bool,
+    /// How often it has been suspended.
+    pub(super) suspensions: u64,
+}
+
+/// The time from a mount's start, or from a revival, until its next revival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Life(pub(super) u64);
+
+impl Writer {
+    pub(super) fn new(id: WriterId, seat: Seat) -> Self {
+        Self {
+            id,
+            seat,
+            inodes_created: 0,
+            outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
+            lane: OwnLane::default(),
+            retained: Holdings::default(),
+            changed_files: Vec::new(),
+            unannounced: VecDeque::new(),
+            is_suspended: false,
+            suspensions: 0,
+        }
+    }
+
+    pub(super) fn identity(&self) -> Identity {
+        Identity { writer: self.id, is_suspended: self.is_suspended, suspensions: self.suspensions }
+    }
+
+    /// The keys of the inodes that it has yet to create.
+    pub(super) fn fresh_keys(&self) -> KeyRange {
+        Key::first_of(Ino::new(self.id, self.inodes_created))
+            ..Key::first_of(Ino::new(WriterId(self.id.0 + 1), 0))
+    }
+}
