@@ -15,7 +15,7 @@ store is in memory, so times are CPU alone. The machine was busy; lookups are th
 | **16 KiB** | 1.94 MB | 3.8 KB | 300 ns | 3.3 µs | 33 KB | 48 µs |
 | 64 KiB | 1.90 MB | 1.2 KB | 315 ns | 11 µs | 10 KB | 125 µs |
 
-A hit costs the same at any size. A random `get` often misses the 8 MiB of decoded blocks and has to
+A hit costs the same at any size. A random `get` often misses the 8 MiB of decoded blocks that a mount then kept, and has to
 decode one again. 16 KiB has nearly all the compression of 64 at about a third of that cost. 4 KiB
 decodes faster still, but makes the index a fifth larger, and those bytes come from the store.
 
@@ -56,3 +56,18 @@ every time, and a cold scan would start over after every miss. An index never ch
 remembers the last 32 stretches in which it found nothing alive, and a miss among tombstones asks for
 64 blocks of each run. With no cache at all, crossing 100,000 tombstones takes fewer than ten loads the
 first time and two after that (`a_stretch_of_tombstones_is_crossed_only_once`).
+
+## Quicker lookups
+
+Once the path from the kernel was being trimmed, the index was about a twentieth of a daemon's time in
+the main job, most of it in the binary search and its calls to `memcmp`. The search now compares the inode
+and the tag as numbers first. The cache went from 8 to 16 MiB, since the decoded index of 66,000 inodes did not fit
+in 8, and so every pass over the tree decoded all of it again. An idle mount still gives it back.
+Three alternating runs of `measure_index`, least to most:
+
+| 66,201 inodes | `get`, cached | scan of tallies | `get`, anywhere |
+| --- | --- | --- | --- |
+| one run, before | 197 to 206 ns | 237 to 245 ns | 5.6 to 6.0 µs |
+| one run, after | 137 to 190 ns | 181 to 261 ns | 0.22 to 0.23 µs |
+| five runs, before | 346 to 348 ns | 675 to 698 ns | 2.0 to 2.2 µs |
+| five runs, after | 225 to 236 ns | 507 to 538 ns | 0.40 to 0.42 µs |

@@ -120,12 +120,24 @@ impl Block {
         let (mut low, mut high) = (0, self.len());
         while low < high {
             let middle = low.midpoint(high);
-            if self.key(middle) < key { low = middle + 1 } else { high = middle }
+            if is_below(self.key(middle), key) { low = middle + 1 } else { high = middle }
         }
         low
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
         self.keys.len() + self.values.len() + self.len() * (size_of::<Start>() + 1)
+    }
+}
+
+/// The order of the bytes. Most comparisons end at the inode or the tag, with no call to `memcmp`.
+#[inline]
+fn is_below(left: &[u8], right: &[u8]) -> bool {
+    let start = |key: &[u8]| {
+        key.split_first_chunk().map(|(ino, rest)| (u64::from_be_bytes(*ino), rest.first().copied()))
+    };
+    match (start(left), start(right)) {
+        (Some(ours), Some(theirs)) if ours != theirs => ours < theirs,
+        _ => left < right,
     }
 }

@@ -13,7 +13,8 @@ use crate::cache::{Cache, OpenRun, Resident};
 use crate::scan::{Deserts, scan};
 use crate::{Merge, stored_bytes};
 
-const CACHE_BYTES: usize = 8 << 20;
+/// Enough for the whole index of a workspace with 90,000 files.
+const CACHE_BYTES: usize = 16 << 20;
 /// A run up to this size is decoded whole by `warm`.
 const SMALL_RUN_BYTES: u64 = 64 << 10;
 /// Runs that compress very well look small, so `warm` also counts runs and blocks.
