@@ -50,7 +50,6 @@ pub(super) struct Waits(watch::Sender<Tally>);
 struct Tally {
     count: u32,
     total: Duration,
-    last: Option<ObjectId>,
 }
 
 impl Waits {
@@ -63,7 +62,6 @@ impl Waits {
         if is_small_and_settled(place) && time >= WAIT_MIN {
             self.0.send_modify(|tally| {
                 tally.count = tally.count.saturating_add(1);
-                tally.last = Some(place.object);
                 tally.total += time.min(WAIT_MAX);
             });
         }
@@ -92,7 +90,7 @@ impl Reader {
             let mut bytes = 0;
             for lot in list(catalog().1, fetcher.room_for_guesses() / SPAN_BYTES).await {
                 bytes += lot.iter().map(|stretch| stretch.len() * SPAN_BYTES).sum::<u64>();
-                let Tally { count, total, .. } = waits.outweigh(least, bytes).await;
+                let Tally { count, total } = waits.outweigh(least, bytes).await;
                 tracing::debug!(reads = count, waited = ?total, bytes, "fetching small files");
                 self.fetch_lot(lot, total / count.max(1)).await;
             }
@@ -100,22 +98,6 @@ impl Reader {
             // not, the attempts should be ever rarer.
             waits.0.send_replace(Tally::default());
             least = least.saturating_mul(4);
-        }
-    }
-
-    /// The other design, for comparison: past a glance, fetches any pack that has had `misses`.
-    pub async fn fetch_missed_packs(&self, misses: u32) {
-        let (mut tallies, mut counts) =
-            (self.shared.waits.0.subscribe(), std::collections::BTreeMap::new());
-        while tallies.changed().await.is_ok() {
-            let Tally { total, last: Some(object), .. } = *tallies.borrow_and_update() else {
-                continue;
-            };
-            let count = counts.entry(object).or_insert(0);
-            *count += 1;
-            if total >= GLANCE && *count >= misses {
-                self.shared.fetcher.prefetch(Stretch { object, start: 0, end: 2 * STRIPE_SPANS });
-            }
         }
     }
 

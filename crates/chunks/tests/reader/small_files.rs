@@ -96,38 +96,3 @@ async fn mounts_share_out_the_fetching_and_send_each_other_only_what_is_read() {
     assert!(mounts[0].reader.counters().bytes_from_peers <= 6 << 20);
     assert!(mounts[3].read(&scatter(&small, 2000, 2)).await < 0.1);
 }
-
-#[tokio::test(start_paused = true)]
-#[ignore = "a measurement"]
-async fn compare_designs() {
-    for (packs, is_mixed) in [(9, false), (30, false), (60, true)] {
-        let volume = Volume::new();
-        // A mixed pack has 1 MB of small chunks, and the rest stands for large files.
-        let small_count = if is_mixed { 250 } else { 2090 };
-        let pack = |n: u64| {
-            let mut chunks = volume.pack(repack(n), n * 2090..(n + 1) * 2090, 4000 - 9);
-            chunks.truncate(small_count);
-            chunks
-        };
-        let small: Vec<_> = (0..packs).flat_map(pack).collect();
-        for reads in [10, 50, 2000] {
-            let chunks = scatter(&small, reads, 1);
-            print!("{packs} packs, mixed {is_mixed}, {reads} reads:");
-            for design in 0..4 {
-                let mount = volume.mount(CacheConfig { memory_bytes: 1400 << 20, disk: None });
-                let work = async { (mount.read(&chunks).await, sleep(100 * LATENCY).await).0 };
-                let waits = match design {
-                    0 => work.await,
-                    3 => with_index(&mount, &small, work).await,
-                    misses => tokio::select! {
-                        biased;
-                        waits = work => waits,
-                        () = mount.reader.fetch_missed_packs(misses) => unreachable!(),
-                    },
-                };
-                print!(" | {:.1} s, {} MB", waits * 0.05, bytes_read(&mount) / 1_000_000);
-            }
-            println!();
-        }
-    }
-}
