@@ -8,6 +8,7 @@ mod copy;
 mod ioctls;
 mod listing;
 mod lock_owners;
+mod lock_waits;
 mod locks;
 mod logs;
 mod lookup;
@@ -24,13 +25,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
-use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tarn_fs::{Filesystem, Handle};
 
 pub(crate) use self::attributes::Decreed;
 use self::listing::Listing;
 use self::lock_owners::LockOwners;
+use self::lock_waits::LockWaits;
 pub(crate) use self::locks::Locking;
 use self::logs::Logs;
 pub(crate) use self::lookup::Entry;
@@ -58,8 +59,7 @@ pub(crate) struct Adapter {
     listed_bytes: Arc<AtomicUsize>,
     logs: Logs,
     lock_owners: LockOwners,
-    /// Requests that are waiting for a lock, which a signal may interrupt.
-    lock_waits: Mutex<BTreeMap<u64, AbortHandle>>,
+    lock_waits: LockWaits,
     is_stopping: AtomicBool,
 }
 
@@ -80,7 +80,7 @@ impl Adapter {
             listed_bytes: Arc::default(),
             logs: Logs::new(),
             lock_owners: LockOwners::default(),
-            lock_waits: Mutex::default(),
+            lock_waits: LockWaits::default(),
             is_stopping: AtomicBool::new(false),
         }
     }

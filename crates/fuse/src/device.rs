@@ -41,6 +41,8 @@ pub(crate) async fn apart<T: Send + 'static, const N: usize>(
     name: &str,
     work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
 ) -> Receiver<T> {
+    // From here on this is a task. A thread that a follower started would inherit its low priority.
+    tokio::task::yield_now().await;
     let (end, ended) = oneshot::channel();
     let job = Arc::new(Mutex::new(Some(move || {
         // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.

@@ -1,7 +1,7 @@
 //! The FUSE adapter: Tarn as the Linux kernel sees it.
 //!
-//! `mount` connects to the kernel, `requests` decodes what it asks, and `adapter` carries that out
-//! on a [`tarn_fs::Filesystem`]. A `close()` goes from `requests` to `adapter/close.rs`.
+//! `mount` connects to the kernel, `readers` take its requests, `requests` decodes them, and `adapter`
+//! carries them out on a [`tarn_fs::Filesystem`]. A `close()` goes from `requests` to `adapter/close.rs`.
 //!
 //! The kernel believes that it alone changes the tree. So it may cache no name and no attribute, and
 //! `read` goes around its pages. The rest deals with what it keeps all the same:
@@ -19,7 +19,6 @@ mod adapter;
 mod bulk_stat;
 mod bypass;
 mod caller;
-mod convert;
 mod device;
 mod double_vision;
 mod ioctls;
@@ -29,6 +28,7 @@ mod nodes;
 mod notifier;
 mod own_calls;
 mod place;
+mod readers;
 mod requests;
 mod threads;
 mod write_calls;
@@ -38,3 +38,4 @@ pub use ioctls::{Batch, set_rebuildable};
 pub use meter::Timings;
 pub use mount::table::{MountEntry, Unmount, mount_points, resolve};
 pub use mount::{Mount, MountOptions, Serving};
+pub use readers::reset_scheduling;

@@ -1,349 +1,249 @@
 //! Each of the kernel's requests, and which method of the adapter answers it.
 
 mod arguments;
-mod capabilities;
-mod couriers;
 mod dispatcher;
-mod lingering;
-mod processors;
 mod replies;
-
-use std::ffi::OsStr;
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+mod request;
 
 use bytes::Bytes;
-use fuser::*;
-use tarn_format::{Ino, Kind};
-use tarn_fs::{Handle, NewNode};
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::*;
+use futures::TryFutureExt;
+use tarn_format::Ino;
+use tarn_fs::{Errno, Handle, NewNode, Result};
 
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
-use self::replies::{Reply, Xattr};
-use crate::adapter::{Adapter, Open, Read, Write};
-use crate::convert;
+use self::replies::{Page, Reply};
+pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};
+use crate::adapter::{Locking, Read, Write};
 use crate::meter::Operation;
-use crate::place::NodeId;
+use crate::place::{NodeId, Place};
 
-pub(crate) struct Requests {
-    /// It must be there by the time the session runs.
-    pub(crate) dispatcher: Arc<OnceLock<&'static Dispatcher>>,
-}
+impl Dispatcher {
+    /// Returns the reply, if there is one to send now.
+    fn decode_and_start(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
+        let (adapter, id, node, caller) =
+            (&self.adapter, request.id(), request.node(), request.caller());
+        // Only directories have nodes with other numbers.
+        let (file, thread) = (Ino(node.0), caller.thread);
+        match request.kind()? {
+            // Lookups and attributes.
+            FUSE_LOOKUP => {
+                self.answer(id, Operation::Lookup, adapter.lookup(thread, request.take_place()?))
+            }
+            FUSE_FORGET => {
+                adapter.forget(node, request.take::<fuse_forget_in>()?.nlookup);
+                Ok(None)
+            }
+            FUSE_BATCH_FORGET => {
+                for _ in 0..request.take::<fuse_batch_forget_in>()?.count {
+                    let fuse_forget_one { nodeid, nlookup } = request.take()?;
+                    adapter.forget(NodeId(nodeid), nlookup);
+                }
+                Ok(None)
+            }
+            FUSE_GETATTR => {
+                let fuse_getattr_in { getattr_flags, fh, .. } = request.take()?;
+                let handle = (getattr_flags & FUSE_GETATTR_FH != 0).then_some(Handle(fh));
+                self.answer(id, Operation::Stat, adapter.stat(thread, node, handle))
+            }
+            FUSE_SETATTR => {
+                let set: fuse_setattr_in = request.take()?;
+                let handle = (set.valid & FATTR_FH != 0).then_some(Handle(set.fh));
+                let (changes, drops_privileges) =
+                    (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
+                let work = adapter.set_attributes(caller, node, handle, changes, drops_privileges);
+                self.answer(id, Operation::SetAttr, work)
+            }
+            FUSE_READLINK => self.answer(id, Operation::Read, adapter.filesystem.read_link(file)),
+            FUSE_STATFS => Ok(Some(adapter.filesystem.totals().into())),
 
-impl Requests {
-    fn dispatcher(&self) -> &'static Dispatcher {
-        self.dispatcher.wait()
-    }
+            // Names.
+            FUSE_MKNOD => {
+                let fuse_mknod_in { mode, rdev, .. } = request.take()?;
+                let new = NewNode { device: rdev, ..new_node(caller, mode)? };
+                self.answer(id, Operation::Create, adapter.make(thread, request.take_place()?, new))
+            }
+            FUSE_MKDIR => {
+                let new = new_node(
+                    caller,
+                    request.take::<fuse_mkdir_in>()?.mode & 0o7777 | libc::S_IFDIR,
+                )?;
+                self.answer(id, Operation::Create, adapter.make(thread, request.take_place()?, new))
+            }
+            FUSE_SYMLINK => {
+                let (place, target) = (request.take_place()?, request.take_name()?);
+                let new = NewNode { target, ..new_node(caller, libc::S_IFLNK | 0o777)? };
+                self.answer(id, Operation::Create, adapter.make(thread, place, new))
+            }
+            FUSE_LINK => {
+                let linked = Ino(request.take::<fuse_link_in>()?.oldnodeid);
+                self.answer(
+                    id,
+                    Operation::Create,
+                    adapter.link(thread, linked, request.take_place()?),
+                )
+            }
+            FUSE_UNLINK => {
+                self.answer(id, Operation::Remove, adapter.unlink(request.take_place()?))
+            }
+            FUSE_RMDIR => {
+                self.answer(id, Operation::Remove, adapter.remove_directory(request.take_place()?))
+            }
+            kind @ (FUSE_RENAME | FUSE_RENAME2) => {
+                let directory = NodeId(request.take()?);
+                let [flags, _padding] = if kind == FUSE_RENAME2 { request.take()? } else { [0; 2] };
+                let (from, to) =
+                    (request.take_place()?, Place { directory, name: request.take_name()? });
+                self.answer(
+                    id,
+                    Operation::Rename,
+                    adapter.rename(thread, from, to, rename_mode(flags)?),
+                )
+            }
 
-    fn adapter(&self) -> &'static Adapter {
-        &self.dispatcher().adapter
-    }
-}
+            // Open files.
+            FUSE_OPEN => {
+                let fuse_open_in { flags, open_flags } = request.take()?;
+                self.answer(
+                    id,
+                    Operation::Open,
+                    adapter.open(file, open(caller, flags, open_flags)),
+                )
+            }
+            FUSE_CREATE => {
+                let fuse_create_in { flags, mode, open_flags, .. } = request.take()?;
+                let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
+                let work = adapter.create(request.take_place()?, new, how);
+                self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
+            }
+            FUSE_READ => {
+                let fuse_read_in { fh, offset, size, read_flags, .. } = request.take()?;
+                // Only a read that goes straight to its caller says who that is.
+                let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
+                self.answer(
+                    id,
+                    Operation::Read,
+                    adapter.read(Handle(fh), Read { offset, length: size, caller }),
+                )
+            }
+            FUSE_WRITE => {
+                let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;
+                let write = Write {
+                    caller,
+                    offset,
+                    data: Bytes::copy_from_slice(request.take_bytes(size)?),
+                    is_from_mapping: write_flags & FUSE_WRITE_CACHE != 0,
+                    drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
+                    open_flags: flags as i32,
+                };
+                self.answer(
+                    id,
+                    Operation::Write,
+                    adapter.write(Handle(fh), write).map_ok(Reply::of_written),
+                )
+            }
+            FUSE_FALLOCATE => {
+                let fuse_fallocate_in { fh, offset, length, mode, .. } = request.take()?;
+                self.answer(
+                    id,
+                    Operation::Write,
+                    adapter.allocate(thread, Handle(fh), offset, length, mode as i32),
+                )
+            }
+            FUSE_COPY_FILE_RANGE => {
+                let fuse_copy_file_range_in { fh_in, off_in, fh_out, off_out, len, .. } =
+                    request.take()?;
+                let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
+                let work = adapter.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
+                self.answer(id, Operation::Write, work.map_ok(Reply::of_written))
+            }
+            FUSE_LSEEK => {
+                let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
+                let work =
+                    adapter.filesystem.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
+                self.answer(id, Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
+            }
+            FUSE_FLUSH => {
+                let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
+                self.answer(id, Operation::Close, adapter.close(Handle(fh), thread, lock_owner))
+            }
+            FUSE_FSYNC => self.answer(id, Operation::Fsync, adapter.sync(Handle(request.take()?))),
+            FUSE_RELEASE => self.acknowledge(adapter.release(Handle(request.take()?))),
 
-// With one parameter a line, the many that we ignore would bury the rest.
-#[rustfmt::skip]
-impl Filesystem for Requests {
-    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        capabilities::negotiate(config)
-    }
+            // Open directories.
+            FUSE_OPENDIR => self.answer(id, Operation::Open, adapter.open_directory(node)),
+            FUSE_READDIR => {
+                let fuse_read_in { fh, offset, size, .. } = request.take()?;
+                self.answer(id, Operation::List, async move {
+                    let mut page = Page::new(size);
+                    adapter
+                        .list(node, Handle(fh), offset, |line, next| page.add(line, next))
+                        .await?;
+                    Ok(page)
+                })
+            }
+            FUSE_FSYNCDIR => self.answer(
+                id,
+                Operation::Fsync,
+                adapter.sync_directory(node, Handle(request.take()?)),
+            ),
+            FUSE_IOCTL => {
+                let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
+                let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
+                let work = adapter.ioctl(caller, (node, Handle(fh)), cmd, argument);
+                self.answer(id, Operation::Stat, work.map_ok(Reply::of_ioctl))
+            }
+            FUSE_RELEASEDIR => self.acknowledge(adapter.release_directory(Handle(request.take()?))),
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        reply.send(Ok(self.adapter().filesystem.totals()));
-    }
+            // Extended attributes.
+            FUSE_GETXATTR => {
+                let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
+                let work =
+                    async move { Reply::of_xattr(adapter.get_xattr(node, name).await?, size) };
+                self.answer(id, Operation::Xattr, work)
+            }
+            FUSE_LISTXATTR => {
+                let fuse_getxattr_in { size, .. } = request.take()?;
+                let work =
+                    async move { Reply::of_xattr(adapter.list_xattrs(caller, node).await?, size) };
+                self.answer(id, Operation::Xattr, work)
+            }
+            FUSE_SETXATTR => {
+                // This is the short form of the structure, since we do not ask for the long one.
+                let ([size, flags], name) = (request.take()?, request.take_name()?);
+                let (value, mode) = (request.take_bytes(size)?.to_vec(), xattr_mode(flags)?);
+                self.answer(id, Operation::Xattr, adapter.set_xattr(node, name, value, mode))
+            }
+            FUSE_REMOVEXATTR => {
+                self.answer(id, Operation::Xattr, adapter.remove_xattr(node, request.take_name()?))
+            }
 
-    // Lookups and attributes.
+            // Locks.
+            FUSE_GETLK => {
+                self.answer(id, Operation::Lock, adapter.test_lock(file, lock(&request.take()?)))
+            }
+            kind @ (FUSE_SETLK | FUSE_SETLKW) => {
+                let set: fuse_lk_in = request.take()?;
+                let locking = match kind {
+                    _ if set.lk.type_ == libc::F_UNLCK as u32 => Locking::Unlock,
+                    FUSE_SETLKW => Locking::Wait(id),
+                    _ => Locking::Try,
+                };
+                self.answer(
+                    id,
+                    Operation::Lock,
+                    adapter.set_lock(Handle(set.fh), thread, lock(&set), locking),
+                )
+            }
+            FUSE_INTERRUPT => {
+                adapter.interrupt(request.take::<fuse_interrupt_in>()?.unique);
+                Ok(None)
+            }
 
-    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let work = self.adapter().lookup(thread(request), place(parent, name));
-        self.dispatcher().answer_step(Operation::Lookup, reply, work);
-    }
-
-    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.adapter().forget(NodeId(ino.0), lookups);
-        self.dispatcher().linger();
-    }
-
-    fn batch_forget(&self, _: &Request, nodes: &[Forget]) {
-        nodes.iter().for_each(|node| self.adapter().forget(NodeId(node.ino().0), node.nlookup()));
-        self.dispatcher().linger();
-    }
-
-    fn getattr(
-        &self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
-    ) {
-        let handle = handle.map(|handle| Handle(handle.0));
-        let work = self.adapter().stat(thread(request), NodeId(ino.0), handle);
-        self.dispatcher().answer_step(Operation::Stat, reply, work);
-    }
-
-    /// There is no birth time to add, so this sends the kernel back to `getattr` for good.
-    fn statx(
-        &self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx,
-    ) {
-        reply.error(Errno::ENOSYS);
-    }
-
-    fn setattr(
-        &self, request: &Request, ino: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
-        drop_privileges: bool, reply: ReplyAttr,
-    ) {
-        let handle = handle.map(|handle| Handle(handle.0));
-        let (node, changes) = (NodeId(ino.0), attribute_changes(changes));
-        let work = self.adapter().set_attributes(caller(request), node, handle, changes, drop_privileges);
-        self.dispatcher().answer(Operation::SetAttr, reply, work);
-    }
-
-    fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
-        let work = self.adapter().filesystem.read_link(Ino(ino.0));
-        self.dispatcher().answer(Operation::Read, reply, work);
-    }
-
-    // Names.
-
-    fn mknod(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode,
-        device: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
-    ) {
-        let node = NewNode { device, ..new_node(convert::kind(kind), mode, owner) };
-        let work = self.adapter().make(thread(request), place(parent, name), node);
-        self.dispatcher().answer(Operation::Create, reply, work);
-    }
-
-    fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
-        _: &[SecurityContext<'_>], reply: ReplyEntry,
-    ) {
-        let node = new_node(Kind::Directory, mode, owner);
-        let work = self.adapter().make(thread(request), place(parent, name), node);
-        self.dispatcher().answer(Operation::Create, reply, work);
-    }
-
-    fn symlink(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
-        _: &[SecurityContext<'_>], reply: ReplyEntry,
-    ) {
-        let (mode, target) = (Mode::from_bits_retain(0o777), bytes(target.as_os_str()));
-        let node = NewNode { target, ..new_node(Kind::Symlink, mode, owner) };
-        let work = self.adapter().make(thread(request), place(parent, name), node);
-        self.dispatcher().answer(Operation::Create, reply, work);
-    }
-
-    fn link(
-        &self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
-    ) {
-        let work = self.adapter().link(thread(request), Ino(ino.0), place(parent, name));
-        self.dispatcher().answer(Operation::Create, reply, work);
-    }
-
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let work = self.adapter().unlink(place(parent, name));
-        self.dispatcher().answer(Operation::Remove, reply, work);
-    }
-
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let work = self.adapter().remove_directory(place(parent, name));
-        self.dispatcher().answer(Operation::Remove, reply, work);
-    }
-
-    fn rename(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo,
-        new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
-    ) {
-        let Some(mode) = rename_mode(flags) else { return reply.error(Errno::EINVAL) };
-        let (from, to) = (place(parent, name), place(new_parent, new_name));
-        let work = self.adapter().rename(thread(request), from, to, mode);
-        self.dispatcher().answer(Operation::Rename, reply, work);
-    }
-
-    // Open files.
-
-    fn open(
-        &self, request: &Request, ino: INodeNo, OpenFlags(flags): OpenFlags, drop_privileges: bool,
-        reply: ReplyOpen,
-    ) {
-        let open = Open { caller: caller(request), flags, drop_privileges };
-        self.dispatcher().answer(Operation::Open, reply, self.adapter().open(Ino(ino.0), open));
-    }
-
-    fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
-        OpenFlags(flags): OpenFlags, drop_privileges: bool, owner: Owner,
-        _: &[SecurityContext<'_>], reply: ReplyCreate,
-    ) {
-        let open = Open { caller: caller(request), flags, drop_privileges };
-        let node = new_node(Kind::File, mode, owner);
-        let work = self.adapter().create(place(parent, name), node, open);
-        self.dispatcher().answer(Operation::Create, reply, work);
-    }
-
-    fn read(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32,
-        _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
-    ) {
-        // Only a read that goes straight to its caller says who that is.
-        let read = Read { offset, length, caller: owner.map(|_| thread(request)) };
-        let work = self.adapter().read(Handle(handle.0), read);
-        self.dispatcher().answer(Operation::Read, reply, work);
-    }
-
-    fn write(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
-        flags: WriteFlags, OpenFlags(open_flags): OpenFlags, _: Option<LockOwner>,
-        reply: ReplyWrite,
-    ) {
-        let data = Bytes::copy_from_slice(data);
-        let write = Write { caller: caller(request), offset, data, flags, open_flags };
-        let work = self.adapter().write(Handle(handle.0), write);
-        self.dispatcher().answer(Operation::Write, reply, work);
-    }
-
-    fn fallocate(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
-        mode: FallocateFlags, reply: ReplyEmpty,
-    ) {
-        let work = self.adapter().allocate(thread(request), Handle(handle.0), offset, length, mode);
-        self.dispatcher().answer(Operation::Write, reply, work);
-    }
-
-    fn copy_file_range(
-        &self, request: &Request, _: INodeNo, source: FileHandle, from: u64, _: INodeNo,
-        target: FileHandle, to: u64, length: u64, _: CopyFileRangeFlags, reply: ReplyCopyFileRange,
-    ) {
-        let (source, target) = ((Handle(source.0), from), (Handle(target.0), to));
-        let length = length.try_into().unwrap_or(u32::MAX);
-        let work = self.adapter().copy(caller(request), source, target, length);
-        self.dispatcher().answer(Operation::Write, reply, work);
-    }
-
-    fn lseek(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
-        reply: ReplyLseek,
-    ) {
-        let work = self.adapter().filesystem.seek(Handle(handle.0), offset, whence == Whence::Hole);
-        self.dispatcher().answer(Operation::Read, reply, work);
-    }
-
-    fn flush(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner,
-        reply: ReplyEmpty,
-    ) {
-        let work = self.adapter().close(Handle(handle.0), thread(request), owner.0);
-        self.dispatcher().answer(Operation::Close, reply, work);
-    }
-
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.dispatcher().answer(Operation::Fsync, reply, self.adapter().sync(Handle(handle.0)));
-    }
-
-    fn release(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
-        _: bool, reply: ReplyEmpty,
-    ) {
-        self.dispatcher().acknowledge(reply, self.adapter().release(Handle(handle.0)));
-    }
-
-    // Open directories.
-
-    fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.dispatcher().answer(Operation::Open, reply, self.adapter().open_directory(NodeId(ino.0)));
-    }
-
-    fn readdir(
-        &self, _: &Request, ino: INodeNo, handle: FileHandle, offset: u64,
-        mut reply: ReplyDirectory,
-    ) {
-        let adapter = self.adapter();
-        self.dispatcher().run(Operation::List, async move {
-            let listed = adapter.list(NodeId(ino.0), Handle(handle.0), offset, |line, next| {
-                let kind = convert::file_type(line.kind);
-                reply.add(INodeNo(line.ino.0), next, kind, OsStr::from_bytes(&line.name))
-            });
-            let outcome = listed.await;
-            reply.send(outcome);
-        });
-    }
-
-    fn fsyncdir(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let work = self.adapter().sync_directory(NodeId(ino.0), Handle(handle.0));
-        self.dispatcher().answer(Operation::Fsync, reply, work);
-    }
-
-    fn releasedir(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
-    ) {
-        self.dispatcher().acknowledge(reply, self.adapter().release_directory(Handle(handle.0)));
-    }
-
-    fn ioctl(
-        &self, request: &Request, node: INodeNo, handle: FileHandle, _: IoctlFlags, number: u32,
-        argument: &[u8], _: u32, reply: ReplyIoctl,
-    ) {
-        let (target, argument) = ((NodeId(node.0), Handle(handle.0)), Bytes::copy_from_slice(argument));
-        let work = self.adapter().ioctl(caller(request), target, number, argument);
-        self.dispatcher().answer(Operation::Stat, reply, work);
-    }
-
-    // Extended attributes.
-
-    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        let work = self.adapter().get_xattr(NodeId(ino.0), bytes(name));
-        self.dispatcher().answer(Operation::Xattr, Xattr { reply, room }, work);
-    }
-
-    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        let work = self.adapter().list_xattrs(caller(request), NodeId(ino.0));
-        self.dispatcher().answer(Operation::Xattr, Xattr { reply, room }, work);
-    }
-
-    fn setxattr(
-        &self, _: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32,
-        _: bool, reply: ReplyEmpty,
-    ) {
-        let Some(mode) = xattr_mode(flags) else { return reply.error(Errno::EINVAL) };
-        let work = self.adapter().set_xattr(NodeId(ino.0), bytes(name), value.to_vec(), mode);
-        self.dispatcher().answer(Operation::Xattr, reply, work);
-    }
-
-    fn removexattr(&self, _: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let work = self.adapter().remove_xattr(NodeId(ino.0), bytes(name));
-        self.dispatcher().answer(Operation::Xattr, reply, work);
-    }
-
-    // Locks.
-
-    fn getlk(
-        &self, _: &Request, ino: INodeNo, _: FileHandle, owner: LockOwner, first: u64, last: u64,
-        lock_type: LockType, reply: ReplyLock,
-    ) {
-        let lock = lock(owner, 0, lock_type, Some((first, last)));
-        let work = self.adapter().test_lock(Ino(ino.0), lock);
-        self.dispatcher().answer(Operation::Lock, reply, work);
-    }
-
-    fn setlk(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first: u64,
-        last: u64, lock_type: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
-    ) {
-        let lock = lock(owner, pid, lock_type, Some((first, last)));
-        let locking = locking(request, lock_type, wait);
-        let work = self.adapter().set_lock(Handle(handle.0), thread(request), lock, locking);
-        self.dispatcher().answer(Operation::Lock, reply, work);
-    }
-
-    fn flock(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner,
-        lock_type: LockType, pid: u32, wait: bool, reply: ReplyEmpty,
-    ) {
-        let lock = lock(owner, pid, lock_type, None);
-        let locking = locking(request, lock_type, wait);
-        let work = self.adapter().set_lock(Handle(handle.0), thread(request), lock, locking);
-        self.dispatcher().answer(Operation::Lock, reply, work);
-    }
-
-    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
-        self.adapter().interrupt(request.0);
-        Ok(())
+            // The kernel then does without, as it does by sending a GETATTR in place of each STATX.
+            _ => Err(Errno(libc::ENOSYS)),
+        }
     }
 }

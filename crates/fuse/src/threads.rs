@@ -47,13 +47,6 @@ impl Thread {
         entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Self).collect()
     }
 
-    /// Whether this process has a thread of that name.
-    pub(crate) fn exists_here(name: &str) -> bool {
-        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        let mut names = threads.filter_map(|it| fs::read_to_string(it.path().join("comm")).ok());
-        names.any(|found| found.trim_end() == name)
-    }
-
     /// All callers outside our pid namespace have the id 0, so it could be anybody.
     pub(crate) fn is_anonymous(self) -> bool {
         self.0 == 0
@@ -85,6 +78,12 @@ impl Thread {
     pub(crate) fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;
         self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    }
+
+    /// The processor on which it last ran.
+    pub(crate) fn processor(self) -> Option<usize> {
+        // That is the 39th field. The second is its name, in brackets, which may hold anything.
+        self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
     }
 
     /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.

@@ -29,7 +29,8 @@ pub(crate) fn on_few_cores<T>(work: impl Future<Output = T>) -> T {
     run(
         Builder::new_multi_thread()
             .worker_threads(FEW_THREADS)
-            .thread_keep_alive(SPARE_THREAD_LIFE),
+            .thread_keep_alive(SPARE_THREAD_LIFE)
+            .on_thread_start(tarn_fuse::reset_scheduling),
         work,
     )
 }

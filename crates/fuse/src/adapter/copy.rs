@@ -1,6 +1,5 @@
 //! `copy_file_range`, which the kernel would otherwise carry out from its pages.
 
-use fuser::WriteFlags;
 use tarn_fs::{Errno, Handle, Result};
 
 use super::{Adapter, Read, Write};
@@ -31,9 +30,18 @@ impl Adapter {
                 if data.is_empty() {
                     return Ok(0);
                 }
-                let flags = WriteFlags::empty();
-                self.write(target, Write { caller, offset: to + done, data, flags, open_flags: 0 })
-                    .await
+                self.write(
+                    target,
+                    Write {
+                        caller,
+                        offset: to + done,
+                        data,
+                        is_from_mapping: false,
+                        drops_privileges: false,
+                        open_flags: 0,
+                    },
+                )
+                .await
             };
             match piece.await {
                 Err(error) if copied == 0 => return Err(error),

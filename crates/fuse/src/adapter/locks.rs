@@ -1,6 +1,5 @@
 //! `flock` and `fcntl` locks.
 
-use futures::future::abortable;
 use tarn_format::{FileLock, Ino, LockFamily};
 use tarn_fs::{Errno, Handle, LockRequest, Result};
 
@@ -59,9 +58,7 @@ impl Adapter {
     }
 
     pub(crate) fn interrupt(&self, id: u64) {
-        if let Some(wait) = self.lock_waits.lock().get(&id) {
-            wait.abort();
-        }
+        self.lock_waits.interrupt(id);
     }
 
     /// Closing any descriptor of a file ends its process's `fcntl` locks on that file.
@@ -107,7 +104,7 @@ impl Adapter {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
-        let (locked, wait) = abortable(async {
+        let wait = async {
             if self.filesystem.holds_lock(file.ino, request.owner) {
                 match self.try_lock(file, request, proof).await {
                     Err(Errno(libc::EAGAIN)) => {}
@@ -115,11 +112,8 @@ impl Adapter {
                 }
             }
             self.filesystem.lock(file.ino, request).await
-        });
-        self.lock_waits.lock().insert(id, wait);
-        let outcome = locked.await;
-        self.lock_waits.lock().remove(&id);
-        outcome.unwrap_or(Err(Errno(libc::EINTR)))
+        };
+        self.lock_waits.interruptibly(id, wait).await
     }
 
     async fn unlock_all(

@@ -5,7 +5,6 @@ use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fuser::FopenFlags;
 use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Handle, NewNode, OpenMode, Result, Stat};
@@ -51,7 +50,8 @@ pub(super) struct OpenFile {
 /// The answer to an open.
 pub(crate) struct Opened {
     pub(crate) handle: Handle,
-    pub(crate) flags: FopenFlags,
+    /// Its reads and writes go around the kernel's pages.
+    pub(crate) is_direct: bool,
     pub(crate) stat: Stat,
 }
 
@@ -168,9 +168,7 @@ impl Adapter {
             return Err(Errno(libc::ENOTCONN));
         }
         self.drop_old_pages(&stat).await;
-        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
-        Ok(Opened { handle, flags, stat })
+        Ok(Opened { handle, is_direct, stat })
     }
 }
 

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, WriteFlags};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Position, Result};
 
@@ -17,7 +16,10 @@ pub(crate) struct Write {
     pub(crate) caller: Caller,
     pub(crate) offset: u64,
     pub(crate) data: Bytes,
-    pub(crate) flags: WriteFlags,
+    /// The bytes are pages of a shared mapping, which belong to no call.
+    pub(crate) is_from_mapping: bool,
+    /// The write must clear the set-id bits.
+    pub(crate) drops_privileges: bool,
     /// The descriptor's `O_` flags.
     pub(crate) open_flags: i32,
 }
@@ -25,7 +27,8 @@ pub(crate) struct Write {
 impl Adapter {
     /// Returns how much was written.
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
-        let Write { caller, offset, mut data, flags, open_flags } = write;
+        let Write { caller, offset, mut data, is_from_mapping, drops_privileges, open_flags } =
+            write;
         let thread = caller.thread;
         let file = self.file(handle)?;
         let ino = file.ino;
@@ -35,8 +38,7 @@ impl Adapter {
             file.write_calls.cut();
         }
         let make_room = self.filesystem.commit_if_crowded(handle);
-        if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            // Pages of a shared mapping, which belong to no call.
+        if is_from_mapping {
             file.write_calls.if_idle(make_room).await?;
             let length = data.len() as u32;
             let (data, _turn) = file.bypass.correct(offset, data).await;
@@ -61,7 +63,7 @@ impl Adapter {
         let (length, end) = (data.len() as u32, offset + data.len() as u64);
         let piece = Piece { thread, handle, start: offset, end, is_direct: file.access.is_direct };
         let turn = file.write_calls.admit(piece, make_room).await?;
-        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+        if drops_privileges {
             self.drop_privileges(caller, ino).await?;
         }
         if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
@@ -91,20 +93,20 @@ impl Adapter {
         handle: Handle,
         offset: u64,
         length: u64,
-        mode: FallocateFlags,
+        mode: i32,
     ) -> Result<()> {
-        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
-        if !(zeroing | FallocateFlags::FALLOC_FL_KEEP_SIZE).contains(mode) {
+        let zeroing = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE;
+        if mode & !(zeroing | libc::FALLOC_FL_KEEP_SIZE) != 0 {
             return Err(Errno(libc::EOPNOTSUPP));
         }
         // The turn keeps a commit from falling between the two halves.
         let file = self.file(handle)?;
         let _turn = file.write_calls.while_locked().await;
-        if mode.intersects(zeroing) {
+        if mode & zeroing != 0 {
             self.filesystem.commit_if_crowded(handle).await?;
             self.filesystem.punch_hole(handle, offset, length).await?;
         }
-        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+        if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.filesystem.grow(handle, offset + length).await?;
             self.note_written_to(thread, file.ino, offset + length);
         }

@@ -1,104 +1,79 @@
 //! From the arguments of the kernel's requests to the adapter's.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-
-use fuser::{
-    INodeNo, LockOwner, LockType, Mode, Owner, RenameFlags, Request, SetAttr, TimeOrNow, XattrFlags,
+use fuse_abi::linux::*;
+use tarn_format::{Kind, LockFamily, Time};
+use tarn_fs::{
+    AttributeChanges, Errno, LockRequest, NewNode, RenameMode, Result, SetTime, XattrMode,
 };
-use tarn_format::{Kind, LockFamily};
-use tarn_fs::{AttributeChanges, LockRequest, NewNode, RenameMode, SetTime, XattrMode};
 
-use crate::adapter::Locking;
+use super::replies::{NANOSECONDS_PER_SECOND, type_bits};
+use crate::adapter::Open;
 use crate::caller::Caller;
-use crate::convert;
-use crate::place::{NodeId, Place};
-use crate::threads::Thread;
 
-pub(super) fn thread(request: &Request) -> Thread {
-    Thread(request.pid())
+/// `mode` includes the kind of inode. The kernel has already applied the umask.
+pub(super) fn new_node(caller: Caller, mode: u32) -> Result<NewNode> {
+    use Kind::*;
+    let kinds = [File, Directory, Symlink, Fifo, Socket, CharacterDevice, BlockDevice];
+    let kind = kinds.into_iter().find(|kind| type_bits(*kind) == mode & libc::S_IFMT);
+    Ok(NewNode {
+        kind: kind.ok_or(Errno(libc::EINVAL))?,
+        mode: mode as u16 & 0o7777,
+        uid: caller.user,
+        gid: caller.group,
+        device: 0,
+        target: Vec::new(),
+    })
 }
 
-pub(super) fn caller(request: &Request) -> Caller {
-    let [user, group] = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
-    Caller { thread: thread(request), user, group }
+pub(super) fn open(caller: Caller, flags: u32, fuse_flags: u32) -> Open {
+    Open { caller, flags: flags as i32, drop_privileges: fuse_flags & FUSE_OPEN_KILL_SUIDGID != 0 }
 }
 
-pub(super) fn bytes(name: &OsStr) -> Vec<u8> {
-    name.as_bytes().to_vec()
-}
-
-pub(super) fn place(directory: INodeNo, name: &OsStr) -> Place {
-    Place { directory: NodeId(directory.0), name: bytes(name) }
-}
-
-/// The kernel has already applied the umask.
-pub(super) fn new_node(kind: Kind, mode: Mode, Owner { uid, gid, .. }: Owner) -> NewNode {
-    NewNode { kind, mode: mode.bits(), uid, gid, device: 0, target: Vec::new() }
-}
-
-pub(super) fn attribute_changes(changes: SetAttr) -> AttributeChanges {
+pub(super) fn attribute_changes(set: &fuse_setattr_in) -> AttributeChanges {
+    let has = |flag| set.valid & flag != 0;
+    let time = |is_now, seconds: u64, nanoseconds: u32| match is_now {
+        true => SetTime::Now,
+        false => SetTime::To(
+            Time::from(seconds as i64) * NANOSECONDS_PER_SECOND + Time::from(nanoseconds),
+        ),
+    };
     AttributeChanges {
-        mode: changes.mode.map(|mode| mode.bits()),
-        uid: changes.uid,
-        gid: changes.gid,
-        size: changes.size,
-        accessed: changes.atime.map(set_time),
-        modified: changes.mtime.map(set_time),
+        mode: has(FATTR_MODE).then_some(set.mode as u16 & 0o7777),
+        uid: has(FATTR_UID).then_some(set.uid),
+        gid: has(FATTR_GID).then_some(set.gid),
+        size: has(FATTR_SIZE).then_some(set.size),
+        accessed: has(FATTR_ATIME).then(|| time(has(FATTR_ATIME_NOW), set.atime, set.atimensec)),
+        modified: has(FATTR_MTIME).then(|| time(has(FATTR_MTIME_NOW), set.mtime, set.mtimensec)),
         cleared_mode: 0,
     }
 }
 
-pub(super) fn rename_mode(flags: RenameFlags) -> Option<RenameMode> {
-    match flags.bits() {
-        0 => Some(RenameMode::Replace),
-        libc::RENAME_NOREPLACE => Some(RenameMode::NoReplace),
-        libc::RENAME_EXCHANGE => Some(RenameMode::Exchange),
-        _ => None,
+pub(super) fn rename_mode(flags: u32) -> Result<RenameMode> {
+    match flags {
+        0 => Ok(RenameMode::Replace),
+        libc::RENAME_NOREPLACE => Ok(RenameMode::NoReplace),
+        libc::RENAME_EXCHANGE => Ok(RenameMode::Exchange),
+        _ => Err(Errno(libc::EINVAL)),
     }
 }
 
-pub(super) fn xattr_mode(flags: XattrFlags) -> Option<XattrMode> {
-    match flags.bits() {
-        0 => Some(XattrMode::Set),
-        libc::XATTR_CREATE => Some(XattrMode::Create),
-        libc::XATTR_REPLACE => Some(XattrMode::Replace),
-        _ => None,
+pub(super) fn xattr_mode(flags: u32) -> Result<XattrMode> {
+    match flags as i32 {
+        0 => Ok(XattrMode::Set),
+        libc::XATTR_CREATE => Ok(XattrMode::Create),
+        libc::XATTR_REPLACE => Ok(XattrMode::Replace),
+        _ => Err(Errno(libc::EINVAL)),
     }
 }
 
-/// A lock on `bytes`, as `fcntl` takes them, or with none on the whole file, as `flock` does.
-pub(super) fn lock(
-    owner: LockOwner,
-    pid: u32,
-    lock_type: LockType,
-    bytes: Option<(u64, u64)>,
-) -> LockRequest {
-    let family = if bytes.is_some() { LockFamily::Range } else { LockFamily::Whole };
-    let (first, last) = bytes.unwrap_or((0, i64::MAX as u64));
-    let exclusive = lock_type == LockType::Write;
+pub(super) fn lock(&fuse_lk_in { owner, lk, lk_flags, .. }: &fuse_lk_in) -> LockRequest {
     LockRequest {
-        owner: owner.0,
-        pid,
-        family,
-        exclusive,
+        owner,
+        pid: lk.pid,
+        family: if lk_flags & FUSE_LK_FLOCK != 0 { LockFamily::Whole } else { LockFamily::Range },
+        exclusive: lk.type_ == libc::F_WRLCK as u32,
         excludes_other_mounts: false,
-        first,
-        last,
-    }
-}
-
-pub(super) fn locking(request: &Request, lock_type: LockType, wait: bool) -> Locking {
-    match lock_type {
-        LockType::Unlock => Locking::Unlock,
-        _ if wait => Locking::Wait(request.request_id().0),
-        _ => Locking::Try,
-    }
-}
-
-fn set_time(time: TimeOrNow) -> SetTime {
-    match time {
-        TimeOrNow::SpecificTime(time) => SetTime::To(convert::time(time)),
-        TimeOrNow::Now => SetTime::Now,
+        first: lk.start,
+        last: lk.end,
     }
 }

@@ -1,117 +1,94 @@
-//! Decides on which thread a request runs, and times it.
+//! Runs a request's work on the thread that read it, or else as a task, and times it.
 
-use std::sync::Arc;
+use std::fs::File;
+use std::io::{IoSlice, Write};
 use std::task::{Context, Poll, Waker};
 
-use fuser::ReplyEmpty;
-use futures::FutureExt;
+use fuse_abi::linux::fuse_out_header;
+use tarn_fs::{Errno, Result};
+use tokio::runtime::{EnterGuard, Handle};
+use zerocopy::IntoBytes;
 
-use super::couriers::Couriers;
-use super::lingering::{Lingering, has_request};
-use super::processors::Processors;
+use super::Request;
 use super::replies::Reply;
 use crate::adapter::Adapter;
 use crate::meter::{Meter, Operation};
-use crate::notifier::Notifier;
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
-    notifier: Arc<Notifier>,
-    runtime: tokio::runtime::Handle,
-    processors: Processors,
-    lingering: Lingering,
-    couriers: Couriers,
+    /// The connection to the kernel.
+    pub(crate) device: File,
+    runtime: Handle,
 }
+
+/// A reply that is ready to be sent, with the id of its request.
+pub(crate) struct Answer(u64, Result<Reply>);
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
-    pub(crate) fn new(adapter: Adapter, notifier: Arc<Notifier>) -> Self {
-        let runtime = tokio::runtime::Handle::current();
-        let (meter, lingering, couriers) = Default::default();
-        Self {
-            adapter,
-            meter,
-            notifier,
-            runtime,
-            processors: Processors::new(),
-            lingering,
-            couriers,
+    pub(crate) fn new(adapter: Adapter, device: File) -> Self {
+        Self { adapter, meter: Meter::default(), device, runtime: Handle::current() }
+    }
+
+    /// A thread must hold this while it dispatches.
+    pub(crate) fn enter(&self) -> EnterGuard<'_> {
+        self.runtime.enter()
+    }
+
+    /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
+    pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
+        let id = request.id();
+        self.decode_and_start(request).transpose().map(|outcome| Answer(id, outcome))
+    }
+
+    pub(crate) fn send(&self, answer: Option<Answer>) {
+        let Some(Answer(unique, outcome)) = answer else { return };
+        let (error, body) = match &outcome {
+            Ok(reply) => (0, reply.bytes()),
+            Err(Errno(errno)) => (-errno, &[][..]),
+        };
+        let len = (size_of::<fuse_out_header>() + body.len()) as u32;
+        let header = fuse_out_header { len, error, unique };
+        match (&self.device).write_vectored(&[header.as_bytes(), body].map(IoSlice::new)) {
+            // Its caller has been killed, or the connection has ended.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => {}
+            Err(error) => tracing::error!(%error, "the kernel refused a reply"),
+            Ok(_) => {}
         }
     }
 
-    /// Starts `work`, whose outcome goes into `reply`, and lingers if that was enough to end it.
-    pub(super) fn answer<T>(
+    /// Runs `work` on this thread for as long as it need not wait, which is usually to its end. Handing
+    /// it to another thread would triple the cost of a cache hit.
+    pub(super) fn answer<T: Into<Reply>>(
         &'static self,
+        id: u64,
         operation: Operation,
-        reply: impl Reply<T>,
-        work: impl Future<Output = tarn_fs::Result<T>> + Send + 'static,
-    ) {
-        self.run(operation, work.map(|outcome| reply.send(outcome)));
-    }
-
-    /// The same, for the requests that make up the walk of a path. They come in floods, and are
-    /// answered in less time than it takes to send the answer.
-    pub(super) fn answer_step<T: Send + 'static>(
-        &'static self,
-        operation: Operation,
-        reply: impl Reply<T>,
-        work: impl Future<Output = tarn_fs::Result<T>> + Send + 'static,
-    ) {
-        self.run(operation, work.map(|outcome| self.send_soon(move || reply.send(outcome))));
-    }
-
-    /// The same, for a `request` that sends its own reply.
-    pub(super) fn run(
-        &'static self,
-        operation: Operation,
-        request: impl Future<Output = ()> + Send + 'static,
-    ) {
-        if self.start(operation, request).is_ready() {
-            self.linger();
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<Option<Reply>> {
+        let stopwatch = self.meter.start(operation);
+        let mut work = Box::pin(work);
+        if let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return outcome.map(|value| Some(value.into()));
         }
+        self.runtime.spawn(async move {
+            let outcome = work.await.map(T::into);
+            drop(stopwatch);
+            self.send(Some(Answer(id, outcome)));
+        });
+        Ok(None)
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.
     pub(super) fn acknowledge(
         &'static self,
-        reply: ReplyEmpty,
         release: impl Future<Output = ()> + Send + 'static,
-    ) {
-        let _ = self.start(Operation::Release, release);
-        reply.ok();
-        self.linger();
-    }
-
-    /// The last thing to do for a request that has been answered. It may hold the thread for long.
-    pub(super) fn linger(&self) {
-        self.lingering.linger(self.notifier.device(), &self.processors, &self.couriers);
-    }
-
-    /// Leaves a reply to a courier if another request is waiting for this thread.
-    fn send_soon(&'static self, send: impl FnOnce() + Send + 'static) {
-        if !has_request(self.notifier.device()) {
-            send();
-            self.couriers.note_lull();
-        } else if self.couriers.run(send) && self.processors.has_spare() {
-            self.couriers.hire(self.processors.count);
+    ) -> Result<Option<Reply>> {
+        let stopwatch = self.meter.start(Operation::Release);
+        let mut release = Box::pin(release);
+        if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(async move { (release.await, drop(stopwatch)) });
         }
-    }
-
-    /// Runs `request` on this thread for as long as it need not wait, which is usually to its end.
-    /// Handing it to another thread would triple the cost of a cache hit.
-    fn start(
-        &'static self,
-        operation: Operation,
-        request: impl Future<Output = ()> + Send + 'static,
-    ) -> Poll<()> {
-        let _entered = self.runtime.enter();
-        let stopwatch = self.meter.start(operation);
-        let mut request = Box::pin(request);
-        let progress = request.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        if progress.is_pending() {
-            self.runtime.spawn(request.map(|()| drop(stopwatch)));
-        }
-        progress
+        Ok(Some(().into()))
     }
 }

@@ -1,103 +1,226 @@
-//! How each result becomes a reply. The kernel may repeat none of them.
-
-use std::time::Duration;
+//! How each result becomes a reply.
+//!
+//! Every name and every attribute has a life of zero, so the kernel may repeat none of them. It would
+//! count a longer life from when the caller next runs, which may be after this mount has lost its leases.
 
 use bytes::Bytes;
-use fuser::*;
-use tarn_format::{FileLock, Totals};
-use tarn_fs::{Handle, Stat};
+use fuse_abi::linux::*;
+use smallvec::SmallVec;
+use tarn_format::{FileLock, Kind, Time, Totals};
+use tarn_fs::{Errno, Handle, Listed, Result, Stat};
+use zerocopy::{FromZeros, Immutable, IntoBytes};
 
 use crate::adapter::{Decreed, Entry, Opened};
-use crate::convert::file_attr;
+use crate::nodes::Unsent;
+use crate::place::NodeId;
 
-/// How long the kernel may keep a name or attributes. It would count any longer life from when the
-/// caller next runs, which may be after this mount has lost its leases.
-const LIFE: Duration = Duration::ZERO;
 const BLOCK_BYTES: u32 = 4096;
+/// The size of write that programs are advised to make. Each one is a round trip.
+const BLOCK_BYTES_PREFERRED: u32 = 128 << 10;
 const NAME_BYTES_MAX: u32 = 255;
 /// A store has no size, but programs ask whether there is room.
 const FREE_BLOCKS: u64 = (1 << 50) / BLOCK_BYTES as u64;
 const FREE_INODES: u64 = 1 << 32;
+pub(super) const NANOSECONDS_PER_SECOND: Time = 1_000_000_000;
 
-/// A reply that can carry a `T`.
-pub(super) trait Reply<T>: Send + 'static {
-    fn send(self, outcome: tarn_fs::Result<T>);
+/// What follows the header of a reply that reports success.
+pub(crate) struct Reply {
+    body: Body,
+    /// It is dropped with the reply, once that has been sent.
+    _unsent: Option<Unsent>,
 }
 
-/// The reply to a caller that has `room` for a value, or with no room asks how much it needs.
-pub(super) struct Xattr {
-    pub(super) reply: ReplyXattr,
-    pub(super) room: u32,
+enum Body {
+    Structure(SmallVec<[u8; size_of::<fuse_entry_out>()]>),
+    Data(Bytes),
 }
 
-impl<T, R: Reply<T>> Reply<Decreed<T>> for R {
-    fn send(self, outcome: tarn_fs::Result<Decreed<T>>) {
-        match outcome {
-            Ok(Decreed(answer, _unsent)) => self.send(Ok(answer)),
-            Err(error) => Reply::<T>::send(self, Err(error)),
+/// The reply to a READDIR, which has room for only so many bytes.
+pub(super) struct Page {
+    lines: Vec<u8>,
+    room: usize,
+}
+
+impl Reply {
+    pub(super) fn of(structure: &(impl IntoBytes + Immutable + ?Sized)) -> Self {
+        Self { body: Body::Structure(structure.as_bytes().into()), _unsent: None }
+    }
+
+    /// For a caller that has `room` for an extended attribute, or with no room asks how much it needs.
+    pub(super) fn of_xattr(value: Bytes, room: u32) -> Result<Self> {
+        match value.len() as u32 {
+            size if room == 0 => Ok(Self::of(&fuse_getxattr_out { size, padding: 0 })),
+            size if size <= room => Ok(value.into()),
+            _ => Err(Errno(libc::ERANGE)),
+        }
+    }
+
+    pub(super) fn of_written(size: u32) -> Self {
+        Self::of(&fuse_write_out { size, padding: 0 })
+    }
+
+    pub(super) fn of_ioctl(output: Bytes) -> Self {
+        Bytes::from([fuse_ioctl_out::new_zeroed().as_bytes(), &output].concat()).into()
+    }
+
+    /// A CREATE is answered with the new name and its open file.
+    pub(super) fn of_created(Decreed(file, unsent): Decreed<Opened>) -> Self {
+        let (entry, opened) = (entry_out(file.stat.ino.into(), &file.stat), open_out(&file));
+        Self { _unsent: Some(unsent), ..Self::of(&*[entry.as_bytes(), opened.as_bytes()].concat()) }
+    }
+
+    pub(super) fn bytes(&self) -> &[u8] {
+        match &self.body {
+            Body::Structure(bytes) => bytes,
+            Body::Data(bytes) => bytes,
         }
     }
 }
 
-macro_rules! replies {
-    ($(|$reply:ident: $kind:ty, $value:tt: $carried:ty| $send:expr;)*) => {$(
-        impl Reply<$carried> for $kind {
-            fn send(self, outcome: tarn_fs::Result<$carried>) {
-                let $reply = self;
-                match outcome {
-                    Ok($value) => $send,
-                    Err(error) => $reply.error(Errno::from_i32(error.0)),
-                }
+impl Page {
+    pub(super) fn new(room: u32) -> Self {
+        Self { lines: Vec::new(), room: room as usize }
+    }
+
+    /// Adds a line, after which the listing goes on at `next`. Returns true instead if there is no room.
+    pub(super) fn add(&mut self, Listed { name, ino, kind }: &Listed, next: u64) -> bool {
+        let end = self.lines.len() + (size_of::<fuse_dirent>() + name.len()).next_multiple_of(8);
+        if end <= self.room {
+            self.lines.extend_from_slice([ino.0, next].as_bytes());
+            self.lines.extend_from_slice([name.len() as u32, type_bits(*kind) >> 12].as_bytes());
+            self.lines.extend_from_slice(name);
+            self.lines.resize(end, 0);
+        }
+        end > self.room
+    }
+}
+
+impl<T: Into<Self>> From<Decreed<T>> for Reply {
+    fn from(Decreed(answer, unsent): Decreed<T>) -> Self {
+        Self { _unsent: Some(unsent), ..answer.into() }
+    }
+}
+
+impl From<()> for Reply {
+    fn from((): ()) -> Self {
+        Self::of(&())
+    }
+}
+
+impl From<Bytes> for Reply {
+    fn from(bytes: Bytes) -> Self {
+        Self { body: Body::Data(bytes), _unsent: None }
+    }
+}
+
+impl From<Page> for Reply {
+    fn from(page: Page) -> Self {
+        Bytes::from(page.lines).into()
+    }
+}
+
+impl From<Stat> for Reply {
+    fn from(stat: Stat) -> Self {
+        Self::of(&fuse_attr_out { attr: attr(&stat), ..FromZeros::new_zeroed() })
+    }
+}
+
+impl From<Entry> for Reply {
+    fn from(Entry { node, stat }: Entry) -> Self {
+        Self::of(&entry_out(node, &stat))
+    }
+}
+
+impl From<Opened> for Reply {
+    fn from(file: Opened) -> Self {
+        Self::of(&open_out(&file))
+    }
+}
+
+/// An open directory.
+impl From<Handle> for Reply {
+    fn from(Handle(fh): Handle) -> Self {
+        Self::of(&fuse_open_out { fh, ..FromZeros::new_zeroed() })
+    }
+}
+
+/// The lock that stands in the way of another.
+impl From<Option<FileLock>> for Reply {
+    fn from(conflict: Option<FileLock>) -> Self {
+        Self::of(&match conflict {
+            Some(FileLock { first, last, exclusive, pid, .. }) => {
+                let type_ = if exclusive { libc::F_WRLCK } else { libc::F_RDLCK } as u32;
+                fuse_file_lock { start: first, end: last, type_, pid }
             }
-        }
-    )*};
-}
-
-replies! {
-    |reply: ReplyEmpty, (): ()| reply.ok();
-    |reply: ReplyDirectory, (): ()| reply.ok();
-    |reply: ReplyData, bytes: Bytes| reply.data(&bytes);
-    |reply: ReplyIoctl, bytes: Bytes| reply.ioctl(0, &bytes);
-    |reply: ReplyWrite, length: u32| reply.written(length);
-    |reply: ReplyCopyFileRange, length: u32| reply.copied(length.into());
-    |reply: ReplyLseek, offset: u64| reply.offset(offset);
-    |reply: ReplyAttr, stat: Stat| reply.attr(&LIFE, &file_attr(&stat));
-    |reply: ReplyEntry, entry: Entry| {
-        // `stat` shows the number that is in the reply to its GETATTR.
-        let attr = FileAttr { ino: INodeNo(entry.node.0), ..file_attr(&entry.stat) };
-        reply.entry(&LIFE, &attr, Generation(0));
-    };
-    |reply: ReplyOpen, directory: Handle| reply.opened(FileHandle(directory.0), FopenFlags::empty());
-    |reply: ReplyOpen, file: Opened| reply.opened(FileHandle(file.handle.0), file.flags);
-    |reply: ReplyCreate, file: Opened| {
-        let (attr, handle) = (file_attr(&file.stat), FileHandle(file.handle.0));
-        reply.created(&LIFE, &attr, Generation(0), handle, file.flags);
-    };
-    |reply: ReplyLock, conflict: Option<FileLock>| match conflict {
-        Some(FileLock { first, last, exclusive, pid, .. }) => {
-            reply.locked(first, last, if exclusive { LockType::Write } else { LockType::Read }, pid);
-        }
-        None => reply.locked(0, 0, LockType::Unlock, 0),
-    };
-    |reply: ReplyStatfs, totals: Totals| reply.statfs(
-        totals.stored_bytes.div_ceil(BLOCK_BYTES.into()) + FREE_BLOCKS,
-        FREE_BLOCKS,
-        FREE_BLOCKS,
-        totals.inodes + FREE_INODES,
-        FREE_INODES,
-        BLOCK_BYTES,
-        NAME_BYTES_MAX,
-        BLOCK_BYTES,
-    );
-    |xattr: Xattr, value: Bytes| match value.len() as u32 {
-        length if xattr.room == 0 => xattr.reply.size(length),
-        length if length <= xattr.room => xattr.reply.data(&value),
-        _ => xattr.error(Errno::ERANGE),
-    };
-}
-
-impl Xattr {
-    fn error(self, error: Errno) {
-        self.reply.error(error);
+            None => fuse_file_lock { type_: libc::F_UNLCK as u32, ..FromZeros::new_zeroed() },
+        })
     }
+}
+
+impl From<Totals> for Reply {
+    fn from(totals: Totals) -> Self {
+        Self::of(&fuse_kstatfs {
+            blocks: totals.stored_bytes.div_ceil(BLOCK_BYTES.into()) + FREE_BLOCKS,
+            bfree: FREE_BLOCKS,
+            bavail: FREE_BLOCKS,
+            files: totals.inodes + FREE_INODES,
+            ffree: FREE_INODES,
+            bsize: BLOCK_BYTES,
+            frsize: BLOCK_BYTES,
+            namelen: NAME_BYTES_MAX,
+            ..FromZeros::new_zeroed()
+        })
+    }
+}
+
+/// The bits of a mode that say what kind of inode it is.
+pub(super) fn type_bits(kind: Kind) -> u32 {
+    match kind {
+        Kind::File => libc::S_IFREG,
+        Kind::Directory => libc::S_IFDIR,
+        Kind::Symlink => libc::S_IFLNK,
+        Kind::Fifo => libc::S_IFIFO,
+        Kind::Socket => libc::S_IFSOCK,
+        Kind::CharacterDevice => libc::S_IFCHR,
+        Kind::BlockDevice => libc::S_IFBLK,
+    }
+}
+
+fn entry_out(NodeId(nodeid): NodeId, stat: &Stat) -> fuse_entry_out {
+    fuse_entry_out { nodeid, attr: attr(stat), ..FromZeros::new_zeroed() }
+}
+
+/// We drop a file's pages ourselves when it changes, so an open need not.
+fn open_out(file: &Opened) -> fuse_open_out {
+    let open_flags = FOPEN_KEEP_CACHE | if file.is_direct { FOPEN_DIRECT_IO } else { 0 };
+    fuse_open_out { fh: file.handle.0, open_flags, backing_id: 0 }
+}
+
+fn attr(Stat { ino, attributes }: &Stat) -> fuse_attr {
+    let [(atime, atimensec), (mtime, mtimensec), (ctime, ctimensec)] =
+        [attributes.accessed, attributes.modified, attributes.changed].map(seconds_and_nanoseconds);
+    fuse_attr {
+        ino: ino.0,
+        size: attributes.size,
+        blocks: attributes.allocated.div_ceil(512),
+        atime,
+        mtime,
+        ctime,
+        atimensec,
+        mtimensec,
+        ctimensec,
+        mode: type_bits(attributes.kind) | u32::from(attributes.mode),
+        nlink: attributes.links,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        rdev: attributes.device,
+        blksize: BLOCK_BYTES_PREFERRED,
+        flags: 0,
+    }
+}
+
+/// The kernel reads the seconds as a signed number.
+fn seconds_and_nanoseconds(time: Time) -> (u64, u32) {
+    let seconds = time.div_euclid(NANOSECONDS_PER_SECOND).clamp(i64::MIN.into(), i64::MAX.into());
+    (seconds as u64, time.rem_euclid(NANOSECONDS_PER_SECOND) as u32)
 }

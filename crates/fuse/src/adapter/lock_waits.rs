@@ -1,0 +1,50 @@
+//! The requests that are waiting for a lock, which a signal to their caller ends.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::future::{AbortHandle, abortable};
+use parking_lot::Mutex;
+use tarn_fs::{Errno, Result};
+
+/// Far more than can arrive between the reading of a request and the start of its wait.
+const EARLY_INTERRUPTS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct LockWaits(Mutex<Waits>);
+
+#[derive(Default)]
+struct Waits {
+    by_request: BTreeMap<u64, AbortHandle>,
+    /// The latest interrupts that found no wait. One can overtake its request on another thread.
+    early: VecDeque<u64>,
+}
+
+impl LockWaits {
+    /// Runs `wait` for the request `id`, unless that is interrupted first.
+    pub(super) async fn interruptibly(
+        &self,
+        id: u64,
+        wait: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (wait, interrupter) = abortable(wait);
+        {
+            let mut waits = self.0.lock();
+            if waits.early.contains(&id) {
+                return Err(Errno(libc::EINTR));
+            }
+            waits.by_request.insert(id, interrupter);
+        }
+        let outcome = wait.await;
+        self.0.lock().by_request.remove(&id);
+        outcome.unwrap_or(Err(Errno(libc::EINTR)))
+    }
+
+    pub(super) fn interrupt(&self, id: u64) {
+        let mut waits = self.0.lock();
+        if let Some(interrupter) = waits.by_request.get(&id) {
+            return interrupter.abort();
+        }
+        waits.early.truncate(EARLY_INTERRUPTS_MAX - 1);
+        waits.early.push_front(id);
+    }
+}

@@ -1,0 +1,56 @@
+//! The scheduler's classes and affinities, for a follower. The daemon's first thread keeps the usual ones.
+
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
+
+/// Whether a thread that enters the idle class could be brought back. That takes the right to be less
+/// nice, which is harmless to try.
+pub(super) fn may_leave_idle_class() -> bool {
+    let try_less_nice = |usual| {
+        let outcome = setpriority_process(Some(gettid()), usual - 1);
+        outcome.and(setpriority_process(Some(gettid()), usual))
+    };
+    class_of(getpid()) == libc::SCHED_OTHER
+        && getpriority_process(Some(gettid())).and_then(try_less_nice).is_ok()
+}
+
+pub(super) fn enter_idle_class() -> bool {
+    set_class(gettid(), libc::SCHED_IDLE)
+}
+
+/// Pins the calling thread, if the daemon is allowed that processor.
+pub(super) fn move_to(processor: usize) -> bool {
+    let is_allowed = |usual: CpuSet| processor < CpuSet::MAX_CPU && usual.is_set(processor);
+    if !sched_getaffinity(Some(getpid())).is_ok_and(is_allowed) {
+        return false;
+    }
+    let mut only = CpuSet::new();
+    only.set(processor);
+    sched_setaffinity(None, &only).is_ok()
+}
+
+/// Gives the calling thread the daemon's usual class and processors. Call it on every new thread that a
+/// request may have started, since a thread inherits those of its maker, which could be a follower.
+pub fn reset_scheduling() {
+    restore(gettid());
+}
+
+pub(super) fn restore(thread: Pid) {
+    if class_of(thread) == libc::SCHED_IDLE && class_of(getpid()) == libc::SCHED_OTHER {
+        set_class(thread, libc::SCHED_OTHER);
+    }
+    if let Ok(usual) = sched_getaffinity(Some(getpid())) {
+        let _ = sched_setaffinity(Some(thread), &usual);
+    }
+}
+
+fn class_of(thread: Pid) -> i32 {
+    // SAFETY: it takes only a number.
+    unsafe { libc::sched_getscheduler(thread.as_raw_pid()) }
+}
+
+fn set_class(thread: Pid, class: i32) -> bool {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: `parameters` outlives the call.
+    unsafe { libc::sched_setscheduler(thread.as_raw_pid(), class, &parameters) == 0 }
+}

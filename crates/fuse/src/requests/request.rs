@@ -1,0 +1,67 @@
+//! One request as the kernel sends it: a header, then a structure and names that depend on its kind.
+
+use fuse_abi::linux::{fuse_in_header, fuse_opcode};
+use tarn_fs::{Errno, Result};
+use zerocopy::FromBytes;
+
+use crate::caller::Caller;
+use crate::place::{NodeId, Place};
+use crate::threads::Thread;
+
+/// The most that the kernel puts in one WRITE.
+pub(crate) const WRITE_BYTES_MAX: usize = 1 << 20;
+/// The kernel refuses to fill a buffer that has less room than this.
+pub(crate) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
+
+/// Its arguments are taken one after another.
+pub(crate) struct Request<'a> {
+    header: fuse_in_header,
+    arguments: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (header, arguments) = fuse_in_header::read_from_prefix(bytes).ok()?;
+        Some(Self { header, arguments })
+    }
+
+    pub(crate) fn caller(&self) -> Caller {
+        let fuse_in_header { pid, uid, gid, .. } = self.header;
+        Caller { thread: Thread(pid), user: uid, group: gid }
+    }
+
+    /// The number that its reply must carry.
+    pub(super) fn id(&self) -> u64 {
+        self.header.unique
+    }
+
+    /// A kind that came with a newer kernel is not implemented.
+    pub(super) fn kind(&self) -> Result<fuse_opcode> {
+        self.header.opcode.try_into().map_err(|_| Errno(libc::ENOSYS))
+    }
+
+    /// The inode that it is about, or the directory of the name that it is about.
+    pub(super) fn node(&self) -> NodeId {
+        NodeId(self.header.nodeid)
+    }
+
+    pub(super) fn take<T: FromBytes>(&mut self) -> Result<T> {
+        let (value, rest) = T::read_from_prefix(self.arguments).map_err(|_| Errno(libc::EIO))?;
+        self.arguments = rest;
+        Ok(value)
+    }
+
+    pub(super) fn take_bytes(&mut self, length: u32) -> Result<&'a [u8]> {
+        self.arguments.split_off(..length as usize).ok_or(Errno(libc::EIO))
+    }
+
+    pub(super) fn take_name(&mut self) -> Result<Vec<u8>> {
+        let length = self.arguments.iter().position(|byte| *byte == 0).ok_or(Errno(libc::EIO))?;
+        Ok(self.take_bytes(length as u32 + 1)?[..length].to_vec())
+    }
+
+    /// A name in the directory that the request is about.
+    pub(super) fn take_place(&mut self) -> Result<Place> {
+        Ok(Place { directory: self.node(), name: self.take_name()? })
+    }
+}
