@@ -158,7 +158,7 @@ impl Filesystem {
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T>,
     ) -> Result<T> {
-        self.mount.transact(operation).await
+        self.mount.inspect(operation).await
     }
 
     /// Runs an operation that changes something, giving it the time to record.

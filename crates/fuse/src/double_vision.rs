@@ -14,7 +14,6 @@ mod trails;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use tarn_format::Ino;
 
 use self::common::Common;
@@ -61,7 +60,7 @@ pub(crate) enum Verdict {
 
 pub(crate) struct Sightings {
     decoys: AtomicU64,
-    trails: Mutex<Trails>,
+    trails: Trails,
     common: Common,
 }
 
@@ -69,7 +68,7 @@ impl Sightings {
     pub(crate) fn new(notifier: Arc<Notifier>) -> Self {
         Self {
             decoys: AtomicU64::new(u64::MAX),
-            trails: Mutex::default(),
+            trails: Trails::new(),
             common: Common::new(notifier),
         }
     }
@@ -77,7 +76,7 @@ impl Sightings {
     /// The other names under which `thread` may be holding what it has just found at `place`.
     pub(crate) fn other_names(&self, thread: Thread, place: &Place, found: Ino) -> Vec<Place> {
         if !thread.is_anonymous() {
-            return self.trails.lock().other_name(thread, place, found).into_iter().collect();
+            return self.trails.other_name(thread, place, found).into_iter().collect();
         }
         let mut others = self.common.places_of(found);
         others.retain(|other| other != place);
@@ -116,7 +115,7 @@ impl Sightings {
     /// Notes the answer to a lookup, which may be that there is no such name.
     pub(crate) fn note(&self, thread: Thread, place: Place, found: Option<Ino>) {
         match found {
-            _ if !thread.is_anonymous() => self.trails.lock().note(thread, place, found),
+            _ if !thread.is_anonymous() => self.trails.note(thread, place, found),
             Some(ino) => self.common.note(place, ino),
             None => {}
         }
@@ -125,8 +124,10 @@ impl Sightings {
     /// Notes a request for attributes, which cannot fall between the two lookups of a rename. It is
     /// also how a refused call starts again, so it waits until that would no longer be refused.
     pub(crate) async fn note_stat(&self, thread: Thread, node: NodeId) {
-        self.trails.lock().interrupt(thread);
-        self.common.give_way_in(node).await;
+        match thread.is_anonymous() {
+            true => self.common.give_way_in(node).await,
+            false => self.trails.interrupt(thread),
+        }
     }
 
     /// Notes a request that has `directory` to itself, so that no rename there is between lookups.
@@ -136,10 +137,10 @@ impl Sightings {
 
     /// Notes a RENAME. Returns the inodes that the kernel surely found under its names, and locked.
     pub(crate) fn note_rename(&self, thread: Thread, places: [&Place; 2]) -> [Option<Ino>; 2] {
-        self.trails.lock().interrupt(thread);
+        self.trails.interrupt(thread);
         places.map(|place| match thread.is_anonymous() {
             true => self.common.take_only_one_at(place),
-            false => self.trails.lock().found_at(thread, place),
+            false => self.trails.found_at(thread, place),
         })
     }
 

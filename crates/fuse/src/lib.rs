@@ -30,6 +30,7 @@ mod own_calls;
 mod place;
 mod readers;
 mod requests;
+mod sharded;
 mod threads;
 mod write_calls;
 

@@ -5,33 +5,29 @@ mod directories;
 mod padding;
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
 use tarn_fs::Stat;
 
 pub(crate) use self::copy::{Decree, KernelCopy, Unsent};
+use self::directories::Directories;
 use self::padding::Padding;
 use crate::adapter::SHARED_MEMORY_SUFFIX;
 use crate::bypass::Bypass;
 use crate::place::{NodeId, Place};
+use crate::sharded::{Sharded, sharded};
 use crate::write_calls::WriteCalls;
 
 pub(crate) struct Nodes {
-    table: Mutex<Table>,
+    nodes: Sharded<NodeId, Node>,
+    /// Whoever changes a directory's place, or removes its node, locks this first.
+    directories: Mutex<Directories>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
-}
-
-#[derive(Default)]
-struct Table {
-    nodes: HashMap<NodeId, Node>,
-    /// The directory node that the kernel was last shown at each place.
-    directories: HashMap<Place, NodeId>,
-    aliases_made: u64,
 }
 
 #[derive(Default)]
@@ -78,9 +74,10 @@ pub(crate) struct Access {
 
 impl Nodes {
     pub(crate) fn new() -> Self {
-        let mut table = Table::default();
-        table.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
-        Self { table: Mutex::new(table), clock: AtomicU64::new(0) }
+        let nodes =
+            Self { nodes: sharded(), directories: Mutex::default(), clock: AtomicU64::new(0) };
+        nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
+        nodes
     }
 
     pub(crate) fn mark(&self) -> Mark {
@@ -90,22 +87,19 @@ impl Nodes {
     /// Notes a reply that shows an inode at `place`, and was computed after `mark`. Returns its node,
     /// and whether the reply contradicts one that has overtaken it.
     pub(crate) fn introduce(&self, place: &Place, stat: &Stat, mark: Mark) -> (NodeId, bool) {
-        let mut table = self.table.lock();
-        let id = match stat.attributes.kind {
-            Kind::Directory => table.directory_node(place, stat.ino),
-            _ => stat.ino.into(),
-        };
-        let node = table.entry(id, stat.ino);
+        if stat.attributes.kind == Kind::Directory {
+            return self.with_directory_node(place, stat.ino, |node| self.name(node, stat, mark));
+        }
+        let mut node = self.entry(stat.ino.into(), stat.ino);
         if stat.attributes.kind == Kind::File && place.name.ends_with(SHARED_MEMORY_SUFFIX) {
             node.place = Some(Box::new(place.clone()));
         }
-        (id, self.name(node, stat, mark))
+        (stat.ino.into(), self.name(&mut node, stat, mark))
     }
 
     /// The same, for a reply that shows a node without moving it.
     pub(crate) fn introduce_again(&self, id: NodeId, stat: &Stat, mark: Mark) -> bool {
-        let mut table = self.table.lock();
-        self.name(table.entry(id, stat.ino), stat, mark)
+        self.name(&mut self.entry(id, stat.ino), stat, mark)
     }
 
     /// Notes a reply that carries attributes. Returns the number of the change that it shows.
@@ -123,33 +117,30 @@ impl Nodes {
 
     /// Notes a FORGET. The node goes once no reply that names it is left on its way.
     pub(crate) fn forget(&self, id: NodeId, lookups: u64) {
-        let mut table = self.table.lock();
-        let Some(node) = table.nodes.get_mut(&id) else { return };
-        node.lookups = node.lookups.saturating_sub(lookups);
-        node.copy.note_evicted();
-        if node.lookups == 0
-            && let Some(Node { place: Some(place), is_directory: true, .. }) =
-                table.nodes.remove(&id)
-        {
-            table.directories.remove(&place);
+        let mut directories = self.directories.lock();
+        let forgotten = self.nodes.remove_if_mut(&id, |_, node| {
+            node.lookups = node.lookups.saturating_sub(lookups);
+            node.copy.note_evicted();
+            node.lookups == 0
+        });
+        if let Some((_, Node { place: Some(place), is_directory: true, .. })) = forgotten {
+            directories.by_place.remove(&place);
         }
     }
 
     /// Every node that the kernel holds. Directories come last, and the newest of those first.
     pub(crate) fn all(&self) -> Vec<NodeId> {
-        let table = self.table.lock();
         let mut nodes =
-            Vec::from_iter(table.nodes.iter().map(|(id, node)| (node.is_directory, *id)));
+            Vec::from_iter(self.nodes.iter().map(|node| (node.is_directory, *node.key())));
         nodes.sort_unstable_by_key(|&(is_directory, id)| (is_directory, Reverse(id)));
         nodes.into_iter().map(|(_, id)| id).collect()
     }
 
     /// Frees the room of those that have been forgotten, and gives the number that are left.
     pub(crate) fn shrink(&self) -> usize {
-        let mut table = self.table.lock();
-        table.nodes.shrink_to_fit();
-        table.directories.shrink_to_fit();
-        table.nodes.len()
+        self.directories.lock().by_place.shrink_to_fit();
+        self.nodes.shrink_to_fit();
+        self.nodes.len()
     }
 
     pub(crate) fn copy<T: Default>(
@@ -191,8 +182,8 @@ impl Nodes {
     }
 
     pub(crate) fn padding<T>(&self, ino: Ino, action: impl FnOnce(&mut Padding) -> T) -> T {
-        let mut table = self.table.lock();
-        let open = table.nodes.get_mut(&ino.into()).and_then(|node| node.open.as_mut());
+        let mut node = self.nodes.get_mut(&ino.into());
+        let open = node.as_mut().and_then(|node| node.open.as_mut());
         action(open.map_or(&mut Padding::default(), |open| &mut open.padding))
     }
 
@@ -255,12 +246,10 @@ impl Nodes {
     }
 
     fn with<T: Default>(&self, id: impl Into<NodeId>, action: impl FnOnce(&mut Node) -> T) -> T {
-        self.table.lock().nodes.get_mut(&id.into()).map(action).unwrap_or_default()
+        self.nodes.get_mut(&id.into()).map(|mut node| action(&mut node)).unwrap_or_default()
     }
-}
 
-impl Table {
-    fn entry(&mut self, id: NodeId, ino: Ino) -> &mut Node {
+    fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {
         self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
     }
 }

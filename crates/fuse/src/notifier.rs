@@ -4,19 +4,19 @@
 //! that waits for such a lock cannot be killed (see `device.rs`), so those notifications are sent
 //! only while no request that holds the lock is known to be open, and on a descriptor of their own.
 
-use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use dashmap::Entry;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::device;
 use crate::place::NodeId;
+use crate::sharded::{Sharded, sharded};
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
@@ -31,7 +31,7 @@ pub(crate) struct Notifier {
     /// The session's descriptor, through which all requests are read.
     session: RawFd,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
-    holders: Mutex<HashMap<NodeId, usize>>,
+    holders: Sharded<NodeId, usize>,
 }
 
 /// Counts an open request as the holder of an inode's locks.
@@ -42,7 +42,7 @@ impl Notifier {
     pub(crate) fn new(session: BorrowedFd<'_>) -> io::Result<Self> {
         // Where only `fusermount3` may open the device, the sentinel must do.
         let device = device::reopen(session).or_else(|_| session.try_clone_to_owned())?;
-        Ok(Self { device, session: session.as_raw_fd(), holders: Mutex::default() })
+        Ok(Self { device, session: session.as_raw_fd(), holders: sharded() })
     }
 
     pub(crate) fn device(&self) -> BorrowedFd<'_> {
@@ -56,12 +56,12 @@ impl Notifier {
 
     pub(crate) fn holding(&self, node: impl Into<NodeId>) -> Holding<'_> {
         let node = node.into();
-        *self.holders.lock().entry(node).or_default() += 1;
+        *self.holders.entry(node).or_default() += 1;
         Holding(self, node)
     }
 
     pub(crate) fn is_held(&self, node: NodeId) -> bool {
-        self.holders.lock().contains_key(&node)
+        self.holders.contains_key(&node)
     }
 
     /// Has the kernel discard the attributes in the lookups that are under way. It never blocks.
@@ -134,10 +134,11 @@ fn stretch_of(node: NodeId, pages_from: i64, length: u64) -> Vec<u8> {
 
 impl Drop for Holding<'_> {
     fn drop(&mut self) {
-        let mut holders = self.0.holders.lock();
-        match holders.get_mut(&self.1) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(holders.remove(&self.1)),
+        if let Entry::Occupied(mut count) = self.0.holders.entry(self.1) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
         }
     }
 }

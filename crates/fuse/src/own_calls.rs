@@ -8,17 +8,16 @@
 
 mod target;
 
-use std::collections::HashMap;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::sync::OnceLock;
 
-use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target};
 use crate::place::NodeId;
+use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
 use crate::{MountEntry, device};
 
@@ -30,7 +29,7 @@ pub(crate) struct OwnCalls {
     devices: [RawFd; 2],
     /// Only once we are unmounting, since it keeps the mount busy.
     held_root: OnceLock<OwnedFd>,
-    running: Mutex<HashMap<Thread, Call>>,
+    running: Sharded<Thread, Call>,
 }
 
 struct Call {
@@ -50,7 +49,7 @@ pub(crate) struct FileLock {
 
 impl OwnCalls {
     pub(crate) fn new(mount: MountEntry, devices: [RawFd; 2]) -> Self {
-        Self { mount, devices, held_root: OnceLock::new(), running: Mutex::default() }
+        Self { mount, devices, held_root: OnceLock::new(), running: sharded() }
     }
 
     /// Keeps the calls working after the mount has been detached, whoever its callers are.
@@ -89,16 +88,16 @@ impl OwnCalls {
 
     /// The node that `thread` is making a call on, if it is ours.
     pub(crate) fn node_of(&self, thread: Thread) -> Option<NodeId> {
-        self.running.lock().get(&thread).map(|call| call.node)
+        self.running.get(&thread).map(|call| call.node)
     }
 
     pub(crate) fn is_for_lock(&self, thread: Thread) -> bool {
-        self.running.lock().get(&thread).is_some_and(|call| call.locked.is_some())
+        self.running.get(&thread).is_some_and(|call| call.locked.is_some())
     }
 
     /// If a SETATTR from one of our threads is for the lock, waits until that has been given up.
     pub(crate) async fn lend_lock(&self, thread: Thread) -> bool {
-        let locked = self.running.lock().get_mut(&thread).and_then(|call| call.locked.take());
+        let locked = self.running.get_mut(&thread).and_then(|mut call| call.locked.take());
         let (Some(locked), (unlock, unlocked)) = (locked, oneshot::channel()) else { return false };
         drop(locked.send(unlock));
         let _ = unlocked.await;
@@ -114,14 +113,14 @@ impl OwnCalls {
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
         let work = move |copies: device::Copies<2>| {
-            self.running.lock().insert(Thread::current(), Call { node: target.node(), locked });
+            self.running.insert(Thread::current(), Call { node: target.node(), locked });
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());
             let root = root.or_else(|| self.open_root()).or_else(|| copies.mount_again());
             drop(copies);
             let inode = root.and_then(|root| target.open_from(root));
             let inode = inode.or_else(|| self.follow(caller, &target));
             let outcome = inode.and_then(|inode| make(inode.as_fd()));
-            self.running.lock().remove(&Thread::current());
+            self.running.remove(&Thread::current());
             outcome
         };
         device::apart(self.devices, "own-call", work).await

@@ -3,8 +3,9 @@
 //! A lease that is in use stays, and idle ranges move wholesale. So a scan or an `rm -rf` pays a
 //! few round trips in all, and mounts that work side by side soon stop disturbing each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
+use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
 use tarn_format::{Ino, Key, KeyRange, Part};
 use tarn_host::Moment;
@@ -13,6 +14,8 @@ use crate::lease::{Claim, Lease, Mode, Surrender, intersection};
 use crate::timing::RECENT;
 
 const RECENT_KEYS_MAX: usize = 4096;
+/// A reader that meets more new keys than this between two transactions is only passing through.
+const UNSORTED_KEYS_MAX: usize = 512;
 /// Misses this many inodes apart are one piece of work, moving through the tree.
 const NEARBY_INODES: u64 = 32;
 const REACH_MAX: u64 = 1 << 20;
@@ -25,6 +28,8 @@ pub(super) struct Holdings {
     private: RangeSet<u64>,
     /// The keys used in this period and the one before.
     recent: [Used; 2],
+    /// The latest keys that readers have used without the lock to themselves, not yet in `recent`.
+    unsorted_reads: Mutex<VecDeque<Key>>,
     period_began: Moment,
     streak: Option<Streak>,
 }
@@ -101,6 +106,16 @@ impl Holdings {
             Mode::Shared => self.recent[0].read.insert(key),
             Mode::Exclusive => self.recent[0].written.insert(key),
         };
+    }
+
+    pub(super) fn note_reads(&self, keys: impl Iterator<Item = Key>) {
+        let mut keys = keys.filter(|key| !self.recent[0].read.contains(key)).peekable();
+        if keys.peek().is_some() {
+            let mut unsorted = self.unsorted_reads.lock();
+            let excess = unsorted.len().saturating_sub(UNSORTED_KEYS_MAX);
+            unsorted.drain(..excess);
+            unsorted.extend(keys);
+        }
     }
 
     /// What to ask for along with a lease that is missing.
@@ -189,6 +204,7 @@ impl Holdings {
     /// Forgets the keys that are no longer in use.
     pub(super) fn age(&mut self, now: Moment) {
         let [current, previous] = &mut self.recent;
+        current.read.extend(std::mem::take(self.unsorted_reads.get_mut()));
         let elapsed = now - self.period_began;
         if elapsed > RECENT || current.read.len() + current.written.len() > RECENT_KEYS_MAX {
             let current = std::mem::take(current);

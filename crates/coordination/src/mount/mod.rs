@@ -13,6 +13,7 @@ mod feed;
 mod following;
 mod holdings;
 mod in_use;
+mod inspect;
 mod joining;
 mod listeners;
 mod liveness;
@@ -39,7 +40,7 @@ mod writer;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
@@ -71,7 +72,7 @@ pub struct Mount {
 struct Shared {
     setup: Setup,
     reader: Reader,
-    state: Mutex<State>,
+    state: RwLock<State>,
     /// Taken after the state, by whoever needs both.
     liveness: Arc<Mutex<Liveness>>,
     /// Signalled whenever something that an operation may be waiting for has changed.
@@ -108,7 +109,7 @@ impl Mount {
         let state = State::new(reader.clone(), head, host.now());
         let shared = Arc::new(Shared {
             liveness: state.liveness.clone(),
-            state: Mutex::new(state),
+            state: RwLock::new(state),
             setup,
             reader,
             progress: Notify::new(),
@@ -269,7 +270,7 @@ async fn give_up_mounting(setup: &Setup) -> MountError {
 impl Drop for Mount {
     fn drop(&mut self) {
         // These own tasks that refer back to the state.
-        let mut state = self.shared.state.lock();
+        let mut state = self.shared.state.write();
         self.shared.liveness.lock().disconnect();
         (state.writer, state.session, state.vigil, state.view.next) = (None, None, None, None);
     }
@@ -279,7 +280,7 @@ impl Shared {
     /// Locks the state and reads the clock, noticing first of all whether this process has been
     /// stopped for a whole lease. While that matters the ticker comes here every second.
     fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
+        let mut state = self.state.write();
         let before = std::mem::replace(&mut state.now, self.setup.host.now());
         if state.now - before > LEASE && self.holds_write_lease(&state, before) {
             let reason =

@@ -59,6 +59,15 @@ pub(super) struct Effects {
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
 }
 
+impl Effects {
+    /// Whether the attempt had all that it needed, and leaves nothing to be done.
+    pub(super) fn is_plain_read(&self) -> bool {
+        let lacks =
+            self.lacks_lease || self.awaits_strays || self.miss.is_some() || self.is_damaged;
+        !lacks && !self.writes && self.watches.is_empty()
+    }
+}
+
 impl Transaction<'_> {
     /// The value of `key`.
     pub fn get<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {

@@ -1,19 +1,20 @@
 //! What each thread found under the last two names that it looked up.
 
-use std::collections::HashMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tarn_format::Ino;
 
 use crate::place::Place;
+use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
 
 /// The threads that have gone are purged whenever the trails have doubled, from this many.
 const PURGE_FLOOR: usize = 64;
 
-#[derive(Default)]
 pub(super) struct Trails {
-    trails: HashMap<Thread, Trail>,
-    left_by_last_purge: usize,
+    trails: Sharded<Thread, Trail>,
+    left_by_last_purge: AtomicUsize,
 }
 
 /// Each name may be looked up twice in a row.
@@ -25,6 +26,10 @@ struct Trail {
 }
 
 impl Trails {
+    pub(super) fn new() -> Self {
+        Self { trails: sharded(), left_by_last_purge: AtomicUsize::new(0) }
+    }
+
     /// The name that the thread looked up before this one, if it found `ino` there too.
     pub(super) fn other_name(&self, thread: Thread, place: &Place, ino: Ino) -> Option<Place> {
         let trail = self.trails.get(&thread).filter(|trail| !trail.is_interrupted)?;
@@ -34,24 +39,29 @@ impl Trails {
     }
 
     pub(super) fn found_at(&self, thread: Thread, place: &Place) -> Option<Ino> {
-        let Trail { last, previous, .. } = self.trails.get(&thread)?;
+        let Trail { last, previous, .. } = &*self.trails.get(&thread)?;
         [last].into_iter().chain(previous).find(|(at, _)| at == place)?.1
     }
 
-    pub(super) fn note(&mut self, thread: Thread, place: Place, found: Option<Ino>) {
-        let trail = self.trails.remove(&thread).filter(|trail| !trail.is_interrupted);
-        let previous =
-            trail.and_then(
-                |trail| if trail.last.0 == place { trail.previous } else { Some(trail.last) },
-            );
-        self.trails.insert(thread, Trail { last: (place, found), previous, is_interrupted: false });
-        if self.trails.len() >= PURGE_FLOOR.max(2 * self.left_by_last_purge) {
+    pub(super) fn note(&self, thread: Thread, place: Place, found: Option<Ino>) {
+        if let Some(mut trail) = self.trails.get_mut(&thread) {
+            let last = std::mem::replace(&mut trail.last, (place, found));
+            if std::mem::take(&mut trail.is_interrupted) {
+                trail.previous = None;
+            } else if last.0 != trail.last.0 {
+                trail.previous = Some(last);
+            }
+            return;
+        }
+        self.trails
+            .insert(thread, Trail { last: (place, found), previous: None, is_interrupted: false });
+        if self.trails.len() >= PURGE_FLOOR.max(2 * self.left_by_last_purge.load(Relaxed)) {
             self.trails.retain(|thread, _| !thread.is_gone());
-            self.left_by_last_purge = self.trails.len();
+            self.left_by_last_purge.store(self.trails.len(), Relaxed);
         }
     }
 
-    pub(super) fn interrupt(&mut self, thread: Thread) {
+    pub(super) fn interrupt(&self, thread: Thread) {
         self.trails.entry(thread).and_modify(|trail| trail.is_interrupted = true);
     }
 }

@@ -6,82 +6,93 @@
 //! for the programs that are inside it. The same keeps the kernel from taking the source and the target
 //! of a rename for one directory, which would let two mounts win that rename.
 
+use std::collections::HashMap;
 use std::iter::successors;
 
 use tarn_format::Ino;
 use tarn_fs::RenameMode;
 
-use super::{Nodes, Table};
+use super::{Node, Nodes};
 use crate::place::{NodeId, Place};
 
 /// A directory's later nodes are numbered from here. No inode is: that would take two billion mounts.
 const FIRST_ALIAS: u64 = 1 << 63;
 
+#[derive(Default)]
+pub(super) struct Directories {
+    /// The node that the kernel was last shown at each place. That node knows its place too.
+    pub(super) by_place: HashMap<Place, NodeId>,
+    aliases_made: u64,
+}
+
 impl Nodes {
     /// The inode that `node` stands for.
     pub(crate) fn ino(&self, node: NodeId) -> Ino {
-        let alias = || self.table.lock().nodes.get(&node).map(|node| node.ino);
+        let alias = || self.nodes.get(&node).map(|node| node.ino);
         (node.0 >= FIRST_ALIAS).then(alias).flatten().unwrap_or(Ino(node.0))
     }
 
     /// Follows a rename on this mount, which the kernel applies to its own names.
     pub(crate) fn note_renamed(&self, from: Place, to: Place, mode: RenameMode) {
-        let mut table = self.table.lock();
-        let [source, target] = [&from, &to].map(|place| table.vacate(place));
+        let directories = &mut self.directories.lock();
+        let [source, target] = [&from, &to].map(|place| self.vacate(directories, place));
         if let Some(source) = source {
-            table.put(source, to);
+            self.put(directories, source, to);
         }
         if let (Some(target), RenameMode::Exchange) = (target, mode) {
-            table.put(target, from);
+            self.put(directories, target, from);
         }
     }
 
     /// The directory that the kernel has at `place`, whatever is there now.
     pub(crate) fn directory_at(&self, place: &Place) -> Option<NodeId> {
-        self.table.lock().directories.get(place).copied()
+        self.directories.lock().by_place.get(place).copied()
     }
 
     /// Where the kernel has `directory`, its parent and so on, as far as that is known.
     pub(crate) fn places_of(&self, directory: NodeId) -> Vec<Place> {
-        let table = self.table.lock();
-        let place = |node| table.nodes.get(&node)?.place.as_deref();
-        let places = successors(place(directory), |child| place(child.directory));
+        let directories = self.directories.lock();
+        let places = successors(self.place_of(directory), |child| self.place_of(child.directory));
         // Places that are out of date can make a loop.
-        places.take(table.directories.len()).cloned().collect()
-    }
-}
-
-impl Table {
-    /// The node by which the kernel is to know the directory `ino` at `place`.
-    pub(super) fn directory_node(&mut self, place: &Place, ino: Ino) -> NodeId {
-        let has_first_node = match self.nodes.get(&ino.into()) {
-            Some(first) if first.place.as_deref() == Some(place) => return ino.into(),
-            first => first.is_some(),
-        };
-        let node = match self.vacate(place) {
-            Some(known) if self.nodes.get(&known).is_some_and(|it| it.ino == ino) => known,
-            _ if has_first_node => {
-                self.aliases_made += 1;
-                NodeId(FIRST_ALIAS + self.aliases_made)
-            }
-            _ => ino.into(),
-        };
-        self.entry(node, ino);
-        self.put(node, place.clone());
-        node
+        places.take(directories.by_place.len()).collect()
     }
 
-    fn put(&mut self, directory: NodeId, place: Place) {
-        if let Some(node) = self.nodes.get_mut(&directory) {
-            node.place = Some(Box::new(place.clone()));
-            self.directories.insert(place, directory);
+    /// Runs `action` on the node by which the kernel is to know the directory `ino` at `place`.
+    pub(super) fn with_directory_node<T>(
+        &self,
+        place: &Place,
+        ino: Ino,
+        action: impl FnOnce(&mut Node) -> T,
+    ) -> (NodeId, T) {
+        let first = NodeId::from(ino);
+        if let Some(mut node) =
+            self.nodes.get_mut(&first).filter(|it| it.place.as_deref() == Some(place))
+        {
+            return (first, action(&mut node));
         }
+        let directories = &mut self.directories.lock();
+        let id = match self.vacate(directories, place) {
+            Some(known) if self.ino(known) == ino => known,
+            _ if self.nodes.contains_key(&first) => {
+                directories.aliases_made += 1;
+                NodeId(FIRST_ALIAS + directories.aliases_made)
+            }
+            _ => first,
+        };
+        let outcome = action(&mut self.entry(id, ino));
+        self.put(directories, id, place.clone());
+        (id, outcome)
+    }
+
+    fn put(&self, directories: &mut Directories, directory: NodeId, place: Place) {
+        self.with(directory, |node| node.place = Some(Box::new(place.clone())));
+        directories.by_place.insert(place, directory);
     }
 
     /// Returns the node that was at `place`, which then has none.
-    fn vacate(&mut self, place: &Place) -> Option<NodeId> {
-        let directory = self.directories.remove(place)?;
-        self.nodes.get_mut(&directory)?.place = None;
+    fn vacate(&self, directories: &mut Directories, place: &Place) -> Option<NodeId> {
+        let directory = directories.by_place.remove(place)?;
+        self.with(directory, |node| node.place = None);
         Some(directory)
     }
 }

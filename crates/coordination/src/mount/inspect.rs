@@ -1,0 +1,56 @@
+//! Read-only operations that run side by side.
+//!
+//! Most operations only read, and find every lease and index block in memory. They need nothing from the
+//! mount but its view, so they share the lock on its state. Any other falls back to a transaction.
+
+use std::time::Duration;
+
+use super::Mount;
+use super::transaction::{Effects, Transaction};
+use crate::Unavailable;
+
+/// Only a transaction notes that the mount is in use, and notices that it has been stopped. So a reader
+/// becomes one whenever the last was this long ago.
+const BOOKKEEPING_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Mount {
+    /// Like [`Self::transact`], but quicker for an `operation` that changes nothing.
+    pub async fn inspect<T, E: From<Unavailable>>(
+        &self,
+        mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        match self.try_inspect(&mut operation) {
+            Some(outcome) => outcome,
+            // Boxed, or every read's future would have room for all the ways of waiting.
+            None => Box::pin(self.transact(operation)).await,
+        }
+    }
+
+    fn try_inspect<T>(&self, operation: impl FnOnce(&mut Transaction<'_>) -> T) -> Option<T> {
+        let (shared, state) = (&self.shared, self.shared.state.read());
+        let (now, writer, session) =
+            (shared.setup.host.now(), state.writer.as_ref()?, state.session.as_ref()?);
+        // A visitor must first wait for what it carries to be stored.
+        let may_answer = shared.setup.may_store && !state.is_leaving && state.is_valid();
+        if !may_answer || now >= session.valid_until || now - state.used_at > BOOKKEEPING_INTERVAL {
+            return None;
+        }
+        let mut transaction = Transaction {
+            view: &state.view,
+            holdings: &session.holdings,
+            writer,
+            roster: &state.roster,
+            in_use: &shared.in_use,
+            may_write: false,
+            has_lapsed: state.lapse.is_some(),
+            life: state.life,
+            effects: Effects::default(),
+        };
+        let outcome = operation(&mut transaction);
+        let effects = transaction.effects;
+        effects.is_plain_read().then(|| {
+            session.holdings.note_reads(effects.leases.into_iter().map(|lease| lease.range.start));
+            outcome
+        })
+    }
+}
