@@ -2,11 +2,13 @@
 //!
 //! A reader answers on the spot whatever needs no waiting, which is nearly everything. There are as many
 //! as the callers keep busy, plus one, so that a slow request holds up no other. An idle mount has one,
-//! and none of them ever spins. When one caller makes request after request, the readers give way to a
-//! `follower`.
+//! and none of them ever spins. While callers make request after request, the readers give way to
+//! `followers`, which are quicker.
 
-mod follower;
+mod escort;
+mod followers;
 mod scheduling;
+mod whereabouts;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -22,12 +24,12 @@ use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use tokio::sync::Notify;
 
-use self::follower::Streak;
+use self::followers::{Followers, Post};
 pub use self::scheduling::reset_scheduling;
 use crate::requests::{Dispatcher, REQUEST_BYTES_MAX, Request};
 
 /// Beyond this many they only wait for each other, in the kernel's one queue and at the mount's locks.
-const READERS_MAX: usize = 8;
+const READERS_MAX: usize = 4;
 /// A reader that has had nothing to do for this long ends, unless it is the last.
 const SPARE_LIFE: Duration = Duration::from_secs(1);
 
@@ -37,7 +39,7 @@ pub(crate) struct Readers {
     limit: usize,
     /// How many are not busy with a request.
     free: AtomicUsize,
-    streak: Streak,
+    followers: Followers,
     ended: Notify,
 }
 
@@ -45,7 +47,7 @@ pub(crate) struct Readers {
 struct Pool {
     /// What each reader sleeps on.
     doorbells: Vec<Weak<Doorbell>>,
-    /// Whether the doorbells are disconnected, which leaves the requests to a follower.
+    /// Whether the doorbells are disconnected, which leaves the requests to the followers.
     is_paused: bool,
 }
 
@@ -64,7 +66,7 @@ impl Readers {
             pool: Mutex::default(),
             limit: processors.clamp(2, READERS_MAX),
             free: AtomicUsize::new(0),
-            streak: Streak::new(),
+            followers: Followers::new(),
             ended: Notify::new(),
         }));
         readers
@@ -105,29 +107,27 @@ impl Readers {
                 }
                 continue;
             }
-            let Some(request) = self.receive(&mut buffer)? else { continue };
+            if !self.receive(&mut buffer)? {
+                continue;
+            }
             life = Some(SPARE_LIFE);
             if self.free.fetch_sub(1, Relaxed) == 1 {
                 // One that cannot be had costs only speed.
                 let _ = self.add();
             }
-            let caller = request.caller().thread;
-            self.dispatcher.send(self.dispatcher.dispatch(request));
-            if self.streak.extend(caller) {
-                follower::escort(self, caller);
-            }
+            self.route(&buffer, None, || {});
             self.free.fetch_add(1, Relaxed);
         }
     }
 
-    /// The next request, if there is one. Another reader may have been quicker.
-    fn receive<'a>(&self, buffer: &'a mut Vec<u8>) -> Result<Option<Request<'a>>, Ended> {
+    /// Reads the next request, and returns false if there is none. Another thread may have been quicker.
+    fn receive(&self, buffer: &mut Vec<u8>) -> Result<bool, Ended> {
         buffer.clear();
         // Only the pages that a request fills are ever touched.
         buffer.reserve(REQUEST_BYTES_MAX);
         match rustix::io::read(&self.dispatcher.device, spare_capacity(buffer)) {
-            Ok(_) => Ok(Request::parse(buffer)),
-            Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => Ok(None),
+            Ok(_) => Ok(true),
+            Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => Ok(false),
             Err(Errno::NODEV | Errno::CONNABORTED) => Err(Ended),
             Err(error) => {
                 tracing::error!(%error, "the connection to the kernel failed");
@@ -136,24 +136,46 @@ impl Readers {
         }
     }
 
-    /// Keeps requests from waking any reader, or lets them again. False if that was so already.
-    fn set_paused(&self, is_paused: bool) -> bool {
-        let mut pool = self.pool.lock();
-        if std::mem::replace(&mut pool.is_paused, is_paused) == is_paused {
-            return false;
-        }
-        for doorbell in pool.doorbells.iter().filter_map(Weak::upgrade) {
-            match is_paused {
-                true => _ = epoll::delete(&doorbell.0, &self.dispatcher.device),
-                // Without it nobody would serve the mount, and only a lack of memory can prevent it.
-                false => {
-                    while doorbell.connect(self.dispatcher) == Err(Errno::NOMEM) {
-                        thread::yield_now();
-                    }
+    /// Passes `request` to the follower on its caller's processor, or else answers it. The calling thread is
+    /// the follower `here`, or a reader.
+    fn route(&'static self, request: &[u8], here: Option<&Post>, before_reply: impl FnOnce()) {
+        let Some(caller) = Request::parse(request).map(|request| request.caller()) else { return };
+        let is_elsewhere = |post: &&Post| here.is_none_or(|here| !std::ptr::eq(here, *post));
+        match self.followers.post_for(caller.thread).filter(is_elsewhere) {
+            None => self.answer(request, before_reply),
+            Some(post) => {
+                if let Some(request) = post.forward(request) {
+                    self.answer(&request, before_reply);
+                    post.summon(self);
                 }
             }
         }
-        true
+    }
+
+    /// A follower loses its processor as it replies, and `before_reply` lets it say that it has finished.
+    fn answer(&'static self, request: &[u8], before_reply: impl FnOnce()) {
+        let answer = Request::parse(request).and_then(|request| self.dispatcher.dispatch(request));
+        before_reply();
+        answer.into_iter().for_each(|answer| self.dispatcher.send(answer));
+    }
+}
+
+impl Pool {
+    /// Keeps requests from waking any reader, or lets them again.
+    fn set_paused(&mut self, is_paused: bool, dispatcher: &Dispatcher) {
+        if std::mem::replace(&mut self.is_paused, is_paused) == is_paused {
+            return;
+        }
+        for doorbell in self.doorbells.iter().filter_map(Weak::upgrade) {
+            if is_paused {
+                let _ = epoll::delete(&doorbell.0, &dispatcher.device);
+                continue;
+            }
+            // Without it nobody would serve the mount, and only a passing shortage can prevent it.
+            while matches!(doorbell.connect(dispatcher), Err(Errno::NOMEM | Errno::NOSPC)) {
+                thread::yield_now();
+            }
+        }
     }
 }
 

@@ -14,19 +14,19 @@ pub(super) fn may_leave_idle_class() -> bool {
         && getpriority_process(Some(gettid())).and_then(try_less_nice).is_ok()
 }
 
-pub(super) fn enter_idle_class() -> bool {
-    set_class(gettid(), libc::SCHED_IDLE)
+/// In ascending order.
+pub(super) fn usable_processors() -> impl Iterator<Item = usize> {
+    let usual = sched_getaffinity(Some(getpid())).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(move |processor| usual.is_set(*processor))
 }
 
-/// Pins the calling thread, if the daemon is allowed that processor.
-pub(super) fn move_to(processor: usize) -> bool {
-    let is_allowed = |usual: CpuSet| processor < CpuSet::MAX_CPU && usual.is_set(processor);
-    if !sched_getaffinity(Some(getpid())).is_ok_and(is_allowed) {
-        return false;
-    }
+/// Pins the calling thread, and lets every other thread go before it. A failure costs only speed.
+pub(super) fn enter_idle_class_on(processor: usize) {
     let mut only = CpuSet::new();
     only.set(processor);
-    sched_setaffinity(None, &only).is_ok()
+    if sched_setaffinity(None, &only).is_ok() {
+        set_class(gettid(), libc::SCHED_IDLE);
+    }
 }
 
 /// Gives the calling thread the daemon's usual class and processors. Call it on every new thread that a
@@ -49,8 +49,8 @@ fn class_of(thread: Pid) -> i32 {
     unsafe { libc::sched_getscheduler(thread.as_raw_pid()) }
 }
 
-fn set_class(thread: Pid, class: i32) -> bool {
+fn set_class(thread: Pid, class: i32) {
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call.
-    unsafe { libc::sched_setscheduler(thread.as_raw_pid(), class, &parameters) == 0 }
+    unsafe { libc::sched_setscheduler(thread.as_raw_pid(), class, &parameters) };
 }

@@ -42,8 +42,7 @@ impl Dispatcher {
         self.decode_and_start(request).transpose().map(|outcome| Answer(id, outcome))
     }
 
-    pub(crate) fn send(&self, answer: Option<Answer>) {
-        let Some(Answer(unique, outcome)) = answer else { return };
+    pub(crate) fn send(&self, Answer(unique, outcome): Answer) {
         let (error, body) = match &outcome {
             Ok(reply) => (0, reply.bytes()),
             Err(Errno(errno)) => (-errno, &[][..]),
@@ -74,7 +73,7 @@ impl Dispatcher {
         self.runtime.spawn(async move {
             let outcome = work.await.map(T::into);
             drop(stopwatch);
-            self.send(Some(Answer(id, outcome)));
+            self.send(Answer(id, outcome));
         });
         Ok(None)
     }
