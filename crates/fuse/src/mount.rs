@@ -83,7 +83,7 @@ impl Mount {
         let adapter =
             Adapter::new(filesystem, notifier.clone(), OwnCalls::new(entry.clone(), devices));
         // A process serves one mount until it exits, so requests may borrow all this for good.
-        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, device)));
+        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, device)?));
         tokio::spawn(dispatcher.adapter.keep_watch());
         Ok(Serving { readers: Readers::start(dispatcher)?, dispatcher, attachment })
     }

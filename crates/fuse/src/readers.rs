@@ -51,8 +51,14 @@ struct Pool {
     is_paused: bool,
 }
 
-/// Wakes one thread when there is a request. Of all the doorbells that are waited on, one rings.
+/// Wakes one thread when there is a request or a late answer. Of all the doorbells that are waited on, one rings.
 struct Doorbell(OwnedFd);
+
+/// Why a doorbell has rung.
+struct Rung {
+    for_request: bool,
+    for_answer: bool,
+}
 
 /// The connection to the kernel has ended.
 struct Ended;
@@ -83,10 +89,13 @@ impl Readers {
     fn add(&'static self) -> io::Result<()> {
         let mut pool = self.pool.lock();
         pool.doorbells.retain(|doorbell| doorbell.strong_count() > 0);
-        if pool.doorbells.len() >= self.limit || pool.is_paused {
+        if pool.doorbells.len() >= self.limit {
             return Ok(());
         }
         let doorbell = Arc::new(Doorbell::new(self.dispatcher)?);
+        if !pool.is_paused {
+            doorbell.connect(self.dispatcher)?;
+        }
         pool.doorbells.push(Arc::downgrade(&doorbell));
         self.free.fetch_add(1, Relaxed);
         let serve = move || self.serve(doorbell).unwrap_or_else(|Ended| self.ended.notify_one());
@@ -98,7 +107,7 @@ impl Readers {
         let _entered = self.dispatcher.enter();
         let (mut buffer, mut life) = (Vec::new(), Some(SPARE_LIFE));
         loop {
-            if !doorbell.wait(life) {
+            let Some(rung) = doorbell.wait(life) else {
                 // The last free one stays, and needs no timer.
                 let leave = |free: usize| (free > 1).then(|| free - 1);
                 match self.free.fetch_update(Relaxed, Relaxed, leave) {
@@ -106,8 +115,10 @@ impl Readers {
                     Err(_) => life = None,
                 }
                 continue;
-            }
-            if !self.receive(&mut buffer)? {
+            };
+            let late_answer = rung.for_answer.then(|| self.dispatcher.take_late_answer()).flatten();
+            let has_request = rung.for_request && self.receive(&mut buffer)?;
+            if late_answer.is_none() && !has_request {
                 continue;
             }
             life = Some(SPARE_LIFE);
@@ -115,7 +126,10 @@ impl Readers {
                 // One that cannot be had costs only speed.
                 let _ = self.add();
             }
-            self.route(&buffer, None, || {});
+            late_answer.into_iter().for_each(|answer| self.dispatcher.send(answer));
+            if has_request {
+                self.route(&buffer, None, || {});
+            }
             self.free.fetch_add(1, Relaxed);
         }
     }
@@ -180,21 +194,33 @@ impl Pool {
 }
 
 impl Doorbell {
+    const EVENTS: EventFlags = EventFlags::IN.union(EventFlags::EXCLUSIVE);
+    const REQUEST: u64 = 0;
+    const ANSWER: u64 = 1;
+
     fn new(dispatcher: &Dispatcher) -> io::Result<Self> {
         let doorbell = Self(epoll::create(CreateFlags::CLOEXEC)?);
-        doorbell.connect(dispatcher)?;
+        epoll::add(
+            &doorbell.0,
+            &dispatcher.late_count,
+            EventData::new_u64(Self::ANSWER),
+            Self::EVENTS,
+        )?;
         Ok(doorbell)
     }
 
+    /// Lets requests ring it.
     fn connect(&self, dispatcher: &Dispatcher) -> rustix::io::Result<()> {
-        let events = EventFlags::IN | EventFlags::EXCLUSIVE;
-        epoll::add(&self.0, &dispatcher.device, EventData::new_u64(0), events)
+        epoll::add(&self.0, &dispatcher.device, EventData::new_u64(Self::REQUEST), Self::EVENTS)
     }
 
-    /// Returns false if `limit` has passed with no request.
-    fn wait(&self, limit: Option<Duration>) -> bool {
+    /// Returns nothing if `limit` has passed in silence.
+    fn wait(&self, limit: Option<Duration>) -> Option<Rung> {
         let limit = limit.and_then(|limit| limit.try_into().ok());
-        let mut event = [Event { flags: EventFlags::empty(), data: EventData::new_u64(0) }];
-        epoll::wait(&self.0, &mut event, limit.as_ref()) != Ok(0)
+        let mut events = [Event { flags: EventFlags::empty(), data: EventData::new_u64(0) }; 2];
+        let count =
+            rustix::io::retry_on_intr(|| epoll::wait(&self.0, &mut events, limit.as_ref())).ok()?;
+        let has = |reason| events[..count].iter().any(|event| { event.data }.u64() == reason);
+        (count > 0).then(|| Rung { for_request: has(Self::REQUEST), for_answer: has(Self::ANSWER) })
     }
 }

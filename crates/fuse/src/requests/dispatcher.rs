@@ -1,10 +1,13 @@
 //! Runs a request's work on the thread that read it, or else as a task, and times it.
 
 use std::fs::File;
-use std::io::{IoSlice, Write};
+use std::io::{self, IoSlice, Write};
+use std::os::fd::OwnedFd;
 use std::task::{Context, Poll, Waker};
 
+use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
+use rustix::event::{EventfdFlags, eventfd};
 use tarn_fs::{Errno, Result};
 use tokio::runtime::{EnterGuard, Handle};
 use zerocopy::IntoBytes;
@@ -19,6 +22,11 @@ pub(crate) struct Dispatcher {
     pub(crate) meter: Meter,
     /// The connection to the kernel.
     pub(crate) device: File,
+    /// The answers to requests that had to wait. A reader sends them, because the kernel can hold up the
+    /// thread that does, and the runtime's few threads must keep the mount's leases alive.
+    late_answers: SegQueue<Answer>,
+    /// An event descriptor that counts those answers.
+    pub(crate) late_count: OwnedFd,
     runtime: Handle,
 }
 
@@ -27,8 +35,11 @@ pub(crate) struct Answer(u64, Result<Reply>);
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
-    pub(crate) fn new(adapter: Adapter, device: File) -> Self {
-        Self { adapter, meter: Meter::default(), device, runtime: Handle::current() }
+    pub(crate) fn new(adapter: Adapter, device: File) -> io::Result<Self> {
+        let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
+        let (meter, late_answers) = Default::default();
+        let (late_count, runtime) = (eventfd(0, flags)?, Handle::current());
+        Ok(Self { adapter, meter, device, late_answers, late_count, runtime })
     }
 
     /// A thread must hold this while it dispatches.
@@ -40,6 +51,11 @@ impl Dispatcher {
     pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
         let id = request.id();
         self.decode_and_start(request).transpose().map(|outcome| Answer(id, outcome))
+    }
+
+    pub(crate) fn take_late_answer(&self) -> Option<Answer> {
+        rustix::io::read(&self.late_count, &mut [0; 8]).ok()?;
+        self.late_answers.pop()
     }
 
     pub(crate) fn send(&self, Answer(unique, outcome): Answer) {
@@ -73,7 +89,9 @@ impl Dispatcher {
         self.runtime.spawn(async move {
             let outcome = work.await.map(T::into);
             drop(stopwatch);
-            self.send(Answer(id, outcome));
+            self.late_answers.push(Answer(id, outcome));
+            rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
+                .expect("the count is far from full");
         });
         Ok(None)
     }
