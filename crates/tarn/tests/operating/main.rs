@@ -1,5 +1,6 @@
 //! Seeing and running real mounts, as a platform would.
 
+mod followers;
 mod idle;
 mod installing;
 mod restarting;
