@@ -38,7 +38,7 @@ const BACKGROUND_REQUESTS_MAX: u16 = 256;
 
 /// Mounts on `directory`, as root or else through `fusermount3`, and returns the connection.
 pub(super) fn open(directory: &Path, options: &MountOptions) -> io::Result<File> {
-    let mut fuse_options = if std::env::var("TARN_X").is_ok() { vec![] } else { vec!["default_permissions"] };
+    let mut fuse_options = vec!["default_permissions"];
     fuse_options.extend(geteuid().is_root().then_some("allow_other"));
     let fuse_options = fuse_options.join(",");
     match mount_directly(directory, options, &fuse_options) {

@@ -187,8 +187,7 @@ pub(super) fn type_bits(kind: Kind) -> u32 {
 }
 
 fn entry_out(NodeId(nodeid): NodeId, stat: &Stat) -> fuse_entry_out {
-    static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TARN_X").is_ok_and(|x| x == "2"));
-    fuse_entry_out { nodeid, entry_valid: u64::from(*X && stat.attributes.kind == Kind::Directory), attr: attr(stat), ..FromZeros::new_zeroed() }
+    fuse_entry_out { nodeid, attr: attr(stat), ..FromZeros::new_zeroed() }
 }
 
 /// We drop a file's pages ourselves when it changes, so an open need not.
