@@ -2,6 +2,20 @@
 //!
 //! Each mount has one ordered link to the steward, and a link belongs to one epoch. Much rests on
 //! that order: a grant comes after the batches that wrote its keys, and a release does too.
+//!
+//! # Changing a message
+//!
+//! A fleet upgrades one mount at a time, so builds with the same [`PROTOCOL_VERSION`] must work
+//! together. Two kinds of change keep to that:
+//!
+//! - **A field at the very end of a message**, marked `#[serde(deserialize_with = "or_default")]`.
+//!   Older builds ignore it, and their messages give it its default. A type that is followed by
+//!   anything, or is in a list, cannot grow: put the news in a field beside it.
+//! - **A variant at the end of [`ToSteward`] or [`ToMount`].** Older builds skip it. If the sender
+//!   must know whether it will be understood, a new field of [`Join`] or [`Welcome`] can say so.
+//!
+//! `message/earlier.txt` has messages as earlier builds sent them, and the tests hold this build to
+//! those. Any other change needs a new version, and so a pause of the volume.
 
 #[cfg(test)]
 mod tests;
@@ -11,16 +25,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tarn_format::{DurableBatch, Epoch, Head, Ino, Key, LooseBatch, Manifest, Seat, WriterId};
+use serde::{Deserialize, Deserializer, Serialize};
+use tarn_format::{DurableBatch, Epoch, Ino, Key, LooseBatch, Manifest, Seat, WriterId};
 use tarn_host::Link;
 
 use crate::MountError;
 use crate::lease::{Claim, Lease, Surrender, Turn};
 use crate::previews::{News, Preview};
 
-/// Each end of a link sends this first. Raise it with any change to a message or its meaning.
-const PROTOCOL_VERSION: u32 = 10;
+/// Each end of a link sends this first. Builds that differ in it refuse each other.
+const PROTOCOL_VERSION: u32 = 11;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +75,7 @@ pub(crate) struct Join {
     pub(crate) heartbeat: Heartbeat,
     /// Present if it knows that it has been suspended, and so brings nothing and asks to resume.
     /// It is the last slot that it knew its lane to hold.
+    #[serde(deserialize_with = "or_default")]
     pub(crate) suspended_at: Option<u64>,
 }
 
@@ -187,7 +202,8 @@ pub(crate) enum ToMount {
     Nominate,
     /// The steward is leaving, and this mount is to succeed it. The link lasts until it has.
     Succeed {
-        head: Box<Head>,
+        /// In its stored form, which has versions of its own.
+        head: Bytes,
         version: String,
     },
     /// The steward is leaving, and this is its successor.
@@ -212,6 +228,7 @@ pub(crate) struct Welcome {
     pub(crate) share_lane: bool,
     /// For a mount that resumes: the keys that [left no trace](crate::lease::leaves_no_trace) when
     /// others changed them during its suspension. `None` if the steward does not know them all.
+    #[serde(deserialize_with = "or_default")]
     pub(crate) missed: Option<Vec<Key>>,
 }
 
@@ -236,6 +253,13 @@ pub(crate) struct Roster {
     pub(crate) has_strays: bool,
 }
 
+/// For a field that earlier builds do not send.
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 pub(crate) trait Message: Serialize + DeserializeOwned {
     /// Whether acting on it cannot break an assertion.
     fn is_well_formed(&self) -> bool {
@@ -246,8 +270,18 @@ pub(crate) trait Message: Serialize + DeserializeOwned {
         postcard::to_stdvec(self).expect("messages serialise").into()
     }
 
+    /// Ignores whatever follows the fields that this build knows.
     fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok().filter(Self::is_well_formed)
+    }
+
+    /// Whether `bytes` begin with a variant that only a later build has.
+    fn is_of_a_later_kind(bytes: &[u8]) -> bool {
+        // With nothing after it, a known variant decodes or ends too soon.
+        matches!(
+            bytes.get(..1).map(postcard::from_bytes::<Self>),
+            Some(Err(postcard::Error::SerdeDeCustom))
+        )
     }
 }
 
@@ -340,10 +374,17 @@ impl Receiver {
     }
 
     async fn decode_next<M: Message>(&mut self) -> Option<M> {
-        let message = M::decode(&self.incoming.recv().await?);
-        if message.is_none() {
-            tracing::warn!("a peer sent a message that this build does not understand");
+        loop {
+            let bytes = self.incoming.recv().await?;
+            let message = M::decode(&bytes);
+            if message.is_none() {
+                if M::is_of_a_later_kind(&bytes) {
+                    tracing::debug!("skipping a message of a kind that only later builds know");
+                    continue;
+                }
+                tracing::warn!("a peer sent a message that this build does not understand");
+            }
+            return message;
         }
-        message
     }
 }

@@ -120,8 +120,10 @@ impl Shared {
             ToMount::RollCall => self.liveness.lock().beat(now),
             ToMount::Nominate => self.handle_nomination(state),
             ToMount::Succeed { head, version } => {
-                let current = Versioned { head: *head, version: Version(version) };
-                self.tell_election(Event::Named(Box::new(current)));
+                if let Ok(head) = tarn_format::Head::decode(&head) {
+                    let current = Versioned { head, version: Version(version) };
+                    self.tell_election(Event::Named(Box::new(current)));
+                }
             }
             farewell => {
                 self.handle_farewell(state, farewell);

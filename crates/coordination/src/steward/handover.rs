@@ -131,8 +131,8 @@ impl Steward {
 
     fn name_heir(&mut self, writer: WriterId) {
         tracing::debug!(%writer, "naming a successor");
-        let (head, version) = (self.committed.head.clone(), self.committed.version.0.clone());
-        self.peer(writer).send(&ToMount::Succeed { head: Box::new(head), version });
+        let (head, version) = (self.committed.head.encode(), self.committed.version.0.clone());
+        self.peer(writer).send(&ToMount::Succeed { head, version });
         self.heir = Some(Heir { writer, named_at: self.now });
     }
 
