@@ -19,6 +19,9 @@ pub(crate) enum Action {
     ForgetLease { mount: MountId, key: Key },
     Join { mount: MountId, steward: MountId },
     AbandonJoin { mount: MountId, steward: MountId },
+    Suspend { mount: MountId },
+    LandLateSegment { mount: MountId, put: usize },
+    Resume { mount: MountId, steward: MountId },
     Leave { mount: MountId },
     TakeOver { mount: MountId },
     TakeOverUnawares { mount: MountId },
@@ -97,6 +100,10 @@ impl World {
             allow(!put.has_landed && is_free, Action::LandSegment { mount, flight });
             allow(put.has_landed && flight == 0, Action::LearnOfSegment { mount });
         }
+        for (put, (slot, _)) in state.late_puts.iter().enumerate() {
+            let is_free = self.env.store.lanes[mount].get(*slot) == Object::Absent;
+            allow(is_free, Action::LandLateSegment { mount, put });
+        }
     }
 
     fn allow_comings_and_goings(&self, state: &Mount, allow: &mut impl FnMut(bool, Action)) {
@@ -108,8 +115,17 @@ impl World {
             for key in (0..left.keys.into()).filter(|_| left.broken_releases) {
                 allow(state.guards_secret(env, key), Action::ForgetLease { mount, key });
             }
+            let may_suspend = left.suspensions > 0 && state.stage == Stage::Working;
+            allow(may_suspend, Action::Suspend { mount });
             for target in self.stewards.iter().flatten() {
                 let steward = target.host;
+                if state.stage == Stage::Suspended {
+                    let may_resume = state.may_join(env, target.epoch())
+                        && own.is_none_or(|own| own.host == steward)
+                        && target.can_resume(env, mount, state.slot_of(0));
+                    allow(may_resume, Action::Resume { mount, steward });
+                    continue;
+                }
                 let may_join = state.may_join(env, target.epoch())
                     && own.is_none_or(|own| own.host == steward)
                     && (state.stage == Stage::New || target.is_live(mount));
@@ -131,7 +147,8 @@ impl World {
         }
         if left.takeovers > 0 && !state.is_visitor {
             let is_listed = state.stage != Stage::Registering && env.store.head.is_live(mount);
-            allow(is_listed || state.stage == Stage::New, Action::TakeOver { mount });
+            let is_waiting = [Stage::New, Stage::Suspended].contains(&state.stage);
+            allow(is_listed || is_waiting, Action::TakeOver { mount });
             allow(is_listed && left.unaware_takeovers, Action::TakeOverUnawares { mount });
         }
     }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::history::{BatchId, Batches, History, Image};
 use crate::network::{Link, ToSteward};
-use crate::store::Store;
+use crate::store::{Slot, Store};
 use crate::{MOUNTS_MAX, MountId, Rule};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -14,6 +14,8 @@ pub(crate) struct Environment {
     pub(crate) history: History,
     /// The writers that some steward has told the others to ignore the locks of.
     pub(crate) locks_broken: [bool; MOUNTS_MAX],
+    /// Whether sealed writers stay listed, and how far beyond its last segment a lane resumes.
+    pub(crate) resumption_gap: Option<Slot>,
     pub(crate) removed_rule: Option<Rule>,
 }
 

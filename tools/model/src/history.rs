@@ -36,6 +36,8 @@ pub(crate) struct History {
     batches: SmallVec<[Batch; 4]>,
     /// The batches for which a close or an fsync may have returned.
     pub(crate) acknowledged: Batches,
+    /// The batches that their mount has taken for lost, and so may make again.
+    pub(crate) disowned: Batches,
 }
 
 impl History {

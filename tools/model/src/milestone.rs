@@ -21,6 +21,8 @@ pub enum Milestone {
     SavedByAnotherLane,
     /// A grant and a release of one key are passing each other.
     GrantCrossesRelease,
+    /// A mount has lost a batch, resumed, and had a later one acknowledged.
+    ChangeMadeAgain,
     /// A segment lies above a seal.
     SegmentBeyondSeal,
     /// A deposed steward has put a seal where a segment was folded and deleted.
@@ -107,6 +109,9 @@ impl Milestone {
                     _ => false,
                 })
             }),
+            Self::ChangeMadeAgain => (history.disowned & own())
+                .iter()
+                .any(|lost| (history.acknowledged & own()).iter().any(|batch| batch > lost)),
             Self::SegmentBeyondSeal => {
                 lane.0.windows(2).any(|pair| matches!(pair, [Object::Seal, Object::Segment(_)]))
             }

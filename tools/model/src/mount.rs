@@ -1,6 +1,7 @@
 //! One mount: its view, its leases, its outbox and its own lane.
 
 mod joining;
+mod suspension;
 
 use smallvec::SmallVec;
 
@@ -35,6 +36,10 @@ pub(crate) struct Mount {
     settled: Segments,
     /// The slots after that.
     pub(crate) in_flight: SmallVec<[Flight; 4]>,
+    /// The PUTs that it gave up when it was suspended. They may still land.
+    pub(crate) late_puts: SmallVec<[(Slot, Batches); 2]>,
+    /// Its own batches that it then did not know to be durable.
+    in_doubt: Batches,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -44,6 +49,8 @@ pub(crate) enum Stage {
     /// If its link breaks now it will start again under another id, which is another mount.
     Registering,
     Working,
+    /// It has stopped using its lane, holds nothing, and waits to be welcomed back.
+    Suspended,
     Leaving,
 }
 

@@ -40,6 +40,8 @@ pub(crate) struct Welcome {
     pub(crate) index: Batches,
     /// The batches of writers that the head no longer lists.
     pub(crate) unlisted: Batches,
+    /// Where the mount's lane goes on, if it is resuming.
+    pub(crate) next_slot: Slot,
 }
 
 /// A join on a link that its mount has given up. It may still arrive.

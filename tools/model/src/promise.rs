@@ -17,10 +17,12 @@ pub enum Promise {
     /// No batch is applied without what it was built on, or over a write that it had not seen:
     /// not in a recovery, nor in the steward's ledger, nor in the view of a mount that may answer.
     Ordered,
-    /// A mount whose locks may be given away has no validity, and never works again under its id.
+    /// A mount whose locks may be given away has no validity, and works again only by resuming.
     Fenced,
     /// The steward never has one mount down as writing a key that another holds.
     Exclusive,
+    /// A batch that its mount has taken for lost never turns up, so none is made twice.
+    Once,
 }
 
 impl Promise {
@@ -46,6 +48,13 @@ impl Promise {
                     && glimpse.is_none_or(|(image, _)| !image.is_garbled)
                     && serving.all(|session| !session.view.image.is_garbled)
                     && stewards.all(|it| it.is_deposed(env) || !it.published.is_garbled)
+            }
+            Self::Once => {
+                let mut stewards = world.stewards.iter().flatten();
+                let is_clean = |image: Image| !image.batches.overlaps(history.disowned);
+                is_clean(recovered(world))
+                    && serving.all(|session| is_clean(session.view.image))
+                    && stewards.all(|it| it.is_deposed(env) || is_clean(it.published))
             }
             Self::Exclusive => {
                 world.stewards.iter().flatten().all(|it| it.is_deposed(env) || !it.has_conflict())

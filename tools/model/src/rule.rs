@@ -84,6 +84,15 @@ pub enum Rule {
     /// It then gets the outbox.
     ReapplyOutbox,
 
+    /// A sealed lane is opened again only beyond every PUT that its writer may have in flight.
+    ResumeBeyondLatePuts,
+    /// And only when all that it held is in the index.
+    ResumeWhenFolded,
+    /// And only when no batch of its writer's is on offer.
+    ResumeWhenNothingIsOnOffer,
+    /// Its writer is welcomed only once a committed head shows it open.
+    RecordResumptionBeforeWelcome,
+
     /// A visitor declares none at all: it drops what it carries, and may be ended unawares.
     VisitorsDeclareNothing,
     /// A steward that is leaving ends a visitor only once its validity has run out.

@@ -21,6 +21,8 @@ pub struct Bounds {
     pub grants: u8,
     /// Evictions, by any steward.
     pub seals: u8,
+    /// Times that a mount takes itself for sealed, and asks to resume.
+    pub suspensions: u8,
     /// Changes of epoch.
     pub takeovers: u8,
     /// Times that all validity runs out.
@@ -77,6 +79,7 @@ impl Bounds {
             Action::Grant { .. } => &mut self.grants,
             Action::Seal { .. } => &mut self.seals,
             Action::TakeOver { .. } | Action::TakeOverUnawares { .. } => &mut self.takeovers,
+            Action::Suspend { .. } => &mut self.suspensions,
             Action::EndTerm => &mut self.terms,
             Action::Fold { .. } => &mut self.folds,
             Action::Leave { .. } | Action::SeeOut { .. } | Action::CloseVolume { .. } => {
@@ -99,6 +102,7 @@ const CALM: Bounds = Bounds {
     writes: 2,
     grants: 2,
     seals: 0,
+    suspensions: 0,
     takeovers: 0,
     terms: 0,
     folds: 0,
@@ -125,6 +129,29 @@ pub static SCENARIOS: &[Scenario] = &[
         is_large: false,
         bounds: Bounds { grants: 3, breaks: 1, slow_links: ALL, shared_leases: true, ..CALM },
         milestones: &[GrantCrossesRelease, BuiltOnCarriedBatch, BatchInTwoLanes],
+    },
+    // A sealed mount comes back, while its PUTs and offers are still on their way.
+    Scenario {
+        name: "resuming",
+        is_large: false,
+        bounds: Bounds {
+            seals: 1,
+            suspensions: 1,
+            breaks: 1,
+            terms: 1,
+            folds: 1,
+            puts_in_flight: 2,
+            shared_lane: true,
+            ..CALM
+        },
+        milestones: &[SegmentBeyondSeal, ChangeMadeAgain],
+    },
+    // The steward changes before, during or after that.
+    Scenario {
+        name: "resuming-elsewhere",
+        is_large: false,
+        bounds: Bounds { seals: 1, suspensions: 1, takeovers: 1, terms: 1, folds: 1, ..CALM },
+        milestones: &[ChangeMadeAgain, WorkResumedAfterTakeover],
     },
     // Undurable batches pass from hand to hand.
     Scenario {
@@ -437,6 +464,13 @@ pub static SCENARIOS: &[Scenario] = &[
         is_large: true,
         bounds: Bounds { mounts: 3, keys: 2, grants: 3, seals: 1, takeovers: 1, ..CALM },
         milestones: &[EarlierOfferLeftBehind, OfferBroughtTwice, WorkResumedAfterTakeover],
+    },
+    // A third mount carries the batches of one that resumes, across a change of steward.
+    Scenario {
+        name: "resuming-in-company",
+        is_large: true,
+        bounds: Bounds { mounts: 3, seals: 1, suspensions: 1, takeovers: 1, folds: 1, ..CALM },
+        milestones: &[SavedByAnotherLane, ChangeMadeAgain],
     },
     // A new steward gathers a chain of batches from the lanes that carried them.
     Scenario {

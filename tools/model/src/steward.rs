@@ -3,6 +3,7 @@
 mod membership;
 mod offers;
 mod relay;
+mod suspension;
 
 use smallvec::SmallVec;
 

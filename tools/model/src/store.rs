@@ -9,8 +9,8 @@ use crate::{MOUNTS_MAX, MountId};
 pub(crate) type Slot = u8;
 pub(crate) type Segments = SmallVec<[Batches; 8]>;
 
-/// Enough for a slot for each batch, and a seal.
-const SLOTS_MAX: usize = 6;
+/// Enough for a slot for each batch, a seal, and the gap that a lane resumes after.
+const SLOTS_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Store {

@@ -43,6 +43,7 @@ impl World {
         world.step(Action::Swap { steward: 0 });
         world.step(Action::LearnOfSwap { steward: 0 });
         world.env.removed_rule = removed_rule;
+        world.env.resumption_gap = (bounds.suspensions > 0).then_some(bounds.puts_in_flight + 1);
         Self { left: bounds, ..world }
     }
 
@@ -97,6 +98,12 @@ impl World {
             Action::AbandonJoin { mount, steward: host } => {
                 let join = mounts[mount].join(env, at(stewards, host).epoch());
                 self.abandoned_join = Some(AbandonedJoin { host, join, is_overtaken: false });
+            }
+            Action::Suspend { mount } => mounts[mount].suspend(env),
+            Action::LandLateSegment { mount, put } => mounts[mount].land_late(env, put),
+            Action::Resume { mount, steward } => {
+                at(stewards, steward).reopen(env, mount);
+                self.join(mount, steward);
             }
             Action::Leave { mount } => {
                 mounts[mount].stage = Stage::Leaving;

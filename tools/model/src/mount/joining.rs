@@ -81,9 +81,11 @@ impl Mount {
 
     /// In the code it is the steward that compares the indexes, and it sends only what is needed.
     pub(super) fn handle_welcome(&mut self, env: &mut Environment, welcome: Welcome) {
-        let Welcome { published, index, unlisted } = welcome;
+        let Welcome { published, index, unlisted, next_slot } = welcome;
         if self.stage == Stage::Registering {
             self.stage = Stage::Working;
+        } else if self.stage == Stage::Suspended {
+            self.resume(env, published.batches, next_slot);
         }
         let Retained { leases, view: last, untold_slots } = std::mem::take(&mut self.retained);
         let kept =

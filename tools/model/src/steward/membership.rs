@@ -176,15 +176,18 @@ impl Steward {
             let Some(peer) = self.peers[writer] else { continue };
             let recorded = self.committed.members[writer];
             let is_registered = recorded.is_some() || !env.obeys(Rule::RegisterBeforeWelcome);
+            let is_open = recorded.is_none_or(|member| member.end.is_none())
+                || !env.obeys(Rule::RecordResumptionBeforeWelcome);
             let has_ended = recorded.is_some_and(|member| member.end.is_some())
                 || !env.obeys(Rule::RecordSealBeforeLocksMove);
             let has_expired = !peer.may_be_valid || !env.obeys(Rule::WaitOutSealedMount);
             match peer.standing {
-                Standing::Joined if is_registered && self.recovery.is_none() => {
+                Standing::Joined if is_registered && is_open && self.recovery.is_none() => {
                     self.welcome(env, writer);
                 }
                 Standing::Sealed if has_ended && has_expired => {
-                    env.locks_broken[writer] = true;
+                    // A mount that resumes finds out first whether it still has its locks.
+                    env.locks_broken[writer] = env.resumption_gap.is_none();
                     *self.peer(writer) = peer.stripped(Standing::Ended);
                 }
                 _ => {}
@@ -196,7 +199,9 @@ impl Steward {
         self.peer(writer).standing = Standing::Present;
         let index = self.committed.index.batches;
         let unlisted = env.history.matching(|batch| self.committed.members[batch.writer].is_none());
-        let welcome = Welcome { published: self.published, index, unlisted };
+        let next_slot =
+            if env.resumption_gap.is_some() { self.peer(writer).known_slots } else { 0 };
+        let welcome = Welcome { published: self.published, index, unlisted, next_slot };
         self.tell(env, writer, ToMount::Welcome(welcome));
         self.renew(env, writer);
     }
@@ -208,6 +213,9 @@ impl Steward {
             else {
                 continue;
             };
+            if env.resumption_gap.is_some() && record.end.is_some_and(|end| end.is_sealed) {
+                continue;
+            }
             let own = env.history.made_by(writer);
             let is_folded = known_slots == record.folded_slots
                 && self.index.batches.includes(self.published.batches & own);

@@ -1,0 +1,37 @@
+//! Opening a sealed lane again.
+
+use super::{Standing, Steward};
+use crate::environment::Environment;
+use crate::store::Slot;
+use crate::{MountId, Rule};
+
+impl Steward {
+    /// Whether it would take back `writer`, which was suspended when its lane had reached `slot`.
+    pub(crate) fn can_resume(&self, env: &Environment, writer: MountId, slot: Slot) -> bool {
+        let (Some(peer), Some(gap)) = (self.peers[writer], env.resumption_gap) else {
+            return false;
+        };
+        if self.is_live(writer) {
+            // Its lane has been opened again already, and the welcome was lost.
+            return peer.known_slots >= slot + gap;
+        }
+        let own = env.history.made_by(writer);
+        let is_folded = peer.known_slots == peer.record.folded_slots
+            && self.index.batches.includes(self.published.batches & own);
+        peer.standing == Standing::Ended
+            && peer.record.end.is_some_and(|end| end.is_sealed)
+            && self.recovery.is_none()
+            && (is_folded || !env.obeys(Rule::ResumeWhenFolded))
+            && (!self.offered().overlaps(own) || !env.obeys(Rule::ResumeWhenNothingIsOnOffer))
+    }
+
+    /// The seal becomes garbage, with everything else below the lane's new beginning.
+    pub(crate) fn reopen(&mut self, env: &Environment, writer: MountId) {
+        let Some(end) = self.peer(writer).record.end.take() else { return };
+        let gap = env.resumption_gap.filter(|_| env.obeys(Rule::ResumeBeyondLatePuts));
+        let next_slot = end.slots + gap.unwrap_or(1);
+        let peer = self.peer(writer);
+        (peer.record.folded_slots, peer.known_slots) = (next_slot, next_slot);
+        self.garbage[writer].below = next_slot;
+    }
+}
