@@ -6,7 +6,7 @@ use libc::{EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, ENOTEMPTY, EPERM, ESTALE};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 
-use crate::history::{Answer, Call, Data, Edit, Name};
+use crate::history::{Answer, Call, Data, Edit, Name, ProcessId, Returned};
 
 /// The mode of everything that is made, the root included.
 pub(crate) const MODE: u16 = 0o755;
@@ -22,10 +22,30 @@ struct Inode {
     kind: Kind,
     mode: u16,
     content: Data,
-    /// The position in the history of the last commit that did more than append.
-    rewritten_at: Option<usize>,
-    /// The position of each commit since then, and the length that it found.
-    appended_at: Vec<(usize, usize)>,
+    /// The last commit that did more than append.
+    rewritten_at: Option<Occasion>,
+    /// Each commit since then, and the length that it found.
+    appended_at: Vec<(Occasion, usize)>,
+}
+
+/// Where in the history a change was made.
+#[derive(Clone, Copy)]
+pub(crate) struct Occasion {
+    process: ProcessId,
+    position: usize,
+    /// Earlier than `position` if the change was lost, and is being made again.
+    first_position: usize,
+}
+
+impl Occasion {
+    pub(crate) fn of(returned: &Returned, process: ProcessId, position: usize) -> Self {
+        Self { process, position, first_position: returned.repeats.unwrap_or(position) }
+    }
+
+    /// Since when `process` has been able to see the change.
+    fn for_process(self, process: ProcessId) -> usize {
+        if process == self.process { self.first_position } else { self.position }
+    }
 }
 
 impl Inode {
@@ -39,22 +59,23 @@ impl Inode {
         }
     }
 
-    fn commit(&mut self, edits: &[Edit], position: usize) {
+    fn commit(&mut self, edits: &[Edit], occasion: Occasion) {
         let truncated_at = edits.iter().rev().find_map(|edit| match edit {
             Edit::TruncatedAt(position) => Some(*position),
             _ => None,
         });
+        let seen = |at: Occasion| at.for_process(occasion.process);
         let spared_from = truncated_at
-            .filter(|truncated_at| self.rewritten_at < Some(*truncated_at))
-            .and_then(|truncated_at| self.appended_at.iter().find(|(at, _)| *at >= truncated_at));
+            .filter(|truncated_at| self.rewritten_at.map(seen) < Some(*truncated_at))
+            .and_then(|since| self.appended_at.iter().find(|(at, _)| seen(*at) >= since));
         let length = self.content.0.len();
         let spared = self.content.0.split_off(spared_from.map_or(length, |(_, length)| *length));
         let Data(own) = edited(std::mem::take(&mut self.content), edits);
         self.content = Data(if spared.is_empty() { own } else { [own, spared].concat().into() });
         if edits.iter().all(|edit| matches!(edit, Edit::Append(_))) {
-            self.appended_at.push((position, length));
+            self.appended_at.push((occasion, length));
         } else {
-            (self.rewritten_at, self.appended_at) = (Some(position), Vec::new());
+            (self.rewritten_at, self.appended_at) = (Some(occasion), Vec::new());
         }
     }
 }
@@ -109,8 +130,8 @@ impl Reference {
         Ok(Answer::Done)
     }
 
-    /// Carries out the call at `position` in the history, if it can succeed.
-    pub(crate) fn apply(&mut self, call: &Call, new: Ino, position: usize) {
+    /// Carries out the call, if it can succeed.
+    pub(crate) fn apply(&mut self, call: &Call, new: Ino, occasion: Occasion) {
         if self.answer(call, new).is_err() {
             return;
         }
@@ -132,7 +153,7 @@ impl Reference {
             }
             Call::SetMode(ino, mode) => self.inodes.get_mut(ino).expect("checked").mode = *mode,
             Call::Commit(ino, edits) => {
-                self.inodes.get_mut(ino).expect("checked").commit(edits, position);
+                self.inodes.get_mut(ino).expect("checked").commit(edits, occasion);
             }
             _ => {}
         }

@@ -43,7 +43,9 @@ fn earlier<M>() -> Vec<(Vec<u8>, &'static str)> {
     let byte = |hex: &str, at| u8::from_str_radix(&hex[at..at + 2], 16).expect("hexadecimal");
     let lines = EARLIER.lines().filter_map(|line| line.strip_prefix(&prefix)?.split_once(' '));
     lines
-        .map(|(hex, meaning)| ((0..hex.len()).step_by(2).map(|at| byte(hex, at)).collect(), meaning))
+        .map(|(hex, meaning)| {
+            ((0..hex.len()).step_by(2).map(|at| byte(hex, at)).collect(), meaning)
+        })
         .collect()
 }
 
@@ -54,9 +56,8 @@ fn specimen<M: Message + Debug>(variant: u8) -> String {
         random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         [0, 1, 1, 1, 1, 1, 2, 9][(random >> 61) as usize]
     };
-    let candidates = (0..300_000).filter_map(|_| {
-        M::decode(&[vec![variant], (0..200).map(|_| byte()).collect()].concat())
-    });
+    let candidates = (0..300_000)
+        .filter_map(|_| M::decode(&[vec![variant], (0..200).map(|_| byte()).collect()].concat()));
     let fields = |message: &M| {
         let words = format!("{message:?}");
         words.split(|it: char| !it.is_alphabetic()).collect::<BTreeSet<_>>().len()

@@ -81,9 +81,9 @@ impl Steward {
     /// Silence counts only while the store is answering us: a fault that wide may be the network's.
     pub(super) fn evict_if_overdue(&mut self, writer: WriterId) {
         let peer = &self.peers[&writer];
-        if peer.in_arrears
-            && peer.recalled_at().is_some_and(|since| self.now - since > timing::HICCUP)
-        {
+        let is_late =
+            |since: Moment| self.now - since.max(self.renewal.awake_since) > timing::HICCUP;
+        if peer.in_arrears && peer.recalled_at().is_some_and(is_late) {
             // It has just dialled, so the fault is neither the network's nor ours.
             return self.seal(writer, "it joined again, and still did not give back a lease");
         }

@@ -1,6 +1,6 @@
 //! Rules for which operations must fail, and which must not.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use super::{Case, Promise, Verdict};
 use crate::history::{Action, CONTESTED, Manner, Operation, Outcome, SECOND, Subject, Time};
@@ -46,11 +46,19 @@ fn is_error(operation: &Operation) -> bool {
     !(operation.path.starts_with(CONTESTED) && error.contains("Stale file handle"))
 }
 
+const NEVER: Time = Time::MAX;
+
 /// With `--rejoin`, only descriptors from before the pause must fail: the probe's is one. A mount
-/// that has never tried to change anything has no write lease to lose, and must carry on.
+/// that had not tried to change anything before the pause has no write lease to lose, and must
+/// carry on.
 fn check_zombies(case: &Case, verdict: &mut Verdict) {
-    let changes = case.history.operations.iter().filter(|it| it.action.is_change());
-    let writers: HashSet<_> = changes.map(|change| change.id.session()).collect();
+    // When each mount's first change began, and when one had first succeeded.
+    let mut first_changes = HashMap::new();
+    for change in case.history.operations.iter().filter(|it| it.action.is_change()) {
+        let (began, made) = first_changes.entry(change.id.session()).or_insert((NEVER, NEVER));
+        *began = change.start.min(*began);
+        *made = if change.succeeded() { change.end.min(*made) } else { *made };
+    }
     let mut probe_opened = HashMap::new();
     for fsync in case
         .history
@@ -69,13 +77,19 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
         } else {
             !mode.read_only && case.timeline.is_zombie(fsync)
         };
-        if must_fail && !writers.contains(&session) {
+        let (began, made) = match first_changes.get(&session) {
+            None => (NEVER, NEVER),
+            // A writer's probe was open for writing when the pause began.
+            Some(_) if mode.rejoin => (0, 0),
+            Some(first) => *first,
+        };
+        if must_fail && !case.timeline.has_lapsed_since(began, fsync) {
             let is_excused = case.timeline.is_disturbed(fsync.start, fsync.end);
             let has_failed = matches!(fsync.outcome, Outcome::Failed(_));
             verdict.check(&[Promise::Undisturbed], is_excused || !has_failed, || {
                 format!("a long pause cost a mount that was not writing\n{fsync}")
             });
-        } else if must_fail {
+        } else if must_fail && case.timeline.has_lapsed_since(made, fsync) {
             verdict.check(&[Promise::Fenced], !fsync.succeeded(), || {
                 format!("an fsync succeeded after a pause of 40 s\n{fsync}")
             });

@@ -13,7 +13,7 @@ use tarn_fs::Errno;
 use super::{Life, Verdict};
 use crate::chronicle::Chronicle;
 use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned};
-use crate::reference::Reference;
+use crate::reference::{Occasion, Reference};
 
 struct Replay<'a> {
     chronicle: &'a Chronicle,
@@ -22,7 +22,7 @@ struct Replay<'a> {
     illusions: BTreeMap<ProcessId, Reference>,
     /// What each visitor found in the store, and the last position at which a call may begin.
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
-    lost: BTreeMap<BatchId, Vec<(usize, &'a Returned)>>,
+    lost: BTreeMap<BatchId, Vec<(Occasion, &'a Returned)>>,
     visitors: BTreeSet<ProcessId>,
     ids: BTreeMap<ProcessId, WriterId>,
     /// Nothing is undurable or unannounced any more.
@@ -94,10 +94,14 @@ impl<'a> Replay<'a> {
             })
         };
         let mut tree = Reference::new();
-        for (position, _, change) in
+        for (position, life, change) in
             self.chronicle.calls().filter(|(_, _, change)| is_shown(change))
         {
-            tree.apply(&change.call, new_inode(change), position);
+            tree.apply(
+                &change.call,
+                new_inode(change),
+                Occasion::of(change, life.process, position),
+            );
         }
         let acknowledgements = self.chronicle.acknowledgements();
         let missed = acknowledgements.iter().find(|(_, _, change)| !is_shown(change));
@@ -130,19 +134,20 @@ impl<'a> Replay<'a> {
     fn advance(&mut self, position: usize, Event { process, fact, .. }: &'a Event) {
         match fact {
             Fact::Returned(returned @ Returned { batch: Some(batch), .. }) => {
+                let occasion = Occasion::of(returned, *process, position);
                 if self.chronicle.survives(*batch) {
                     for tree in self.illusions.values_mut().chain([&mut self.truth]) {
-                        tree.apply(&returned.call, new_inode(returned), position);
+                        tree.apply(&returned.call, new_inode(returned), occasion);
                     }
                 } else {
-                    self.lost.entry(*batch).or_default().push((position, returned));
-                    self.illusion(*process).apply(&returned.call, new_inode(returned), position);
+                    self.lost.entry(*batch).or_default().push((occasion, returned));
+                    self.illusion(*process).apply(&returned.call, new_inode(returned), occasion);
                 }
             }
             // A visitor shows nothing that is not durable.
             Fact::Carried(batch) if !self.visitors.contains(process) => {
-                for (position, returned) in self.lost.get(batch).cloned().unwrap_or_default() {
-                    self.illusion(*process).apply(&returned.call, new_inode(returned), position);
+                for (occasion, returned) in self.lost.get(batch).cloned().unwrap_or_default() {
+                    self.illusion(*process).apply(&returned.call, new_inode(returned), occasion);
                 }
             }
             Fact::Joined(id) => {
