@@ -1,13 +1,18 @@
 //! `tarn umount`
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
 
-use tarn_fuse::Unmount;
+use tarn_fuse::{MountEntry, Unmount};
 
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
+
+const BUSY_RETRIES: usize = 200;
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -35,11 +40,22 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
         return Ok(None);
     }
     let daemon = Daemon::connect(&entry)?.watch_for_exit()?;
-    entry.unmount(Unmount::IfIdle).map_err(|error| match error.kind() {
+    unmount_when_idle(&entry).map_err(|error| match error.kind() {
         ErrorKind::ResourceBusy => Failure::new(format!("{} is in use", directory.display())).hint(
             "Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM.",
         ),
         _ => Failure::at(directory, error),
     })?;
     Ok(Some(daemon))
+}
+
+/// The kernel can keep a mount busy for a moment after a program with several threads has exited.
+fn unmount_when_idle(entry: &MountEntry) -> io::Result<()> {
+    for _ in 0..BUSY_RETRIES {
+        match entry.unmount(Unmount::IfIdle) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => sleep(BUSY_RETRY_INTERVAL),
+            outcome => return outcome,
+        }
+    }
+    entry.unmount(Unmount::IfIdle)
 }

@@ -7,6 +7,7 @@ mod restarting;
 mod secrets;
 mod status;
 mod top;
+mod umount;
 mod watch;
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");

@@ -132,7 +132,11 @@ impl Mount {
         let (Some(command), Some(daemon)) = (&mut self.unmount, &self.daemon) else {
             return Ok(());
         };
-        output(command).context("cannot unmount")?;
+        // A program that has just exited can keep it busy, and older builds do not wait for that.
+        wait_until("the mount is idle", || match output(command) {
+            Err(error) if error.to_string().contains("is in use") => Ok(false),
+            outcome => outcome.map(|_| true).context("cannot unmount"),
+        })?;
         wait_until("the daemon exits", || Ok(!daemon.is_running()))?;
         self.unmount = None;
         Ok(())
