@@ -3,7 +3,6 @@
 mod audit;
 mod history;
 mod layout;
-mod machine;
 mod operations;
 mod plot;
 mod report;
@@ -16,10 +15,10 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
 use self::history::History;
-use self::machine::Meter;
 use self::schedule::Rates;
 use self::worker::Worker;
 use crate::crew::Meeting;
+use crate::machine::{self, Meter};
 use crate::parallel;
 use crate::process::cpu_seconds;
 use crate::testbed::{RawPut, Target, Testbed, Volume};

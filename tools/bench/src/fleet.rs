@@ -3,7 +3,6 @@
 //! With several hosts, each takes its share of the volumes and of the resumes. They begin together,
 //! and worker 0 reports on them all.
 
-mod log;
 mod report;
 mod storm;
 mod volumes;

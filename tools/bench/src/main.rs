@@ -9,8 +9,11 @@ mod figures;
 mod files;
 mod fleet;
 mod leftovers;
+mod machine;
 mod micro;
+mod mount_log;
 mod parallel;
+mod peak;
 mod process;
 mod replay;
 mod resume;
@@ -51,6 +54,8 @@ enum Benchmark {
     CommitPoint(commit_point::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
     Fleet(fleet::Options),
+    /// The main job at the fleet's peak: many rounds at once, on workers that they share.
+    Peak(peak::Options),
     /// No filesystem: send the store a recorded stream of requests, to stand in for its makers.
     Replay(replay::Options),
     /// Write the sample workspace to a directory, built and committed.
@@ -87,6 +92,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
             Testbed::measure(testbed, |bed| commit_point::run(bed, &options))
         }
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
+        Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),
         Benchmark::Replay(options) => Testbed::measure(testbed, |bed| replay::run(bed, &options)),
         Benchmark::Workspace { directory } => testbed.workspace.describe().generate(&directory),
         Benchmark::Step(step) => step.perform(),

@@ -9,6 +9,7 @@ use std::ops::Add;
 use anyhow::{Context, Result};
 
 pub(crate) use self::batched::Step;
+pub(crate) use self::round::{Round, Worker};
 use self::session::{Session, Timings};
 use crate::figures::Column;
 use crate::parallel;
@@ -84,7 +85,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
 pub(crate) fn used_volume(testbed: &Testbed, target: Target, job: Job) -> Result<Volume> {
     let volume = settled_volume(testbed, target)?;
     let session = Session { testbed, volume: &volume, mounts: 1, number: 0, job };
-    session.run().with_context(|| format!("{}, first use", target.name()))?;
+    session.work(0).with_context(|| format!("{}, first use", target.name()))?;
     Ok(volume)
 }
 

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Options;
-use super::log::{Log, Upsets};
 use super::volumes::{Paused, Pool, SMALL_VOLUME_FILES};
+use crate::mount_log::{Log, Upsets};
 use crate::parallel;
 use crate::process::{machine_cpu_seconds, machine_threads};
 use crate::seeded::Seeded;

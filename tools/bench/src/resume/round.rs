@@ -19,9 +19,9 @@ const TESTS_AT_ONCE: usize = 8;
 /// Worker 0 is the editor, and the others are builders and testers in turn. With fewer than three,
 /// the editor takes the missing roles.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Worker {
-    pub(super) index: usize,
-    pub(super) of: usize,
+pub(crate) struct Worker {
+    pub(crate) index: usize,
+    pub(crate) of: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +50,7 @@ impl Worker {
 
 /// One worker's part in a round, with all that can be worked out before the clock starts.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Round {
+pub(crate) struct Round {
     worker: Worker,
     number: usize,
     /// How many commits the session makes after this round's.
@@ -63,10 +63,10 @@ pub(super) struct Round {
     tests: Vec<Test>,
 }
 
-pub(super) type Step = fn(&Round, &Path) -> Result<()>;
+pub(crate) type Step = fn(&Round, &Path) -> Result<()>;
 
 impl Round {
-    pub(super) const STEPS: [(&'static str, Step); 7] = [
+    pub(crate) const STEPS: [(&'static str, Step); 7] = [
         ("status", Self::status),
         ("save", Self::save),
         ("unpack", Self::unpack),
@@ -77,7 +77,7 @@ impl Round {
     ];
 
     /// The cold (`half` 0) or warm (`half` 1) round of a volume's `session`th session.
-    pub(super) fn new(
+    pub(crate) fn new(
         testbed: &Testbed,
         worker: Worker,
         job: Job,
@@ -116,8 +116,13 @@ impl Round {
         })
     }
 
+    /// The same round, in a session that ends with it.
+    pub(crate) fn into_last(self) -> Self {
+        Self { commits_after: 0, ..self }
+    }
+
     /// Whether this worker has anything to do in the step of that name.
-    pub(super) fn has_work_in(&self, step: &str) -> bool {
+    pub(crate) fn has_work_in(&self, step: &str) -> bool {
         match step {
             "compile" => !self.objects.is_empty(),
             "link" => !self.executables.is_empty(),
@@ -177,7 +182,7 @@ impl Round {
     }
 
     /// Checks from the last worker that the commit holds just the edits, and follows the one before.
-    pub(super) fn audit(&self, root: &Path) -> Result<()> {
+    pub(crate) fn audit(&self, root: &Path) -> Result<()> {
         if self.worker.index != self.worker.of - 1 {
             return Ok(());
         }
@@ -195,7 +200,7 @@ impl Round {
     }
 
     /// Removes the round's package, so that the workspace is the same size at every resume.
-    pub(super) fn uninstall(&self, root: &Path) -> Result<()> {
+    pub(crate) fn uninstall(&self, root: &Path) -> Result<()> {
         if self.worker.edits() {
             fs::remove_dir_all(root.join(workspace::package_directory(self.number)))?;
         }

@@ -46,7 +46,8 @@ impl Session<'_> {
         Ok(timings.into_iter().next().filter(|_| self.testbed.crew.leads()))
     }
 
-    fn work(&self, index: usize) -> Result<Timings> {
+    /// Runs one worker on this host, whichever that is.
+    pub(super) fn work(&self, index: usize) -> Result<Timings> {
         let name = format!("{}/{}", self.volume.name, self.number);
         let meeting = self.testbed.crew.meet(&name, index, self.mounts)?;
         let mut clock = Clock { session: self, meeting, keeps_count: index == 0, counted: None };

@@ -60,6 +60,7 @@ impl Testbed {
         self.mount_with(home, unmount, |root, cache| {
             let pid_file = cache.with_file_name("pid");
             let mut command = self.command(volume.target)?;
+            command.env("AWS_ENDPOINT_URL", &volume.endpoint);
             command.args(["mount", &volume.location]).arg(root);
             command.arg("--cache-dir").arg(cache).arg("--pid-file").arg(&pid_file);
             command.arg("--log-file").arg(self.tarn_log()).args(flags);

@@ -21,10 +21,11 @@ use crate::process::{Daemon, wait_until};
 #[group(id = "store")]
 pub(super) struct Options {
     /// Use this S3 endpoint, with the keys in the AWS_* variables, instead of starting a store.
-    /// Requests are counted only if it is a `tarn store`.
-    #[arg(long, global = true)]
+    /// Requests are counted only if it is a `tarn store`. For `peak`, list several to spread the
+    /// volumes over: each host makes its volumes in one of them, in turn.
+    #[arg(long = "endpoint", id = "endpoint", global = true, value_delimiter = ',')]
     #[arg(conflicts_with_all = ["profile", "heavy_tail", "instant_store", "store_flags"])]
-    endpoint: Option<String>,
+    endpoints: Vec<String>,
     /// An existing bucket. The volumes made in it are named bench-*, and are not deleted.
     #[arg(long, global = true, default_value = "bench")]
     bucket: String,
@@ -46,6 +47,8 @@ pub(super) struct Options {
 pub(crate) struct Store {
     pub(super) endpoint: String,
     pub(super) bucket: String,
+    /// How many stores the hosts have between them, of which this is the one for this host.
+    pub(crate) one_of: usize,
     /// Those of a `tarn store`; `None` for any other service.
     settings: Option<serde_json::Value>,
     pub(crate) daemon: Option<Daemon>,
@@ -55,15 +58,21 @@ pub(crate) struct Store {
 
 impl Store {
     /// Starts a store from the binary `tarn`, unless there is an outside one or none is needed.
-    pub(super) fn start(options: &Options, tarn: Option<&Path>, scratch: &Path) -> Result<Self> {
-        let (endpoint, daemon) = match (&options.endpoint, tarn) {
+    pub(super) fn start(
+        options: &Options,
+        host: usize,
+        tarn: Option<&Path>,
+        scratch: &Path,
+    ) -> Result<Self> {
+        let one_of = options.endpoints.len().max(1);
+        let (endpoint, daemon) = match (options.endpoints.get(host % one_of), tarn) {
             (None, Some(tarn)) => serve(options, tarn, scratch)?,
-            (outside, _) => (outside.clone().unwrap_or_default(), None),
+            (outside, _) => (outside.cloned().unwrap_or_default(), None),
         };
         let bucket = options.bucket.clone();
         let asker = ureq::Agent::config_builder().proxy(None).build().into();
-        let mut store = Self { endpoint, bucket, settings: None, daemon, asker };
-        store.settings = store.ask("settings").ok();
+        let mut store = Self { endpoint, bucket, one_of, settings: None, daemon, asker };
+        store.settings = store.ask(&store.endpoint, "settings").ok();
         Ok(store)
     }
 
@@ -72,10 +81,10 @@ impl Store {
         let (bucket, profile) = ("fast".into(), Some("express".into()));
         let scratch = scratch.join("fast-logs");
         fs::create_dir(&scratch)?;
-        Self::start(&Options { bucket, profile, ..Options::default() }, Some(tarn), &scratch)
+        Self::start(&Options { bucket, profile, ..Options::default() }, 0, Some(tarn), &scratch)
     }
 
-    pub(super) fn settings(&self) -> Option<&serde_json::Value> {
+    pub(crate) fn settings(&self) -> Option<&serde_json::Value> {
         self.settings.as_ref()
     }
 
@@ -110,17 +119,24 @@ impl Store {
                 Ok(runtime.block_on(client.copy(&object.location, &key.into()))?)
             })
         };
-        parallel::map(copies, 32, copy_to).map(drop)
+        parallel::map(copies, 256, copy_to).map(drop)
     }
 
     /// All traffic so far under one volume's prefix, if this store counts it.
-    pub(super) fn traffic(&self, volume: &str) -> Result<Option<Traffic>> {
+    pub(super) fn traffic(&self, endpoint: &str, volume: &str) -> Result<Option<Traffic>> {
         let counters = format!("counters/{}/{volume}", self.bucket);
-        self.settings.as_ref().map(|_| self.ask(&counters)).transpose()
+        self.settings.as_ref().map(|_| self.ask(endpoint, &counters)).transpose()
     }
 
-    fn ask<T: serde::de::DeserializeOwned>(&self, question: &str) -> Result<T> {
-        let url = format!("{}/_tarn/{question}", self.endpoint);
+    /// Changes some settings of a `tarn store`, which are named as in its JSON.
+    pub(crate) fn change(&self, settings: &serde_json::Value) -> Result<()> {
+        let url = format!("{}/_tarn/settings", self.endpoint);
+        self.asker.post(&url).send(settings.to_string()).context("cannot change the store")?;
+        Ok(())
+    }
+
+    fn ask<T: serde::de::DeserializeOwned>(&self, endpoint: &str, question: &str) -> Result<T> {
+        let url = format!("{endpoint}/_tarn/{question}");
         let mut reply = self.asker.get(&url).call().with_context(|| format!("cannot get {url}"))?;
         Ok(serde_json::from_reader(reply.body_mut().as_reader())?)
     }

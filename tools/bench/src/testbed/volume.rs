@@ -16,6 +16,8 @@ pub(crate) struct Volume {
     pub(crate) name: String,
     /// What the target's mount command takes; for the local disk, the directory itself.
     pub(super) location: String,
+    /// The store that holds it.
+    pub(super) endpoint: String,
 }
 
 impl Volume {
@@ -51,7 +53,7 @@ impl Testbed {
             }
             Target::Juicefs => self.create_juicefs(&name, source)?,
         };
-        Ok(Volume { target, name, location })
+        Ok(Volume { target, name, location, endpoint: self.store.endpoint.clone() })
     }
 
     /// Makes `count` volumes that start out the same as `original`, which is paused.
@@ -63,7 +65,7 @@ impl Testbed {
         let location = |name: &str| original.location.replace(&original.name, name);
         Ok(names
             .into_iter()
-            .map(|name| Volume { target, location: location(&name), name })
+            .map(|name| Volume { location: location(&name), name, ..original.clone() })
             .collect())
     }
 
@@ -98,14 +100,15 @@ impl Testbed {
 
     /// All of the volume's traffic so far, if there is a store that counts it.
     pub(crate) fn traffic(&self, volume: &Volume) -> Result<Option<Traffic>> {
+        let main = || self.store.traffic(&volume.endpoint, &volume.name);
         match volume.target {
             Target::Disk => Ok(None),
             Target::FastLog => {
                 let log = self.log_store.as_ref().context("there is no store for the log")?;
-                let both = self.store.traffic(&volume.name)?.zip(log.traffic(&volume.name)?);
+                let both = main()?.zip(log.traffic(&log.endpoint, &volume.name)?);
                 Ok(both.map(|(main, log)| main + log))
             }
-            _ => self.store.traffic(&volume.name),
+            _ => main(),
         }
     }
 

@@ -10,26 +10,26 @@ use crate::testbed::Testbed;
 
 /// What should not happen to a mount that nobody has harmed.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Upsets {
-    pub(super) lapses: usize,
+pub(crate) struct Upsets {
+    pub(crate) lapses: usize,
     /// Mounts that found their lane sealed, and registered again.
-    pub(super) evictions: usize,
-    pub(super) deposed_stewards: usize,
+    pub(crate) evictions: usize,
+    pub(crate) deposed_stewards: usize,
 }
 
-pub(super) struct Log {
+pub(crate) struct Log {
     path: PathBuf,
     start: usize,
 }
 
 impl Log {
-    pub(super) fn from_now(testbed: &Testbed) -> Self {
+    pub(crate) fn from_now(testbed: &Testbed) -> Self {
         let path = testbed.tarn_log();
         Self { start: fs::metadata(&path).map_or(0, |file| file.len() as usize), path }
     }
 
     /// The upsets, and the background reads of each mount point that was unmounted.
-    pub(super) fn read(self) -> (Upsets, HashMap<PathBuf, u64>) {
+    pub(crate) fn read(self) -> (Upsets, HashMap<PathBuf, u64>) {
         let bytes = fs::read(self.path).unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes[self.start..]);
         let count = |phrase| text.matches(phrase).count();

@@ -14,7 +14,7 @@ const NAP: Duration = Duration::from_millis(10);
 
 /// What one host did during a run.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Usage {
+pub(crate) struct Usage {
     busy_percent: f64,
     /// The share of the time for which a hypervisor kept its processors waiting.
     stolen_percent: f64,
@@ -24,7 +24,7 @@ pub(super) struct Usage {
     freeze_ms: f64,
 }
 
-pub(super) struct Meter {
+pub(crate) struct Meter {
     started: Instant,
     before: Counters,
     sleeper: JoinHandle<Duration>,
@@ -39,7 +39,7 @@ struct Counters {
 }
 
 impl Meter {
-    pub(super) fn start() -> Result<Self> {
+    pub(crate) fn start() -> Result<Self> {
         let (running, stopped) = mpsc::channel();
         let sleeper = thread::spawn(move || {
             let (mut longest, mut last) = (NAP, Instant::now());
@@ -51,7 +51,7 @@ impl Meter {
         Ok(Self { started: Instant::now(), before: Counters::read()?, sleeper, running })
     }
 
-    pub(super) fn stop(self) -> Result<Usage> {
+    pub(crate) fn stop(self) -> Result<Usage> {
         let (before, now) = (self.before, Counters::read()?);
         let idle = (now.idle_ticks - before.idle_ticks) / (now.ticks - before.ticks);
         let stolen = (now.stolen_ticks - before.stolen_ticks) / (now.ticks - before.ticks);
@@ -87,8 +87,8 @@ impl Counters {
     }
 }
 
-pub(super) fn report(column: &Column, hosts: &[Usage]) {
-    for (index, usage) in hosts.iter().enumerate() {
+pub(crate) fn report<'a>(column: &Column, hosts: impl IntoIterator<Item = &'a Usage>) {
+    for (index, usage) in hosts.into_iter().enumerate() {
         let host = if index == 0 { "the first host" } else { "each other host" };
         column.add(&format!("processors busy on {host}"), "%", usage.busy_percent);
         column.add(&format!("stolen from {host}"), "%", usage.stolen_percent);
