@@ -93,8 +93,11 @@ pub(crate) const RECENT: Duration = scaled(VALIDITY, 7, 20);
 /// How long changes that nobody has synced stay in memory alone, and how long a batch waits on one
 /// route to the store before it tries the other too.
 pub(crate) const FLUSH: Duration = scaled(VALIDITY, 1, 2);
-/// How long announcements are gathered for one round, which a close does not notice beside its PUT.
+/// The longest that announcements are gathered for one round, which a close does not notice beside
+/// a usual PUT.
 pub(crate) const ROUND: Duration = scaled(TRIP, 1, 3);
+/// The least, for each mount that the round must reach.
+pub(crate) const ROUND_PER_MOUNT: Duration = scaled(ROUND, 1, 64);
 /// The shared lane costs about one PUT in this time.
 pub(crate) const SHARED_PUT: Duration = scaled(TRIP, 11, 50);
 

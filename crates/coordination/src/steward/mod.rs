@@ -316,8 +316,11 @@ impl Steward {
     /// How long nothing can become due by time alone. Coarse, since `advance` is cheap.
     fn nap(&self) -> Duration {
         let unsettled = |peer: &Peer| peer.standing != Standing::Present && !peer.holds_nothing();
-        if self.rounds.has_pending()
-            || self.retirement.is_some()
+        let serves_rounds =
+            self.heir.is_some() || (self.recovery.is_none() && !self.is_closing_volume());
+        if let Some(at) = self.next_round_at().filter(|_| serves_rounds) {
+            at - self.now
+        } else if self.retirement.is_some()
             || self.now < self.strays_until
             || self.peers.values().any(unsettled)
         {

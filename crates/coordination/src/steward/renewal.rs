@@ -16,6 +16,8 @@ pub(super) struct Renewal {
     /// When the last successful swap was sent. The steward's authority runs from then.
     renewed_at: Moment,
     pub(super) mandate: Mandate,
+    /// A moving average of how long a swap takes.
+    pub(super) latency: Duration,
     /// Since when this process has been running without a pause.
     pub(super) awake_since: Moment,
     /// Since when that authority has been unbroken.
@@ -32,6 +34,7 @@ impl Renewal {
         Self {
             renewed_at,
             mandate: Mandate::after_swap(renewed_at, now),
+            latency: (now - renewed_at).min(timing::TRIP),
             awake_since: now,
             steady_since: now,
             head_has_changed: false,
@@ -128,6 +131,7 @@ impl Steward {
             self.renewal.steady_since = self.now;
         }
         self.renewal.mandate.renew(sent, self.now);
+        self.renewal.latency = (self.renewal.latency * 3 + (self.now - sent).min(timing::TRIP)) / 4;
         self.committed = *current;
         self.renewal.in_flight = None;
         self.renewal.renewed_at = sent;

@@ -36,10 +36,6 @@ struct Round {
 }
 
 impl Rounds {
-    pub(super) fn has_pending(&self) -> bool {
-        !self.announced.is_empty()
-    }
-
     pub(super) fn answered(&mut self, now: Moment, writer: WriterId, number: u64) {
         self.alerted_at.remove(&writer);
         if let Some(round) = self.open.iter_mut().find(|round| round.number == number) {
@@ -80,9 +76,18 @@ impl Steward {
         }
     }
 
+    /// Rounds follow each other more closely on a quick store, where a close would notice the wait.
+    /// Each costs two messages for every mount, which sets the floor.
+    pub(super) fn next_round_at(&self) -> Option<Moment> {
+        let commit = self.renewal.latency / self.setup.store.commit_tempo();
+        let floor = timing::ROUND_PER_MOUNT * self.peers.len() as u32;
+        let spacing = (commit / 2).max(floor).min(timing::ROUND);
+        (!self.rounds.announced.is_empty()).then_some(self.rounds.begun_at + spacing)
+    }
+
     pub(super) fn advance_rounds(&mut self) {
         let now = self.now;
-        if self.rounds.has_pending() && now - self.rounds.begun_at >= timing::ROUND {
+        if self.next_round_at().is_some_and(|at| now >= at) {
             self.begin_round();
         }
         let is_over = |round: &mut Round| {
