@@ -31,6 +31,8 @@ Before any code, we read [what other systems did](prior-art.md).
 | [When is a slow request sent again?](hedging.md) | A quarter beyond the 90th percentile. |
 | [Can a close be quicker than the mean PUT?](racing-commits.md) | Yes, by sending copies and taking the first. |
 | [What is left in a round, and what is worth buying?](six-copies.md) | Mostly PUTs in series, so those get two more copies. |
+| [Does racing pay on a store like the real ones?](real-stores.md) | A second copy does on S3, and none on S3 Express. |
+| [Can the log live in a quicker bucket?](fast-log.md) | Yes: the store routes by key, and an anchor shows if that bucket was emptied. |
 | [Can threads that fsync one file share a PUT?](overlapping-fsyncs.md) | No: the kernel keeps the second one's write out. |
 
 ## The wait for a cold read

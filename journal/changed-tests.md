@@ -113,3 +113,5 @@ These were read, and tried with their rules removed only where that is said.
 | A new working set may cost 1 MiB more for the old hint (`chunks/tests/reader/hint.rs`) | **Awaits a second look.** Looser by design: the hint's first megabyte is now [fetched beside its table](cold-reads.md). The bound on waits is unchanged. |
 | The history checker owes an unsynced change to other mounts only from the call that saves it, if its own mount stalls in between | **Not yet checked. Looser**, after `visitors` and `long-stalls` failed. Such a change used to be lost for good, which the judge excused. It is now made again and saved later, and the judge then held that it had been owed all along. Promise 2 speaks only of what follows a close or an fsync, and every confirmed change is judged as before. |
 | `it_fails_if_the_mount_lapses_even_if_that_has_rejoined` makes the mount lapse by losing a lock | **Awaits a second look.** It used a store outage, which no longer makes a mount lapse, so it waited for ever. The assertions are unchanged. |
+| With a fast log, the simulator's `Isolate` cuts its victim off from both stores | **Not yet checked.** It had at first drawn a side, like any outage. A victim that kept the head was then only cut from its peers, without the excuse that `Cut` gives when neither side is plainly wrong, and four seeds in 4,000 accused it. Cuts from the peers and from the log still coincide, as two strikes. |
+| `a_failed_write_has_no_verdict_and_is_not_resent` no longer covers a 409 | **Not yet checked.** A 409 is now an error of its own, and `a_conflict_changes_nothing_and_is_not_resent` makes the same three assertions of it. |

@@ -60,7 +60,7 @@ pub(crate) struct Args {
     /// Do not wait for the store in close(), so that only fsync() promises to survive a crash
     #[arg(long)]
     async_close: bool,
-    /// Pay for a third of the PUTs, and wait half as long again when closing many files in a row
+    /// Never race copies of a commit: fewer PUTs, and a longer wait when closing many files in a row
     #[arg(long)]
     frugal: bool,
     /// After a lapse, write again as a new writer; files opened before it go on failing

@@ -1,6 +1,6 @@
 //! A linearizable object store behind a wire that delays, loses and repeats requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +81,8 @@ pub(crate) struct Bucket {
     pub(crate) service: Arc<Mutex<Service>>,
     /// How many times quicker it is than its service says.
     quickness: u32,
+    /// Whether the pages of a listing divide the keys by their order.
+    lists_in_order: bool,
     /// For one process, or for all.
     pub(crate) outages: Mutex<Vec<(Option<ProcessId>, Outage)>>,
     written_at: Mutex<BTreeMap<String, Instant>>,
@@ -122,6 +124,7 @@ impl Bucket {
             dice: dice.clone(),
             service: Arc::default(),
             quickness: 1,
+            lists_in_order: true,
             outages: Mutex::default(),
             written_at: Mutex::default(),
         })
@@ -134,6 +137,7 @@ impl Bucket {
             dice: self.dice.clone(),
             service: self.service.clone(),
             quickness: 6,
+            lists_in_order: false,
             outages: Mutex::default(),
             written_at: Mutex::default(),
         })
@@ -155,6 +159,16 @@ impl Bucket {
         let delays = [(Swamped, 1000, 6000), (Crawling, 0, 2500), (Sluggish, 0, 500)];
         let delay = delays.into_iter().find(|(outage, ..)| self.has_outage(process, *outage));
         delay.map_or(Duration::ZERO, |(_, shortest, longest)| self.dice.millis(shortest, longest))
+    }
+
+    /// A listing in which any key may have been on the page that was read `earlier`, or `later`.
+    fn mix_pages(&self, earlier: &[Listed], later: &[Listed]) -> Vec<Listed> {
+        let keys: BTreeSet<_> = earlier.iter().chain(later).map(|listed| &listed.key).collect();
+        let find = |key: &String| {
+            let page = if self.dice.chance(0.5) { earlier } else { later };
+            Some(page[page.binary_search_by(|listed| listed.key.cmp(key)).ok()?].clone())
+        };
+        keys.into_iter().filter_map(find).collect()
     }
 
     fn has_outage(&self, process: ProcessId, outage: Outage) -> bool {
@@ -311,6 +325,11 @@ impl Backend for Wire {
         // A listing is no snapshot: its second page is read later than its first.
         let serve = async move |bucket: Arc<Bucket>| {
             let mut listing = bucket.objects.list(&prefix, after.as_deref()).await?;
+            if !bucket.lists_in_order {
+                sleep(bucket.delay()).await;
+                let later = bucket.objects.list(&prefix, after.as_deref()).await?;
+                return Ok(bucket.mix_pages(&listing, &later));
+            }
             listing.truncate(bucket.dice.between(0, listing.len() as u64) as usize);
             sleep(bucket.delay()).await;
             let reached = listing.last().map(|last| last.key.clone()).or(after);

@@ -1,0 +1,66 @@
+# A log in a quicker bucket
+
+**Problem.** A durable close cannot be quicker than a PUT, and 17 of the main job's 30 s were one `tar`
+waiting for 500 of them. [Racing](real-stores.md) had little left to give. S3 Express takes a write in about 7 ms
+for under a quarter of the price, but it is one zone, and its storage costs five times as much. SlateDB and
+WarpStream both put only their newest data there. Our lanes are just that: they are folded within seconds.
+
+## Where the choice of bucket is made
+
+| Option | Why not |
+| --- | --- |
+| A second `Store` in `Setup`, which each caller picks | The index refers to chunks inside segments, so the reader, its peers, folding and `fsck` would all have to choose too. |
+| A backend that routes, beneath one `Store` | One set of timings for both. A write to the main bucket would always look late and be hedged, and an outage of one would be undone by the other's answers. |
+| **`Store` routes by key, to a `Store` of its own for the log** | Chosen. |
+
+Only the last was built. The protocol needed no change to be safe: the simulator already had outages of the head alone
+and of segments alone.
+
+The store learns of the log by noticing the first head that passes through it. Asking each command to
+pass the head back would be plainer, but whoever forgot would read empty lanes from the wrong bucket, with no error. It never
+follows a later head to another log. A writer that did would retry its pending segment where there is no seal.
+
+## An emptied bucket
+
+Recovery lists a lane, finds nothing after the last fold, and seals it there. On an emptied bucket every step of that succeeds,
+and the volume goes back ten seconds without a word. We considered:
+
+- *Recording each lane's length in the head.* It is up to a second behind, so the last second could still vanish silently.
+- *A first object in each lane.* Its absence means nothing unless it is written before its writer registers, which slows every mount.
+- **One anchor for the log**, read after any answer that rests on absence. It costs one quick GET in a recovery, and one a second for a
+  mount that is committing.
+
+The order matters: a check before the listing misses a bucket that is emptied between the two, and a seal needs its own check after it
+has landed. Without these checks, the simulator's test finds a mount that denies a confirmed file.
+
+Two gaps remain. Somebody who deletes a lane's last segments and spares the anchor is not noticed, as in the main bucket. And a
+sealed writer's commit could be confirmed if the bucket is emptied in the second after that writer last saw the anchor.
+
+A mount could put a lost anchor back by itself when the volume is paused. But one that stalled after reading the paused head could then cover up the loss of a later
+session. So a new log takes a swap of the head, by `tarn move-log`.
+
+## Copies of a volume
+
+A copied prefix has the same head, and so would use the same writer ids in the same log. Its recovery would take the original's
+segments for its own, checksums and all. The log's directory therefore includes a hash of the volume's URL.
+
+## What the simulator found
+
+- **A handover dropped the log.** To keep format 1's bytes, the head's new field was at first skipped by `serde` and appended by hand. But a steward
+  sends its successor the head in a message, so the successor wrote a head with no log, and newcomers committed to the main bucket.
+  Seed 2 lost files. The field is now an ordinary one, and format 1 is the encoding without its last byte.
+- **A steward that was cut off from the log alone kept the office**, since it could still swap the head. Nobody could be sealed for as long as that lasted.
+  We thought of failing its swaps too, which would make two stores behave as one. But in an outage of the whole log nobody could then read,
+  and the steward could not fold what it has in memory, just when that is the only copy. Instead it nominates a successor, who accepts only after reaching the log.
+
+One case of that [remains](../docs/known-issues.md): a steward with nobody to nominate.
+
+## Pacing
+
+Segments wait 12 ms for company, and 24 on the shared lane, which begins at 90 commits a second. Those were chosen for PUTs of 50 ms. A lone `tar` on
+a fast log makes 100 commits a second, and would have been moved to a lane slower than its own. With a fast log all of these are divided by four, the ratio of the prices.
+
+## Figures
+
+The main job went from 27.8 s to 12.4 on one mount, for a fifteenth of the price ([all the runs](../docs/benchmarks.md#with-a-fast-log)). We had aimed at a third of the
+time, which is 9.3 s, and missed. The closes did become three times quicker, but they had been only two thirds of the round.
