@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_format::VolumeId;
+use tarn_host::HostRef;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -30,6 +31,7 @@ pub(crate) struct Disk {
 
 /// Opened by whichever blocking thread needs it first, so that starting waits for no disk.
 struct LazyFile {
+    host: HostRef,
     directory: PathBuf,
     bytes_max: u64,
     volume: VolumeId,
@@ -37,8 +39,15 @@ struct LazyFile {
 }
 
 impl Disk {
-    pub(crate) fn new(tasks: &Tasks, directory: PathBuf, bytes_max: u64, volume: VolumeId) -> Self {
-        let file = Arc::new(LazyFile { directory, bytes_max, volume, opened: OnceLock::new() });
+    pub(crate) fn new(
+        host: HostRef,
+        tasks: &Tasks,
+        directory: PathBuf,
+        bytes_max: u64,
+        volume: VolumeId,
+    ) -> Self {
+        let file =
+            Arc::new(LazyFile { host, directory, bytes_max, volume, opened: OnceLock::new() });
         let (writes, mut queued) = mpsc::unbounded_channel();
         let disk = Self {
             file: file.clone(),
@@ -104,7 +113,7 @@ impl LazyFile {
     fn open(&self) -> Option<&SlotFile> {
         let open = || {
             let directory = self.directory.display();
-            SlotFile::open(&self.directory, self.bytes_max, self.volume)
+            SlotFile::open(self.host.clone(), &self.directory, self.bytes_max, self.volume)
                 .inspect_err(|error| tracing::warn!(%directory, %error, "caching in memory only"))
                 .ok()
         };

@@ -6,16 +6,22 @@
 //!
 //! The file is every set's tags, then every set's first slot, then every second slot, and so on.
 //! Consecutive spans go to consecutive sets, and so tend to lie together.
+//!
+//! A full set takes a slot from whichever mount has the most of its slots. So a mount that reads far
+//! more than fits replaces its own spans, and leaves its neighbours their share.
 
+use std::cmp::Reverse;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::fs::{Mode, OFlags};
 use tarn_format::VolumeId;
+use tarn_host::HostRef;
 
 use crate::span::{SPAN_BYTES, Span, digest};
 
@@ -24,10 +30,15 @@ const TAG_BYTES: usize = 32;
 const SET_TAG_BYTES: u64 = (WAYS * TAG_BYTES) as u64;
 /// The cache stops growing when it would leave others less than this, or a twentieth of the disk.
 const RESERVE_BYTES: u64 = 1 << 30;
+/// A span that has not been used for this long is no part of anybody's working set.
+const WORKING_SET_AGE_MAX: Duration = Duration::from_secs(600);
 
 pub(crate) struct SlotFile {
     file: File,
+    host: HostRef,
     volume: VolumeId,
+    /// Tells this mount's slots from those of the others.
+    user: u32,
     sets: u64,
 }
 
@@ -35,20 +46,28 @@ pub(crate) struct SlotFile {
 #[derive(Clone, Copy, Default)]
 struct Tag {
     key: u64,
-    length: u64,
+    length: u32,
     checksum: u64,
-    /// Highest for the set's most recently used slot.
-    recency: u64,
+    /// The mount that last read or wrote it.
+    user: u32,
+    /// When that was, by the clock that all processes of this machine share.
+    used_at: Duration,
 }
 
 /// One set, as it was when its tags were read.
 struct Set {
     number: u64,
     tags: [Tag; WAYS],
+    now: Duration,
 }
 
 impl SlotFile {
-    pub(crate) fn open(directory: &Path, bytes_max: u64, volume: VolumeId) -> io::Result<Self> {
+    pub(crate) fn open(
+        host: HostRef,
+        directory: &Path,
+        bytes_max: u64,
+        volume: VolumeId,
+    ) -> io::Result<Self> {
         // One span's worth is left over for aligning the slots.
         let sets =
             bytes_max.saturating_sub(SPAN_BYTES) / (SET_TAG_BYTES + WAYS as u64 * SPAN_BYTES);
@@ -69,7 +88,7 @@ impl SlotFile {
         if found.len() > bytes_max {
             file.set_len(bytes_max)?;
         }
-        Ok(Self { file, volume, sets })
+        Ok(Self { file, volume, user: host.random() as u32, host, sets })
     }
 
     pub(crate) fn read(&self, span: Span) -> Option<Bytes> {
@@ -81,19 +100,16 @@ impl SlotFile {
         if checksum(key, &bytes) != tag.checksum {
             return None;
         }
-        if set.tags.iter().any(|other| other.recency > tag.recency) {
-            let _ = self.write_tag(&set, way, tag);
-        }
+        let _ = self.write_tag(&set, way, tag);
         Some(bytes.into())
     }
 
     pub(crate) fn write(&self, span: Span, bytes: &[u8]) -> io::Result<()> {
         let (set, key) = self.find(span);
-        let oldest = || (0..WAYS).min_by_key(|&way| set.tags[way].recency);
-        let way = set.way_of(key).or_else(oldest).expect("a set has ways");
+        let way = set.way_of(key).unwrap_or_else(|| set.way_to_replace(self.user));
         self.file.write_all_at(bytes, self.slot_offset(&set, way))?;
-        let (length, checksum) = (bytes.len() as u64, checksum(key, bytes));
-        self.write_tag(&set, way, Tag { key, length, checksum, recency: 0 })
+        let (length, checksum) = (bytes.len() as u32, checksum(key, bytes));
+        self.write_tag(&set, way, Tag { key, length, checksum, ..Tag::default() })
     }
 
     pub(crate) fn disk_has_room(&self) -> bool {
@@ -110,18 +126,18 @@ impl SlotFile {
         let _ =
             self.file.read_at(stored.as_flattened_mut().as_flattened_mut(), number * SET_TAG_BYTES);
         let tags = stored.map(|words| {
-            let [key, length, checksum, recency] = words.map(u64::from_le_bytes);
-            // Garbage must not pass for the most recently used, or it would never be replaced.
-            let is_plausible = length <= SPAN_BYTES && recency < 1 << 48;
-            if is_plausible { Tag { key, length, checksum, recency } } else { Tag::default() }
+            let [key, user_and_length, checksum, used_at] = words.map(u64::from_le_bytes);
+            let (user, length) = ((user_and_length >> 32) as u32, user_and_length as u32);
+            let tag = Tag { key, length, checksum, user, used_at: Duration::from_nanos(used_at) };
+            if u64::from(length) <= SPAN_BYTES { tag } else { Tag::default() }
         });
-        (Set { number, tags }, digest((self.volume, span)))
+        (Set { number, tags, now: self.host.now().0 }, digest((self.volume, span)))
     }
 
-    /// Writes `tag` as the set's most recently used.
+    /// Writes `tag` as one that this mount has just used.
     fn write_tag(&self, set: &Set, way: usize, tag: Tag) -> io::Result<()> {
-        let newest = set.tags.iter().map(|tag| tag.recency).max().unwrap_or(0);
-        let words = [tag.key, tag.length, tag.checksum, newest + 1];
+        let user_and_length = u64::from(self.user) << 32 | u64::from(tag.length);
+        let words = [tag.key, user_and_length, tag.checksum, set.now.as_nanos() as u64];
         let offset = set.number * SET_TAG_BYTES + (way * TAG_BYTES) as u64;
         self.file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), offset)
     }
@@ -136,6 +152,23 @@ impl Set {
     fn way_of(&self, key: u64) -> Option<usize> {
         self.tags.iter().position(|tag| tag.key == key)
     }
+
+    /// A slot that is in nobody's working set, or else the oldest of the mount that has the most.
+    fn way_to_replace(&self, newcomer: u32) -> usize {
+        // A time in the future is garbage, or is from before the machine was restarted.
+        let age = |tag: &Tag| match self.now.checked_sub(tag.used_at) {
+            Some(age) if tag.key != 0 => age,
+            _ => Duration::MAX,
+        };
+        let share = |user| {
+            self.tags.iter().filter(|tag| tag.user == user).count() + usize::from(user == newcomer)
+        };
+        let claim = |tag: &Tag| {
+            let is_in_use = age(tag) <= WORKING_SET_AGE_MAX;
+            (is_in_use.then(|| Reverse(share(tag.user))), Reverse(age(tag)))
+        };
+        (0..WAYS).min_by_key(|&way| claim(&self.tags[way])).expect("a set has ways")
+    }
 }
 
 fn checksum(key: u64, bytes: &[u8]) -> u64 {
@@ -143,4 +176,22 @@ fn checksum(key: u64, bytes: &[u8]) -> u64 {
     digest.update(&key.to_le_bytes());
     digest.update(bytes);
     digest.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_is_protected_only_while_it_is_in_use() {
+        // Mount 1 has the first slot, and mount 2 has used the others since.
+        let tags = std::array::from_fn(|way| {
+            let (user, used_at) = (if way == 0 { 1 } else { 2 }, Duration::from_secs(way as u64));
+            Tag { key: 1 + way as u64, user, used_at, ..Tag::default() }
+        });
+        let replaced_at = |now| Set { number: 0, tags, now }.way_to_replace(2);
+        assert_eq!(replaced_at(WORKING_SET_AGE_MAX), 1);
+        assert_eq!(replaced_at(WORKING_SET_AGE_MAX + Duration::from_millis(1)), 0);
+        assert_eq!(replaced_at(Duration::from_secs(6)), 7, "it was used before a restart");
+    }
 }

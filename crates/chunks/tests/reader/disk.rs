@@ -45,6 +45,16 @@ async fn mounts_that_share_a_directory_share_its_bound_which_can_shrink() {
 }
 
 #[tokio::test]
+async fn a_mount_that_reads_far_more_than_fits_leaves_its_neighbour_a_working_set() {
+    let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
+    let working_set = volume.pack(repack(0), 0..3, 600_000);
+    read_through(&volume, directory.path(), 8 << 20, &working_set).await;
+    read_through(&volume, directory.path(), 8 << 20, &volume.pack(repack(1), 10..50, 600_000))
+        .await;
+    assert_eq!(read_through(&volume, directory.path(), 8 << 20, &working_set).await.gets(), 0);
+}
+
+#[tokio::test]
 async fn a_damaged_cache_costs_requests_and_mends_itself() {
     let (volume, directory) = (Volume::new(), tempfile::tempdir().unwrap());
     let chunks = volume.pack(repack(1), 0..3, 600_000);
