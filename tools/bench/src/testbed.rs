@@ -42,6 +42,9 @@ pub(crate) struct Options {
     /// An extra argument for each mount of the target `tarn`. Repeat it for more.
     #[arg(long = "mount-flag", global = true, allow_hyphen_values = true)]
     mount_flags: Vec<String>,
+    /// Have all of Tarn's mounts on this host use this cache directory, instead of an empty one each.
+    #[arg(long, global = true, value_name = "DIRECTORY")]
+    shared_cache: Option<PathBuf>,
     /// The JuiceFS binary, which scripts/install-peers.sh provides.
     #[arg(long, global = true, default_value = ".tools/bin/juicefs")]
     juicefs: PathBuf,

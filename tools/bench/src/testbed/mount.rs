@@ -59,6 +59,7 @@ impl Testbed {
         unmount.arg("umount");
         self.mount_with(home, unmount, |root, cache| {
             let pid_file = cache.with_file_name("pid");
+            let cache = self.options.shared_cache.as_deref().unwrap_or(cache);
             let mut command = self.command(volume.target)?;
             command.env("AWS_ENDPOINT_URL", &volume.endpoint);
             command.args(["mount", &volume.location]).arg(root);
