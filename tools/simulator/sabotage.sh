@@ -66,7 +66,7 @@ without "close waits for previews" a_close_waits \
 without "close waits for previews of a directory that others read" a_close_waits \
     coordination 's/covers(&attributes, Mode::Exclusive)/covers(\&attributes, Mode::Shared)/'
 without "slots are acknowledged in order" sealing_the_shared_lane \
-    coordination 's/lane.in_flight\[(slot/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
+    coordination 's/for stored in lane.land(/batches.iter().filter(|it| outbox.remove(it.batch.id)).for_each(|it| state.view.apply_durable(it)); &/'
 without "a grant follows the offers that wrote its keys" an_offered_batch \
     coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" a_carried_batch \
@@ -94,7 +94,7 @@ without "only committed garbage is deleted" random_plans \
 without "an open orphan is spared" an_open_orphan \
     coordination 's/inodes.open.contains_key(ino)/inodes.open.contains_key(ino) \& false/'
 without "a lease runs out" a_long_pause \
-    coordination 's/state.now > until/state.now > until + Timing::LEASE/'
+    coordination 's/state.now - before > LEASE/state.now - before > 2 * LEASE/'
 without "a sealed lock holder lapses" locks_survive \
     coordination 's/ || self.in_use.has_stakes()//'
 without "a directory move reads its new ancestors" random_plans \
@@ -108,7 +108,7 @@ without "silence counts only while the store answers" cut_off_while_mounts_are_j
 without "an fsync needs validity" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \
-    fs 's/let committed = self.commit_inode(ino).await;/let committed = Ok(());/'
+    fs 's/let mut committed = self.commit_inode(ino).await;/let mut committed = Ok(());/'
 without "an offer brings what it depends on" an_offer_depends \
     coordination 's/depends_on: origin.depends_on.clone()/depends_on: Frontier([(id.writer, id.sequence)].into())/'
 without "a view is kept only on the same index" a_seal_is_never_deleted \
@@ -162,21 +162,19 @@ without "fix for equal directory times" two_mounts_changes \
 without "fix for the orphan poll" an_orphan_poll \
     coordination 's/&& self.peers\[&writer\].standing != Standing::Joined//'
 without "fix for the last swap" a_dead_stewards_last_swap \
-    coordination 's/self.steward_seen.1 >= 2/self.steward_seen.1 >= 1/;s/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
+    coordination 's/self.renewals >= 2/self.renewals >= 1/;s/seen.first_read < HEARTBEAT/seen.first_read < HEARTBEAT * 99/'
 without "fix for stray errors" stray_store_errors \
-    coordination 's/(state.now - sighting.first_seen).max(age)/(state.now - still_since)/'
+    coordination 's/(now - seen.first_seen).max(age) >=/(now - seen.first_seen.max(answering_since)) >=/'
 without "fix for half-swept orphans" a_half_swept_orphan \
     fs 's/present == page.allocated/present <= page.allocated/'
 without "fix for the second wait" the_only_survivor \
     coordination 's/ && !stood_aside//'
 without "fix for the wrong successor" wait_at_a_paused_successor \
-    coordination 's/(is_settled || link.address/(is_settled | true || link.address/'
+    coordination 's/&& (!self.is_linked_to(facts, steward) ||/\&\& (self.link.is_none() ||/'
 without "fix for giving up early" has_just_come_back \
-    coordination 's/self.revived_at = state.now;//'
+    coordination 's/self.revived_at = now;//'
 without "fix for a deposed sealer" may_have_been_replaced \
-    coordination 's/while self.host.now() >= \*self.mandate.lock()/while false \&\& self.host.now() >= *self.mandate.lock()/'
-without "fix for latent seals" is_soon_found \
-    coordination 's/self.probe_lane(state);//'
+    coordination 's/while self.host.now() >= \*self.mandate/while false \&\& self.host.now() >= *self.mandate/'
 without "fix for previews under a carried change" under_another_mounts_change \
     coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for the locks of strays" a_sealed_mounts_lock \
@@ -184,9 +182,9 @@ without "fix for the locks of strays" a_sealed_mounts_lock \
 without "fix for wars of succession" no_war_of_succession \
     coordination 's/age.min(now - followed)/age.max(now - followed)/'
 without "fix for idle mounts" idle_mounts_replace \
-    coordination 's/  session.hears_steward(self.now)/& | true/'
+    coordination 's/is_renewed && contact.hears_steward(now)/is_renewed/'
 without "fix for a steward that stopped again" has_stopped_renewing \
-    coordination 's/seen.first_read < JUST_NOW/seen.first_read < JUST_NOW * 99/'
+    coordination 's/seen.first_read < HEARTBEAT/seen.first_read < HEARTBEAT * 99/'
 without "fix for a stuck steward" own_mount_cannot_answer \
     coordination 's/is_stuck && (/is_stuck \& false \&\& (/'
 without "fix for a steward that is stuck again" stands_aside_again \
@@ -196,7 +194,7 @@ without "fix for a stuck writer's visitors" lets_its_visitors_read \
 without "fix for an unlock that fails" cannot_give_up_a_lock \
     fs 's/self.mount.lapse("it could not give up a lock");//'
 without "fix for an outage while standing aside" stands_aside_again \
-    coordination 's/self.reconsider_after_renewal(sent);//'
+    coordination 's/called_at.max(self.backing.store_failed_at)/called_at/'
 without "fix for a successor that is cut off" cut_off_while_mounts_are_joining \
     coordination 's/(rivals \/ 2).min(1)/0/'
 without "fix for a mute steward" hears_but_is_not_heard \
@@ -207,4 +205,12 @@ without "fix for feuding newcomers" newcomers_that_refuse \
     coordination 's/&& !self.has_held_office//'
 without "fix for a deadline that overflows" a_request_outlasts \
     store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/;s/is_retry) = (None, true)/is_retry) = (None, false)/'
+without "a lost change is made again only on its premises" is_not_made_again \
+    coordination 's/if !holds {/if false \&\& !holds {/'
+without "a name that came and went is a conflict" has_made_and_removed \
+    coordination 's/(Some(Part::Entry(_)), Some(was_untouched)) => was_untouched/(Some(Part::Entry(_)), Some(_)) => true/'
+without "a resuming mount confirms its locks" a_lock_is_lost_only_if \
+    coordination 's/if !is_held {/if false \&\& !is_held {/'
+without "an fsync waits for what is made again" whose_put_lost_to_a_seal \
+    coordination 's/else if state.is_finding_its_changes()/else if false \&\& state.is_finding_its_changes()/'
 exit $missed

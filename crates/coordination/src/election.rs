@@ -252,7 +252,9 @@ impl Election {
             }
             Event::Failed(error) => self.fail(facts.now, error),
             Event::Restart => {
-                self.leave_office(facts.now);
+                if let Some(epoch) = self.leave_office(facts.now) {
+                    tracing::info!(%epoch, "no longer the steward: its own mount must join again");
+                }
                 (self.link, self.is_reading, self.next_read_at) = (None, false, facts.now);
                 self.end_claim();
                 self.actions.extend([Action::Cancel, Action::Disconnect]);
