@@ -213,4 +213,6 @@ without "a resuming mount confirms its locks" a_lock_is_lost_only_if \
     coordination 's/if !is_held {/if false \&\& !is_held {/'
 without "an fsync waits for what is made again" whose_put_lost_to_a_seal \
     coordination 's/else if state.is_finding_its_changes()/else if false \&\& state.is_finding_its_changes()/'
+without "fix for a recovery without the fast log" a_successor_that_is_cut_off_from_the_fast_log \
+    coordination 's/if self.recovery.is_some() && self.setup.store.is_cut_off_from_log()/if false/'
 exit $missed

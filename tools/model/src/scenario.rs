@@ -469,7 +469,15 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "resuming-in-company",
         is_large: true,
-        bounds: Bounds { mounts: 3, seals: 1, suspensions: 1, takeovers: 1, folds: 1, ..CALM },
+        bounds: Bounds {
+            mounts: 3,
+            seals: 1,
+            suspensions: 1,
+            takeovers: 1,
+            terms: 1,
+            folds: 1,
+            ..CALM
+        },
         milestones: &[SavedByAnotherLane, ChangeMadeAgain],
     },
     // A new steward gathers a chain of batches from the lanes that carried them.

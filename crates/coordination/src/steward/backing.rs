@@ -132,6 +132,10 @@ impl Steward {
 
     /// A steward cannot seal its own mount, so it must let a successor do that.
     pub(super) fn holds_others_up(&self) -> bool {
+        // Nor can it end a recovery without the fast log, or name a successor before it has.
+        if self.recovery.is_some() && self.setup.store.is_cut_off_from_log() {
+            return true;
+        }
         let Some(host) = self.host_writer.and_then(|host| self.peers.get(&host)) else {
             return false;
         };

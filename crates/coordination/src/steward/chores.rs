@@ -146,7 +146,7 @@ impl Steward {
     fn abandon(&mut self, chore: &str, error: &UpkeepError) {
         tracing::error!("a {chore} failed: {error}");
         self.chores.has_failed = true;
-        self.end_collection(false);
+        self.set_collection_back();
     }
 
     fn stage(

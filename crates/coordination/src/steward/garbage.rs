@@ -86,8 +86,8 @@ impl Steward {
         if succeeded || self.committed.head.steward.is_none() {
             self.garbage.lots.drain(..count);
         } else {
-            self.garbage.lots[0].due = Some(self.now + timing::LEASE);
-            self.end_collection(false);
+            let pause = if self.set_collection_back() { timing::RESPITE } else { timing::LEASE };
+            self.garbage.lots[0].due = Some(self.now + pause);
         }
     }
 }

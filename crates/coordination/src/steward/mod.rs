@@ -3,6 +3,14 @@
 //! It runs nobody's operations and holds nothing that a successor cannot rebuild. It is a single
 //! task: events change its state, and [`Steward::advance`] then does whatever has become due.
 //! Anything slow runs as a job, which reports back with an event.
+//!
+//! | Concern | Its state | What acts on it |
+//! | --- | --- | --- |
+//! | The term | [`renewal`], [`backing`] | [`recovery`] begins it; [`handover`] and [`retirement`] end it |
+//! | Members | [`peer`] | [`admission`], [`membership`], [`eviction`], [`suspension`] |
+//! | Leases | [`table`], [`contention`] | [`relay`] |
+//! | The log | [`ledger`], [`offers`] | [`relay`], [`rounds`], [`traffic`] |
+//! | The index | [`garbage`] | [`chores`] |
 
 mod admission;
 mod backing;

@@ -349,3 +349,15 @@ fn a_steward_that_is_cut_off_from_the_fast_log_alone_gives_way() {
             .reaches(&["the steward stands aside"]);
     }
 }
+
+/// It could not finish its recovery, nobody was welcomed who could be named, and it kept renewing.
+#[test]
+fn a_successor_that_is_cut_off_from_the_fast_log_stands_aside() {
+    for outage in [Outage::Silent, Outage::Failing] {
+        Scenario::new()
+            .with(|plan| (plan.mounts, plan.fast_log) = (4, Some(Side::Log)))
+            .strike(1000, Steward, Kill, 45_000)
+            .strike(1000, Logging("this mount is now the steward"), StoreCut(outage), 45_000)
+            .reaches(&["the steward stands aside"]);
+    }
+}

@@ -8,8 +8,10 @@ use crate::steward::Steward;
 /// A collection on demand ends even if the volume is churning.
 const SWEEPS_PER_COLLECTION_MAX: u32 = 16;
 
+#[derive(Default)]
 pub(super) struct Collection {
     collectors: Vec<WriterId>,
+    is_second_try: bool,
     has_folded: bool,
     sweeps: u32,
     /// Once the sweeping is over: the last revision whose garbage must go.
@@ -23,8 +25,7 @@ impl Steward {
         let chores = &mut self.chores;
         if chores.collection.is_none() && !chores.collectors.is_empty() {
             let collectors = std::mem::take(&mut chores.collectors);
-            chores.collection =
-                Some(Collection { collectors, has_folded: false, sweeps: 0, last_revision: None });
+            chores.collection = Some(Collection { collectors, ..Collection::default() });
         }
         let is_sweeping = chores.is_working();
         let Some(collection) = chores.collection.as_mut().filter(|_| !is_sweeping) else {
@@ -57,7 +58,20 @@ impl Steward {
         }
     }
 
-    pub(in crate::steward) fn end_collection(&mut self, succeeded: bool) {
+    /// A store that is struggling may be better by now, so a collection starts again once. Returns
+    /// whether one is going on.
+    pub(in crate::steward) fn set_collection_back(&mut self) -> bool {
+        match self.chores.collection.as_mut().filter(|collection| !collection.is_second_try) {
+            Some(collection) => {
+                let collectors = std::mem::take(&mut collection.collectors);
+                *collection = Collection { collectors, is_second_try: true, ..Default::default() };
+            }
+            None => self.end_collection(false),
+        }
+        self.chores.collection.is_some()
+    }
+
+    fn end_collection(&mut self, succeeded: bool) {
         let collectors =
             self.chores.collection.take().into_iter().flat_map(|collection| collection.collectors);
         for peer in collectors.filter_map(|writer| self.peers.get(&writer)) {
