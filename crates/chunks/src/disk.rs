@@ -5,13 +5,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::VolumeId;
 use tarn_host::HostRef;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::slots::SlotFile;
+use crate::slots::{Scopes, SlotFile};
 use crate::span::{Span, Stretch, is_last};
 use crate::tasks::Tasks;
 
@@ -34,7 +33,7 @@ struct LazyFile {
     host: HostRef,
     directory: PathBuf,
     bytes_max: u64,
-    volume: VolumeId,
+    scopes: Scopes,
     opened: OnceLock<Option<SlotFile>>,
 }
 
@@ -44,10 +43,10 @@ impl Disk {
         tasks: &Tasks,
         directory: PathBuf,
         bytes_max: u64,
-        volume: VolumeId,
+        scopes: Scopes,
     ) -> Self {
         let file =
-            Arc::new(LazyFile { host, directory, bytes_max, volume, opened: OnceLock::new() });
+            Arc::new(LazyFile { host, directory, bytes_max, scopes, opened: OnceLock::new() });
         let (writes, mut queued) = mpsc::unbounded_channel();
         let disk = Self {
             file: file.clone(),
@@ -113,7 +112,7 @@ impl LazyFile {
     fn open(&self) -> Option<&SlotFile> {
         let open = || {
             let directory = self.directory.display();
-            SlotFile::open(self.host.clone(), &self.directory, self.bytes_max, self.volume)
+            SlotFile::open(self.host.clone(), &self.directory, self.bytes_max, self.scopes.clone())
                 .inspect_err(|error| tracing::warn!(%directory, %error, "caching in memory only"))
                 .ok()
         };

@@ -69,9 +69,9 @@ impl Reader {
         let (tasks, running) = Tasks::new(host.clone());
         let decoded_bytes = cache.memory_bytes / 4;
         let span_bytes = cache.memory_bytes - decoded_bytes;
-        let disk = cache
-            .disk
-            .map(|(directory, bytes)| Disk::new(host.clone(), &tasks, directory, bytes, volume));
+        let disk = cache.disk.map(|(directory, bytes)| {
+            Disk::new(host.clone(), &tasks, directory, bytes, Arc::new(store.cache_scopes(volume)))
+        });
         let peers = network.clone().map(|network| Peers::new(host.clone(), network));
         let sources = Sources { store, peers, counters: Arc::default() };
         let fetcher = Arc::new(Fetcher::new(tasks.clone(), sources, disk, span_bytes));

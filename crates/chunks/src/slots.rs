@@ -15,12 +15,13 @@ use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::fs::{Mode, OFlags};
-use tarn_format::VolumeId;
+use tarn_format::{ObjectId, VolumeId};
 use tarn_host::HostRef;
 
 use crate::span::{SPAN_BYTES, Span, digest};
@@ -33,10 +34,13 @@ const RESERVE_BYTES: u64 = 1 << 30;
 /// A span that has not been used for this long is no part of anybody's working set.
 const WORKING_SET_AGE_MAX: Duration = Duration::from_secs(600);
 
+/// Says whose each object is. A fork finds what it inherited under the id of the ancestor that has it.
+pub(crate) type Scopes = Arc<dyn Fn(ObjectId) -> VolumeId + Send + Sync>;
+
 pub(crate) struct SlotFile {
     file: File,
     host: HostRef,
-    volume: VolumeId,
+    scopes: Scopes,
     /// Tells this mount's slots from those of the others.
     user: u32,
     sets: u64,
@@ -66,7 +70,7 @@ impl SlotFile {
         host: HostRef,
         directory: &Path,
         bytes_max: u64,
-        volume: VolumeId,
+        scopes: Scopes,
     ) -> io::Result<Self> {
         // One span's worth is left over for aligning the slots.
         let sets =
@@ -88,7 +92,7 @@ impl SlotFile {
         if found.len() > bytes_max {
             file.set_len(bytes_max)?;
         }
-        Ok(Self { file, volume, user: host.random() as u32, host, sets })
+        Ok(Self { file, scopes, user: host.random() as u32, host, sets })
     }
 
     pub(crate) fn read(&self, span: Span) -> Option<Bytes> {
@@ -120,7 +124,8 @@ impl SlotFile {
 
     /// The set that `span` belongs in, and its key there.
     fn find(&self, span: Span) -> (Set, u64) {
-        let number = digest((self.volume, span.object)).wrapping_add(span.index) % self.sets;
+        let volume = (self.scopes)(span.object);
+        let number = digest((volume, span.object)).wrapping_add(span.index) % self.sets;
         let mut stored = [[[0; 8]; 4]; WAYS];
         // What has never been written reads as zeros, or not at all.
         let _ =
@@ -131,7 +136,7 @@ impl SlotFile {
             let tag = Tag { key, length, checksum, user, used_at: Duration::from_nanos(used_at) };
             if u64::from(length) <= SPAN_BYTES { tag } else { Tag::default() }
         });
-        (Set { number, tags, now: self.host.now().0 }, digest((self.volume, span)))
+        (Set { number, tags, now: self.host.now().0 }, digest((volume, span)))
     }
 
     /// Writes `tag` as one that this mount has just used.

@@ -132,11 +132,35 @@ pub(crate) fn decode(
     Ok((Versioned { head: Head::decode(&bytes)?, version }, age))
 }
 
+/// Replaces the head at `version` with `next`, which still has that head's revision and nonce.
+///
+/// The first fork of a volume marks its head as having pins, and changes nothing else. That is no
+/// rival's swap, so `next` takes the mark over and tries again.
+pub(crate) async fn swap(
+    setup: &Setup,
+    version: Version,
+    mut next: Head,
+    precedence: Precedence,
+) -> Swap {
+    let outcome = swap_once(setup, version, next.clone(), precedence).await;
+    if let Swap::Lost(Some(found)) = &outcome
+        && let Ok(marked) = Head::decode(&found.bytes)
+        && (marked.volume, marked.revision, marked.nonce)
+            == (next.volume, next.revision, next.nonce)
+        && marked.has_pins()
+        && !next.has_pins()
+    {
+        next.kinship = marked.kinship;
+        return swap_once(setup, found.version.clone(), next, precedence).await;
+    }
+    outcome
+}
+
 /// Replaces the head at `version` with `next`, resending the same bytes until the outcome is known.
 ///
 /// A copy that is given up may be the one that lands, and on a slow store the reads that must then
 /// show it would cost the lease. So once all copies are out, reads find out whether they are lost.
-pub(crate) async fn swap(
+async fn swap_once(
     setup: &Setup,
     version: Version,
     mut next: Head,

@@ -36,6 +36,8 @@ pub enum Identity {
     Chunk(VolumeId, ChunkId),
     /// The metadata at this offset of this object.
     Block(VolumeId, ObjectId, u64),
+    /// A pin, whose name holds a checksum of its own.
+    Pin,
 }
 
 /// Stored bytes are not what was written.

@@ -6,16 +6,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Damaged, Epoch, FastLog, Identity, Key, ObjectId, Place, Seat, StandIn, VolumeId, WriterId,
-    frame,
+    Damaged, Epoch, FastLog, ForkId, Identity, Key, Kinship, ObjectId, Phase, Place, Seat, StandIn,
+    VolumeId, WriterId, frame,
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = 2;
-/// The format of a volume with no fast log.
+pub const FORMAT_VERSION: u32 = KINSHIP_VERSION;
+/// Each format after this one adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
-/// How postcard writes a [`Head::log`] of `None`.
-const NO_LOG: u8 = 0;
+const FAST_LOG_VERSION: u32 = 2;
+const KINSHIP_VERSION: u32 = 3;
+/// How postcard writes `None`.
+const NONE: u8 = 0;
 
 const MAGIC: &[u8; 4] = b"TARN";
 
@@ -46,6 +48,8 @@ pub struct Head {
     pub secret: [u8; 32],
     /// Where the lanes are, if not in the volume's own bucket. Format 1 ends before this field.
     pub log: Option<FastLog>,
+    /// Set if it is a fork or has been forked. Format 2 ends before this field.
+    pub kinship: Option<Box<Kinship>>,
 }
 
 /// The mount that hands out leases and folds the lanes.
@@ -143,6 +147,12 @@ pub enum HeadError {
     /// It only stands in for one.
     #[error(transparent)]
     StandIn(StandIn),
+    /// It only claims its URL.
+    #[error("there is no volume there, though `tarn fork` or `tarn snapshot` has begun one")]
+    Forking,
+    /// It remains only for the sake of its forks.
+    #[error("it has been destroyed, and keeps its name until no fork needs its objects")]
+    Retired,
     /// It is not a head.
     #[error("its head is damaged: {0}")]
     Damaged(#[from] Damaged),
@@ -167,6 +177,7 @@ impl Head {
             garbage: Garbage::default(),
             secret,
             log: None,
+            kinship: None,
         }
     }
 
@@ -185,38 +196,84 @@ impl Head {
         self.members.iter().all(Member::is_folded)
     }
 
+    /// Whether whoever deletes its objects must look for pins first.
+    pub fn has_pins(&self) -> bool {
+        self.kinship.as_ref().is_some_and(|kinship| kinship.has_pins)
+    }
+
+    /// What tells it from the other volumes with its volume id.
+    pub fn fork_id(&self) -> ForkId {
+        self.kinship.as_ref().map(|kinship| kinship.id).unwrap_or_default()
+    }
+
+    /// Whether it can be used.
+    pub fn phase(&self) -> Phase {
+        self.kinship.as_ref().map(|kinship| kinship.phase).unwrap_or_default()
+    }
+
+    /// Whether `object` lies under an ancestor's prefix.
+    pub fn inherits(&self, object: ObjectId) -> bool {
+        self.kinship.as_ref().is_some_and(|kinship| kinship.holder_of(object).is_some())
+    }
+
     /// The stored form: a magic number, the format version, and a frame.
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
-        let version = if self.log.is_some() { FORMAT_VERSION } else { PLAIN_VERSION };
-        if version == PLAIN_VERSION {
-            assert_eq!(body.pop(), Some(NO_LOG));
+        let version = match (&self.log, &self.kinship) {
+            (_, Some(_)) => KINSHIP_VERSION,
+            (Some(_), None) => FAST_LOG_VERSION,
+            (None, None) => PLAIN_VERSION,
+        };
+        for _ in version..FORMAT_VERSION {
+            assert_eq!(body.pop(), Some(NONE));
         }
         let body = frame::encode(Identity::Head, &body);
         [&MAGIC[..], &version.to_le_bytes(), &body].concat().into()
     }
 
-    /// The head with this stored form.
+    /// The head with this stored form, if its volume can be used.
     pub fn decode(bytes: &Bytes) -> Result<Self, HeadError> {
+        let head = Self::decode_in_any_phase(bytes)?;
+        match head.phase() {
+            Phase::Forking => Err(HeadError::Forking),
+            Phase::Live => Ok(head),
+            Phase::Retired => Err(HeadError::Retired),
+        }
+    }
+
+    /// The same, even if it is not yet forked or has been destroyed.
+    pub fn decode_in_any_phase(bytes: &Bytes) -> Result<Self, HeadError> {
         if let Some(stand_in) = StandIn::decode(bytes) {
             return Err(HeadError::StandIn(stand_in));
         }
-        let parts = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-        let (version, body) = parts.ok_or(Damaged("it does not start as a head does"))?;
-        let version = u32::from_le_bytes(*version);
+        let (version, body) = split(bytes).ok_or(Damaged("it does not start as a head does"))?;
         match version {
             PLAIN_VERSION..=FORMAT_VERSION => {}
             version if version > FORMAT_VERSION => return Err(HeadError::NewerFormat(version)),
             _ => return Err(Damaged("its format never existed").into()),
         }
         let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
-        body.extend((version == PLAIN_VERSION).then_some(NO_LOG));
+        body.extend((version..FORMAT_VERSION).map(|_| NONE));
         // The checksum does not cover the version, so a wrong one shows as bytes left over.
         match postcard::take_from_bytes(&body) {
             Ok((head, [])) => Ok(head),
             _ => Err(Damaged("it does not decode").into()),
         }
     }
+
+    /// The kinship in a stored head. One whose format has none is not decoded.
+    pub fn kinship_in(bytes: &Bytes) -> Option<Kinship> {
+        match split(bytes)? {
+            (PLAIN_VERSION..KINSHIP_VERSION, _) => Some(Kinship::default()),
+            _ => Some(*Self::decode_in_any_phase(bytes).ok()?.kinship.unwrap_or_default()),
+        }
+    }
+}
+
+/// A stored head's format version and frame.
+fn split(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (version, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    Some((u32::from_le_bytes(*version), body))
 }
 
 impl Member {

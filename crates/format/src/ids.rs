@@ -24,6 +24,10 @@ identifier! {
     VolumeId(u128)
 }
 identifier! {
+    /// Random, and tells a fork from its relatives. It is zero for a volume that is not a fork.
+    ForkId(u64)
+}
+identifier! {
     /// One steward's term of office. Epoch 0 is the import.
     Epoch(u64)
 }

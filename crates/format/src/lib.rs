@@ -8,6 +8,7 @@ pub mod frame;
 mod head;
 mod ids;
 mod key;
+mod kinship;
 mod mark;
 mod object;
 mod pack;
@@ -21,8 +22,9 @@ pub use frame::{Damaged, Identity};
 pub use head::{
     FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Manifest, Member, Run, Steward, Totals,
 };
-pub use ids::{BatchId, ChunkId, Epoch, Ino, Seat, VolumeId, WriterId};
+pub use ids::{BatchId, ChunkId, Epoch, ForkId, Ino, Seat, VolumeId, WriterId};
 pub use key::{Key, KeyRange, Part};
+pub use kinship::{Ancestor, Base, Kinship, Phase, Pin, PinKey};
 pub use mark::RebuildableMark;
 pub use object::{ObjectId, Place};
 pub use pack::{CHUNK_BYTES_MAX, PackBuilder};

@@ -19,6 +19,7 @@ use crate::transport::Age;
 use crate::{ConfigError, S3Config, VolumeUrl};
 
 /// One volume's objects in an S3-compatible store.
+#[derive(Clone)]
 pub struct S3Backend {
     client: AmazonS3,
     /// None if the keys are in the environment.
@@ -46,6 +47,14 @@ impl S3Backend {
             bucket: url.bucket().to_owned(),
             prefix: format!("{}/", url.volume()),
         })
+    }
+
+    /// Reaches another volume at the same endpoint. One in the same bucket shares the connections.
+    pub fn relative(&self, url: &VolumeUrl) -> Result<Self, ConfigError> {
+        match url.bucket() == self.bucket {
+            true => Ok(Self { prefix: format!("{}/", url.volume()), ..self.clone() }),
+            false => Self::from_env(url),
+        }
     }
 
     /// The store's URL, such as `http://127.0.0.1:9000`.

@@ -11,6 +11,7 @@ mod meter;
 mod persist;
 mod probe;
 mod race;
+mod relatives;
 mod store;
 mod turnstile;
 
@@ -21,4 +22,5 @@ pub use fast_log::ConnectToLog;
 pub use memory::MemoryBackend;
 pub use meter::Usage;
 pub use probe::ProbeError;
+pub use relatives::ConnectToVolume;
 pub use store::{Created, Store, StoreError, Urgency};

@@ -12,6 +12,7 @@ use tarn_host::HostRef;
 use crate::fast_log::LogState;
 use crate::meter::{Meter, size_of};
 use crate::persist::Operation;
+use crate::relatives::Relatives;
 use crate::turnstile::Turnstiles;
 use crate::{Backend, Condition, Health, Listed, Object, RequestError, Usage, Version};
 
@@ -76,14 +77,23 @@ pub struct Store {
     pub(crate) patience: Duration,
     pub(crate) races: bool,
     pub(crate) log: Arc<LogState>,
+    pub(crate) relatives: Arc<Relatives>,
 }
 
 impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
-        let log = Arc::<LogState>::default();
-        let meter = Arc::new(Meter::new(host.clone(), log.watch(backend)));
-        Self { host, meter, turnstiles: Arc::default(), patience: PATIENCE, races: true, log }
+        let (log, relatives) = (Arc::<LogState>::default(), Arc::<Relatives>::default());
+        let meter = Arc::new(Meter::new(host.clone(), log.watch(relatives.route(backend))));
+        Self {
+            host,
+            meter,
+            turnstiles: Arc::default(),
+            patience: PATIENCE,
+            races: true,
+            log,
+            relatives,
+        }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.

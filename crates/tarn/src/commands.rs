@@ -5,12 +5,14 @@ mod completions;
 mod create;
 mod destroy;
 mod export;
+mod fork;
 mod fsck;
 mod fsmonitor;
 mod gc;
 mod mount;
 mod move_log;
 mod rebuildable;
+mod snapshot;
 mod status;
 mod store;
 mod top;
@@ -25,6 +27,10 @@ use crate::failure::Failure;
 pub(crate) enum Command {
     /// Create a volume, empty or from a local tree
     Create(create::Args),
+    /// Create a volume that starts as another is now, or as its snapshot was, copying nothing
+    Fork(fork::Args),
+    /// Keep a volume's present state under a name, or list or delete such snapshots
+    Snapshot(snapshot::Args),
     /// Mount a volume, leaving its daemon in the background
     Mount(mount::Args),
     /// Save everything, unmount, and wait for the daemon to exit
@@ -62,6 +68,8 @@ impl Command {
     pub(crate) fn run(self) -> Result<(), Failure> {
         match self {
             Self::Create(args) => create::run(args),
+            Self::Fork(args) => fork::run(args),
+            Self::Snapshot(args) => snapshot::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
             Self::Batch(args) => batch::run(args),

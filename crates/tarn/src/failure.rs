@@ -85,6 +85,12 @@ impl From<HeadError> for Failure {
             HeadError::NewerFormat(_) => "Upgrade Tarn on this machine.",
             HeadError::StandIn(StandIn { stage: Stage::Destroyed, .. }) => CHECK_URL,
             HeadError::StandIn(_) => "Wait for that to finish, or run it again if it failed.",
+            HeadError::Forking => {
+                "Wait for that to finish. If it failed, `tarn destroy` or `tarn snapshot --delete` clears it."
+            }
+            HeadError::Retired => {
+                "Choose another name. If its forks have all gone, run `tarn destroy` on it again."
+            }
             HeadError::Damaged(_) => "Check that the URL names a Tarn volume.",
         })
     }
@@ -127,6 +133,12 @@ impl From<VolumeError> for Failure {
                 "`tarn gc` saves them. Only if the fast log is gone for good, pass --accept-loss."
             }
             VolumeError::Overtaken => "See what is there now, with `tarn status`.",
+            VolumeError::NoSnapshot(_) => "`tarn snapshot URL --list` shows those that there are.",
+            VolumeError::NameInUse(_) => "Choose another name, or delete that snapshot first.",
+            VolumeError::HasSnapshots(_) => {
+                "Delete them first, with `tarn snapshot URL NAME --delete`. Their forks will live on."
+            }
+            VolumeError::Damaged(_) => "`tarn fsck` shows what else is damaged.",
             VolumeError::Busy => "Try again when its mounts are quieter.",
             VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",
             VolumeError::NotEmpty(_) => "Choose an empty directory, or one that does not exist.",

@@ -3,19 +3,23 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
+use tarn_format::Head;
 use tarn_fs::Setup;
 use tarn_host::HostRef;
 use tarn_s3::{S3Backend, S3Config, VolumeUrl};
-use tarn_store::{Backend, Store};
+use tarn_store::{Backend, Store, StoreError};
 use tarn_system::{SystemHost, TlsNetwork};
 
 use crate::failure::Failure;
 use crate::ports::bind_when_free;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
+/// A wrong address should be reported while the person who typed it is still looking.
+const FIRST_CONTACT: Duration = Duration::from_secs(4);
 
 /// How the volume's other mounts reach this one.
 #[derive(clap::Args)]
@@ -47,6 +51,7 @@ fn parse_advertised(text: &str) -> Result<String, &'static str> {
 pub(crate) struct Volume {
     pub(crate) host: HostRef,
     pub(crate) store: Store,
+    pub(crate) is_snapshot: bool,
     url: String,
     endpoint: String,
 }
@@ -57,9 +62,39 @@ impl Volume {
         let backend = S3Backend::from_env(url)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
-        let store = Store::new(host.clone(), Arc::new(backend))
+        let connect = move |url: &str| {
+            let url = url.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
+            let relative = backend.relative(&url).map_err(|error| error.to_string())?;
+            Ok(Arc::new(relative) as Arc<dyn Backend>)
+        };
+        let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
             .reaching_logs(Box::new(move |log| connect_to_log(&log.directory(&volume_url))));
-        Ok(Self { host, store, url: url.to_string(), endpoint })
+        Ok(Self { host, store, is_snapshot: false, url: url.to_string(), endpoint })
+    }
+
+    /// The same, where `url` may also be a snapshot's, as in `s3://BUCKET/VOLUME@NAME`.
+    ///
+    /// A volume's own name may hold an `@` too. If there is such a volume, it is the one meant.
+    pub(crate) async fn or_snapshot_at(url: &VolumeUrl) -> Result<Self, Failure> {
+        let (literal, text) = (Self::at(url)?, url.to_string());
+        let parts = text.rsplit_once('@');
+        let Some((parent, name)) = parts.and_then(|it| it.0.parse().ok().zip(it.1.parse().ok()))
+        else {
+            return Ok(literal);
+        };
+        let parent = Self::at(&parent)?;
+        let impatient = literal.store.with_patience(FIRST_CONTACT);
+        let (head, snapshot) = tokio::join!(impatient.read_if_present(Head::KEY), async {
+            tarn_volume::open_snapshot(&parent.store.with_patience(FIRST_CONTACT), &name).await
+        });
+        match head {
+            Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok(literal),
+            // Keys that are confined to the parent may not look there.
+            Ok(_) | Err(StoreError::Refused(_)) => {
+                Ok(Self { store: snapshot?, is_snapshot: true, ..literal })
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub(crate) async fn setup(

@@ -1,6 +1,6 @@
 //! Folding, sweeping and repacking: everything that rewrites the index.
 //!
-//! Upkeep only ever adds objects. The steward commits its results, and deletes its garbage.
+//! A pass only ever adds objects. The steward commits its results, and then has its garbage deleted.
 //!
 //! A *fold* puts recent batches on top of the index, at a cost that follows their size. A *sweep*
 //! rewrites the whole index without what is dead, and is due only once enough has changed to pay
@@ -13,6 +13,7 @@ mod leaks;
 mod liveness;
 mod moving;
 mod output;
+mod pins;
 mod policy;
 mod survey;
 mod sweep;
@@ -23,12 +24,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Damaged, Epoch, Key, Manifest, ObjectId};
+use tarn_format::{Damaged, Epoch, Head, Key, Manifest, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::{Store, StoreError};
 
 pub use leaks::find_leaks;
 pub use output::{Destination, Output};
+pub use pins::{Pins, list_pins};
 pub use survey::Survey;
 pub use sweep::Swept;
 pub use tails::{Flaw, Tails};
@@ -67,6 +69,7 @@ pub struct Revision {
 pub struct Upkeep {
     reader: Reader,
     destination: Arc<Destination>,
+    pins: Arc<Pins>,
     /// Packs that stopped a sweep. Later ones leave them where they are.
     unreadable: Arc<Mutex<BTreeSet<ObjectId>>>,
 }
@@ -74,9 +77,23 @@ pub struct Upkeep {
 impl Upkeep {
     /// Upkeep that names its objects after `epoch`.
     pub fn new(host: HostRef, store: Store, reader: Reader, epoch: Epoch) -> Self {
+        let pins = Arc::new(Pins::new(store.clone(), reader.clone()));
         let destination =
             Destination::new(host, store, reader.volume(), epoch, Some(reader.clone()));
-        Self { reader, destination, unreadable: Arc::default() }
+        Self { reader, destination, pins, unreadable: Arc::default() }
+    }
+
+    /// Deletes `garbage` that the committed `head` lists, except for what a fork still needs. A
+    /// later sweep finds that again.
+    pub async fn delete(&self, head: &Head, garbage: Vec<ObjectId>) -> Result<(), UpkeepError> {
+        let unpinned = self.pins.unpinned(head, garbage.clone()).await?;
+        if unpinned.len() < garbage.len() {
+            let unpinned = BTreeSet::from_iter(&unpinned);
+            let spared = garbage.iter().filter(|object| !unpinned.contains(object));
+            self.destination.abandoned.lock().extend(spared);
+        }
+        let keys: Vec<_> = unpinned.iter().map(ObjectId::to_string).collect();
+        Ok(self.destination.store.delete(&keys).await?)
     }
 
     /// Whether enough has changed to pay for a sweep.

@@ -39,7 +39,8 @@ impl Upkeep {
         let holds_chunks = |object: &ObjectId| {
             survey.packs.contains_key(object) || survey.occupancy.contains_key(object)
         };
-        survey.leaks = find_leaks(head, &listing, holds_chunks, &self.destination.abandoned.lock());
+        let leaks = find_leaks(head, &listing, holds_chunks, &self.destination.abandoned.lock());
+        survey.leaks = self.pins.unpinned(head, leaks).await?;
         Ok(survey)
     }
 

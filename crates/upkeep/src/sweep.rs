@@ -80,7 +80,9 @@ impl Upkeep {
             Some(LivePack { object, size, live: *survey.occupancy.get(&object)? })
         };
         let packs = survey.packs.iter().filter_map(live_pack);
-        packs.filter(|pack| !unreadable.contains(&pack.object)).collect()
+        // Emptying an ancestor's pack would copy its bytes and free none.
+        let is_movable = |object| !unreadable.contains(&object) && !survey.head.inherits(object);
+        packs.filter(|pack| is_movable(pack.object)).collect()
     }
 
     fn avoid_next_time(&self, error: &ReadError) {

@@ -86,7 +86,7 @@ async fn claim(
 
 /// Checks that no name which the new volume needs is taken. Gives what stands in for the head,
 /// and the first writer's id.
-async fn check_vacant(store: &Store) -> Result<(Option<Object>, WriterId), VolumeError> {
+pub(crate) async fn check_vacant(store: &Store) -> Result<(Option<Object>, WriterId), VolumeError> {
     let no_head = async {
         let Some(stored) = read_head(store).await? else { return Ok((None, WriterId(1))) };
         match Head::decode(&stored.bytes) {
@@ -94,6 +94,7 @@ async fn check_vacant(store: &Store) -> Result<(Option<Object>, WriterId), Volum
                 Stage::Destroying => Err(error.into()),
                 Stage::Creating | Stage::Destroyed => Ok((Some(stored), next_writer)),
             },
+            Err(error @ (HeadError::Forking | HeadError::Retired)) => Err(error.into()),
             _ => Err(VolumeError::Exists),
         }
     };

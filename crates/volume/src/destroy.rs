@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tarn_format::{Head, HeadError, ObjectId, Stage, StandIn, WriterId};
-use tarn_store::{Listed, Store, StoreError};
+use tarn_format::{Head, HeadError, ObjectId, Phase, Stage, StandIn, WriterId};
+use tarn_store::{Listed, Object, Store, StoreError};
 
-use crate::VolumeError;
 use crate::head::{is_abandoned, read_head, swap_head, writer_of};
+use crate::{VolumeError, list_snapshots, retire};
 
 /// What was deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +15,17 @@ pub struct Destroyed {
     pub objects: u64,
     /// Their size.
     pub bytes: u64,
+    /// How many forks still need some of its objects. The last of them to go deletes those.
+    pub dependants: u64,
+    /// Whether its pin is still on its parent, which these keys may not change.
+    pub has_left_pin: bool,
+}
+
+impl Destroyed {
+    pub(crate) fn count(&mut self, deleted: &[Listed]) {
+        self.objects += deleted.len() as u64;
+        self.bytes += deleted.iter().map(|listed| listed.size).sum::<u64>();
+    }
 }
 
 /// Deletes a volume that is not mounted, or what an interrupted `create` or `destroy` left.
@@ -22,13 +33,16 @@ pub struct Destroyed {
 /// The head is first swapped for a marker, so nobody mounts half a volume, or creates a new one among
 /// the remains. However long this is paused, it cannot harm a later volume: see [`StandIn`].
 pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
-    let marker = mark(&store).await?;
-    // First, since the marker does not say where the log is. No later volume uses its directory.
-    let mut deleted = Vec::new();
-    if let Some(log) = store.log_bucket()? {
-        deleted = log.list("", None).await?;
-        log.delete(&deleted.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
+    let stored = read_head(&store).await?;
+    if let Some(stored) = &stored
+        && let Ok(head) = Head::decode_in_any_phase(&stored.bytes)
+        && head.kinship.is_some()
+    {
+        return destroy_relative(&store, head, stored).await;
     }
+    let marker = mark(&store, stored).await?;
+    // First, since the marker does not say where the log is. No later volume uses its directory.
+    let mut deleted = delete_log(&store).await?;
     let store = store.main_bucket();
     let doomed = list_doomed(&store).await?;
     // If a rival has finished the job, the listing may be of the next volume.
@@ -40,12 +54,38 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     let finished = StandIn { stage: Stage::Destroyed, ..marker };
     swap_head(&store, Some(head.version), finished.encode()).await?;
     deleted.extend(doomed);
-    let bytes = deleted.iter().map(|listed| listed.size).sum();
-    Ok(Destroyed { objects: deleted.len() as u64, bytes })
+    let mut destroyed = Destroyed::default();
+    destroyed.count(&deleted);
+    Ok(destroyed)
 }
 
-async fn mark(store: &Store) -> Result<StandIn, VolumeError> {
-    let stored = read_head(store).await?;
+/// Destroys a volume that is a fork, or has been forked.
+async fn destroy_relative(
+    store: &Store,
+    head: Head,
+    stored: &Object,
+) -> Result<Destroyed, VolumeError> {
+    if head.phase() == Phase::Retired {
+        return retire::finish(store).await;
+    }
+    let head = unmounted(head, stored.age)?;
+    let snapshots = if head.has_pins() { list_snapshots(store).await? } else { Vec::new() };
+    if !snapshots.is_empty() {
+        let names = snapshots.iter().map(|snapshot| snapshot.name.to_string());
+        return Err(VolumeError::HasSnapshots(names.collect()));
+    }
+    store.check_log().await?;
+    retire::retire(store, head, &stored.version).await
+}
+
+pub(crate) async fn delete_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
+    let Some(log) = store.log_bucket()? else { return Ok(Vec::new()) };
+    let listing = log.list("", None).await?;
+    log.delete(&listing.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
+    Ok(listing)
+}
+
+async fn mark(store: &Store, stored: Option<Object>) -> Result<StandIn, VolumeError> {
     let next_writer = match stored.as_ref().map(|it| (Head::decode(&it.bytes), it.age)) {
         Some((Err(HeadError::StandIn(found)), _)) => match found.stage {
             Stage::Creating => found.next_writer,
@@ -71,7 +111,7 @@ async fn writer_after_remains(store: &Store) -> Result<WriterId, VolumeError> {
     Ok(last.ok_or(VolumeError::Missing)?.map_or(WriterId(1), after))
 }
 
-fn after(writer: WriterId) -> WriterId {
+pub(crate) fn after(writer: WriterId) -> WriterId {
     WriterId(writer.0.saturating_add(1))
 }
 
@@ -86,7 +126,7 @@ fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
 
 /// The objects that only this volume can have made. No key of a volume nested under this one has
 /// the same shape.
-async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError> {
+pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError> {
     let mut listing = store.list("", None).await?;
     listing.retain(|listed| ObjectId::parse(&listed.key).is_some() || Store::is_probe(&listed.key));
     Ok(listing)

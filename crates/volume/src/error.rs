@@ -1,4 +1,4 @@
-//! Why a job could not be done. Damage that it finds is a [`Problem`](crate::Problem).
+//! Why a job could not be done. Damage that it finds is a [`Problem`].
 
 use std::ffi::OsStr;
 use std::io;
@@ -8,6 +8,8 @@ use tarn_chunks::ReadError;
 use tarn_format::HeadError;
 use tarn_store::{ProbeError, StoreError};
 use tarn_upkeep::UpkeepError;
+
+use crate::{Problem, SnapshotName};
 
 /// Why a job on a volume failed.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +32,18 @@ pub enum VolumeError {
     /// Somebody mounted, destroyed or replaced it just as its head was to be replaced.
     #[error("it has changed since this command began")]
     Overtaken,
+    /// It has no snapshot of this name.
+    #[error("there is no snapshot named {0}")]
+    NoSnapshot(SnapshotName),
+    /// It has one already.
+    #[error("there is already a snapshot named {0}")]
+    NameInUse(SnapshotName),
+    /// It cannot be destroyed before these are deleted.
+    #[error("it has snapshots: {}", .0.join(", "))]
+    HasSnapshots(Vec<String>),
+    /// Its lanes cannot be read whole, so a fork would lack something that was saved.
+    #[error(transparent)]
+    Damaged(Problem),
     /// The directory to export into holds something.
     #[error("{0} is not empty")]
     NotEmpty(PathBuf),
@@ -83,7 +97,9 @@ impl From<ReadError> for VolumeError {
 impl From<UpkeepError> for VolumeError {
     fn from(error: UpkeepError) -> Self {
         match error {
-            UpkeepError::Store(error) => Self::Store(error),
+            UpkeepError::Store(error) | UpkeepError::Read(ReadError::Store(error)) => {
+                Self::Store(error)
+            }
             error => Self::Upkeep(error),
         }
     }

@@ -1,6 +1,7 @@
 //! Checking a volume from the store alone. It changes nothing, and the volume may be mounted.
 
 mod content;
+mod kinship;
 mod objects;
 mod tree;
 
@@ -44,6 +45,10 @@ pub struct Report {
     pub objects: u64,
     /// Their size.
     pub stored_bytes: u64,
+    /// The size of those that only forks and snapshots need.
+    pub pinned_bytes: u64,
+    /// The volume that it was forked from.
+    pub parent: Option<String>,
     /// Batches that are only in lanes so far.
     pub unfolded_batches: u64,
     /// Why the fast log could not be checked, in a volume that needs nothing from it.
@@ -61,7 +66,10 @@ pub async fn fsck(host: HostRef, store: Store, depth: Depth) -> Result<Report, V
             ..Report::default()
         };
         match check_index(&snapshot, &mut report).await {
-            Ok(references) => references.check(&store, &snapshot.head, depth, &mut report).await?,
+            Ok(references) => {
+                let unused = references.check(&store, &snapshot.head, depth, &mut report).await?;
+                kinship::check(&store, &snapshot, unused, &mut report).await?;
+            }
             // With part of the index unread, anything else that could be said would mislead.
             Err(error) => report.problems.push(Problem::of(error)?),
         }

@@ -26,14 +26,22 @@ pub(crate) async fn swap_head(
     found: Option<Version>,
     next: Bytes,
 ) -> Result<Option<Bytes>, StoreError> {
+    swap(store, Head::KEY, found, next).await
+}
+
+/// The same for any object.
+pub(crate) async fn swap(
+    store: &Store,
+    key: &str,
+    found: Option<Version>,
+    next: Bytes,
+) -> Result<Option<Bytes>, StoreError> {
     match found {
-        Some(version) => store.replace(Head::KEY, &version, next).await,
-        None => {
-            Ok(Some(match store.create(Head::KEY, next.clone(), Urgency::Foreground).await? {
-                Created::Won => next,
-                Created::Taken(other) => other,
-            }))
-        }
+        Some(version) => store.replace(key, &version, next).await,
+        None => Ok(Some(match store.create(key, next.clone(), Urgency::Foreground).await? {
+            Created::Won => next,
+            Created::Taken(other) => other,
+        })),
     }
 }
 

@@ -1,26 +1,34 @@
-//! Jobs on a whole volume that need no mount: create, check, export, destroy and move its log.
+//! Jobs on a whole volume that need no mount: create, fork, check, export, destroy and move its log.
 
 mod create;
 mod descriptor;
 mod destroy;
 mod error;
 mod export;
+mod fork;
 mod fsck;
 mod head;
 mod import;
 mod inode;
 mod move_log;
 mod problem;
+mod retire;
 mod snapshot;
+mod snapshots;
 mod source;
 
 pub use create::{Owner, create};
 pub use destroy::{Destroyed, destroy};
 pub use error::VolumeError;
 pub use export::{Exported, export};
+pub use fork::fork;
 pub use fsck::{Depth, Report, fsck};
 pub use move_log::{Moved, Unfolded, move_log};
 pub use problem::Problem;
+pub use retire::release_stale_pins;
+pub use snapshots::{
+    ListedSnapshot, SnapshotName, delete_snapshot, list_snapshots, open_snapshot, take_snapshot,
+};
 
 /// How far a copy into or out of a volume has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

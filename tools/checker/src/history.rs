@@ -164,6 +164,8 @@ pub(crate) enum Subject {
     Damage,
     /// An interrupted import left the whole volume or none.
     Import,
+    /// A fork stayed as it was made.
+    Fork,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 mod cache;
 mod container;
 mod damage;
+mod forks;
 mod imports;
 mod nemesis;
 mod network;
@@ -122,7 +123,10 @@ pub(crate) fn play(
         });
     }
     let recorder = Recorder::for_notes(&evidence.join("faults.jsonl"))?;
-    thread::scope(|scope| {
+    let forks = thread::scope(|scope| {
+        let (volume, notes, (go_on, stop)) = (&surveyor.volume, &recorder, mpsc::channel());
+        let forking = matches!(scenario.finale, Some(Finale::Forks))
+            .then(|| scope.spawn(move || forks::make(volume, &stop, notes, options.seed)));
         let (mut victims, mut running) = (Vec::new(), Vec::new());
         for node in &nodes {
             let (orders, received) = mpsc::channel();
@@ -138,7 +142,9 @@ pub(crate) fn play(
             last_steward: Mutex::default(),
         };
         nemesis.play(scenario, options.rounds.unwrap_or(scenario.rounds), &mut random)?;
-        running.into_iter().try_for_each(|node| node.join().expect("a node panicked"))
+        drop(go_on);
+        running.into_iter().try_for_each(|node| node.join().expect("a node panicked"))?;
+        anyhow::Ok(forking.map(|it| it.join().expect("forking panicked")).unwrap_or_default())
     })?;
     survey(&surveyor)?;
     match scenario.finale {
@@ -146,6 +152,7 @@ pub(crate) fn play(
             damage::try_each_kind(&stores[0], &surveyor, &recorder, &mut random)
         }
         Some(Finale::Imports) => imports::interrupt(&surveyor, &recorder, &mut random),
+        Some(Finale::Forks) => forks::orphan(&surveyor.volume, &forks, &recorder),
         None => Ok(()),
     }
 }

@@ -17,6 +17,8 @@ use tracks::*;
 pub(crate) enum Finale {
     Damage,
     Imports,
+    /// The volume has been forked throughout, and is now destroyed.
+    Forks,
 }
 
 pub(crate) struct Scenario {
@@ -253,6 +255,13 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         calm_seconds: 1,
         finale: Some(Finale::Imports),
         must_test: &[Promise::Imports],
+        ..USUAL
+    },
+    Scenario {
+        name: "forks",
+        tracks: &[KILLS, &[Cleanup, Pause(Steward, Everything, 5), Cleanup]],
+        finale: Some(Finale::Forks),
+        must_test: &[Promise::Forks, Promise::Durable, Promise::Intact, Promise::Sound],
         ..USUAL
     },
     Scenario {

@@ -79,7 +79,7 @@ pub(crate) fn simulate_for(
     Outcome { violations, chronicle }
 }
 
-async fn work_under_faults(world: &Arc<World>) {
+pub(crate) async fn work_under_faults(world: &Arc<World>) {
     (0..world.plan.mounts).for_each(|_| world.start_worker(Role::Writer, None));
     (0..world.plan.visitors).for_each(|_| world.start_worker(Role::Visitor, None));
     join_all(world.plan.strikes.iter().map(|strike| world.clone().strike(strike.clone()))).await;
@@ -88,7 +88,7 @@ async fn work_under_faults(world: &Arc<World>) {
     *world.bucket.service.lock() = service;
 }
 
-async fn end_mounts(world: &Arc<World>) {
+pub(crate) async fn end_mounts(world: &Arc<World>) {
     let nodes = world.living();
     if world.plan.ending == Ending::Crash {
         return nodes.iter().for_each(|node| world.kill(node));

@@ -2,6 +2,7 @@
 
 mod commits;
 mod fast_log;
+mod forks;
 mod handovers;
 mod joins;
 mod limits;

@@ -66,11 +66,10 @@ impl Steward {
         let due = self.garbage.lots.iter().take_while(is_due);
         let count = due.clone().count();
         if count > 0 && self.garbage.deleting.is_none() {
-            let keys: Vec<_> =
-                due.flat_map(|lot| lot.garbage.iter()).map(|object| object.to_string()).collect();
-            let store = self.setup.store.clone();
+            let objects = due.flat_map(|lot| lot.garbage.iter()).collect();
+            let (upkeep, head) = (self.upkeep.clone(), self.committed.head.clone());
             let job = self.job(async move {
-                let deleted = store.delete(&keys).await;
+                let deleted = upkeep.delete(&head, objects).await;
                 Event::Deleted {
                     succeeded: deleted
                         .inspect_err(|error| tracing::warn!("cannot delete garbage: {error}"))

@@ -42,6 +42,32 @@ fn only_a_head_with_a_fast_log_needs_format_2() {
 }
 
 #[test]
+fn only_a_fork_or_a_volume_that_has_been_forked_needs_format_3() {
+    let (url, id) = ("s3://bucket/parent".to_owned(), ForkId(7));
+    let ancestors = vec![Ancestor { url, id, last_epoch: Epoch(1), next_writer: WriterId(2) }];
+    let kinship =
+        Kinship { id: ForkId(9), phase: Phase::Live, has_pins: true, ancestors, pin: Some(0xabc) };
+    let head = Head { kinship: Some(Box::new(kinship)), ..samples::head() };
+    for stored in golden("head-of-a-fork", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x03\0\0\0"));
+    }
+}
+
+#[test]
+fn a_pin() {
+    let Manifest { runs, hint, .. } = samples::head().manifest;
+    let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };
+    let key = PinKey { digest: base.digest(), fork: ForkId(9) };
+    assert_eq!(PinKey::parse(&key.to_string()), Some(key));
+    let pin = Pin { fork: "s3://bucket/fork".into(), base };
+    for stored in golden("pin", pin.encode()) {
+        assert_eq!(Pin::decode(key, &stored).unwrap(), pin);
+        assert!(Pin::decode(PinKey { digest: 0, ..key }, &stored).is_err());
+    }
+}
+
+#[test]
 fn a_segment_with_every_key_and_value_and_both_codecs() {
     for stored in golden("segment", samples::segment()) {
         let segment = segment::decode(VOLUME, SEGMENT, &stored).unwrap();

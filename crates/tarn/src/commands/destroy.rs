@@ -46,7 +46,14 @@ fn confirm(url: &VolumeUrl) -> Result<(), Failure> {
 }
 
 async fn destroy(url: &VolumeUrl) -> Result<(), Failure> {
-    let Destroyed { objects, bytes } = tarn_volume::destroy(Volume::at(url)?.store).await?;
+    let Destroyed { objects, bytes, dependants, has_left_pin } =
+        tarn_volume::destroy(Volume::at(url)?.store).await?;
     eprintln!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes));
+    if dependants > 0 {
+        eprintln!("What its forks need stays until they have gone. It has {dependants}.");
+    }
+    if has_left_pin {
+        eprintln!("These keys may not change its parent. `tarn gc` there frees what it used.");
+    }
     Ok(())
 }

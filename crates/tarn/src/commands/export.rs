@@ -15,7 +15,7 @@ use crate::{output, progress, runtime};
 Examples:
   tarn export s3://workspaces/ws-42 ~/rescued")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME
+    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
     url: VolumeUrl,
     /// Where to put its files: an empty directory, or a new one
     dir: PathBuf,
@@ -30,7 +30,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn export(Args { url, dir }: &Args) -> Result<(), Failure> {
-    let Volume { host, store, .. } = Volume::at(url)?;
+    let Volume { host, store, .. } = Volume::or_snapshot_at(url).await?;
     let (bar, show) = progress::bar();
     let exported = tarn_volume::export(host, store, dir, &show).await;
     bar.finish_and_clear();

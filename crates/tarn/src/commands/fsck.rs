@@ -14,7 +14,7 @@ Examples:
   tarn fsck s3://workspaces/ws-42
   tarn fsck s3://workspaces/ws-42 --data")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME
+    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
     url: VolumeUrl,
     /// Also read every file's bytes and check their checksums
     #[arg(long)]
@@ -33,7 +33,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn check(Args { url, data }: &Args) -> Result<Report, Failure> {
-    let Volume { host, store, .. } = Volume::at(url)?;
+    let Volume { host, store, .. } = Volume::or_snapshot_at(url).await?;
     Ok(tarn_volume::fsck(host, store, if *data { Depth::Data } else { Depth::Metadata }).await?)
 }
 
@@ -45,6 +45,11 @@ fn show(report: &Report) -> Result<(), Failure> {
         format!("Warning: no file depends on it, but nothing can be written while {trouble}")
     }))?;
     output::print(report.problems.iter().map(|problem| format!("Problem: {problem}")))?;
+    output::print(report.parent.iter().map(|parent| format!("Forked from: {parent}")))?;
+    output::print(
+        (report.pinned_bytes > 0)
+            .then(|| format!("Kept for snapshots and forks: {}", HumanBytes(report.pinned_bytes))),
+    )?;
     let [files, directories, orphans, objects, unfolded] =
         [report.files, report.directories, report.orphans, report.objects, report.unfolded_batches]
             .map(HumanCount);

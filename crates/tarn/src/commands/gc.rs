@@ -27,6 +27,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 /// Joins the volume as one more mount, so it is safe beside any others.
 async fn collect(Args { url, network }: &Args) -> Result<(), Failure> {
     let setup = Volume::at(url)?.setup(network, None).await?;
+    tarn_volume::release_stale_pins(&setup.store).await?;
     let filesystem = Filesystem::mount(setup, Options::default()).await?;
     let collected = filesystem.collect_garbage().await;
     let totals = filesystem.totals();

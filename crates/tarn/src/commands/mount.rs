@@ -35,7 +35,7 @@ Examples:
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --listen 0.0.0.0:7400 --advertise worker-7
   tarn mount s3://workspaces/ws-42 /mnt/ws-42 --foreground --metrics-listen 127.0.0.1:9400")]
 pub(crate) struct Args {
-    /// The volume, as s3://BUCKET/VOLUME
+    /// The volume, as s3://BUCKET/VOLUME, or a snapshot to read, as s3://BUCKET/VOLUME@NAME
     url: VolumeUrl,
     /// Where to mount it
     dir: PathBuf,
@@ -145,7 +145,9 @@ struct Started {
 
 /// Whatever can go wrong on this machine does so before the volume is touched.
 async fn start(args: &Args) -> Result<Started, Failure> {
-    let mut volume = Volume::at(&args.url)?;
+    let mut volume = Volume::or_snapshot_at(&args.url).await?;
+    let is_snapshot = volume.is_snapshot;
+    let read_only = args.read_only || is_snapshot;
     if args.frugal {
         volume.store = volume.store.frugal();
     }
@@ -169,7 +171,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     // A daemon should keep no directory busy.
     env::set_current_dir("/")?;
 
-    let options = MountOptions { source: args.url.to_string(), read_only: args.read_only };
+    let options = MountOptions { source: args.url.to_string(), read_only };
     let mount = Mount::attach(&directory, options).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
@@ -177,11 +179,15 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     })?;
     let control = Control::listen(mount.entry())?;
     let mut setup = volume.setup(&args.network, disk_cache).await?;
-    if args.read_only {
+    if is_snapshot {
+        // It never changes, so its mounts need neither a steward nor each other.
+        setup.store.fix_head();
+        setup.may_store = false;
+    } else if read_only {
         setup.may_store = may_store(&setup.store).await?;
     }
     let options =
-        Options { read_only: args.read_only, async_close: args.async_close, rejoin: args.rejoin };
+        Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let filesystem = Filesystem::mount(setup, options).await?;
     Ok(Started { mount, filesystem, control, metrics, pid_file })
 }

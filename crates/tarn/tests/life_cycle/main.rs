@@ -3,6 +3,7 @@
 mod churn;
 mod copies;
 mod fast_log;
+mod forks;
 mod hints;
 mod history;
 mod import;

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tarn_format::{ChunkId, Damaged, Epoch, Head, Ino, Member, ObjectId, Place, VolumeId};
-use tarn_store::{Object, Store, StoreError};
+use tarn_store::{Object, Store, StoreError, Urgency};
 use tarn_upkeep::find_leaks;
 
 use super::{Depth, Report};
@@ -50,13 +50,14 @@ impl References {
         }
     }
 
+    /// Gives the objects that the volume holds and does not use, with their sizes.
     pub(super) async fn check(
         &self,
         store: &Store,
         head: &Head,
         depth: Depth,
         report: &mut Report,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Vec<(ObjectId, u64)>, StoreError> {
         let mut listing = store.list("", None).await?;
         let lanes = match store.list_log().await {
             Ok(lanes) => Some(lanes),
@@ -69,7 +70,7 @@ impl References {
         };
         let members = if lanes.is_some() { &head.members[..] } else { &[] };
         listing.extend(lanes.into_iter().flatten());
-        let sizes: BTreeMap<_, _> = (listing.iter())
+        let mut sizes: BTreeMap<_, _> = (listing.iter())
             .filter_map(|listed| Some((ObjectId::parse(&listed.key)?, listed.size)))
             .collect();
         report.objects = sizes.len() as u64;
@@ -79,7 +80,19 @@ impl References {
 
         let garbage: BTreeSet<_> = head.garbage.iter().collect();
         let mut readable = Vec::new();
-        for (object, expected) in self.expected_sizes(head, members) {
+        let expected_sizes = self.expected_sizes(head, members);
+        let inherited = expected_sizes.iter().filter(|(object, _)| head.inherits(**object));
+        let inherited: Vec<_> =
+            inherited.map(|(object, sizes)| (*object, *sizes.start())).collect();
+        let mut measured = stream::iter(inherited)
+            .map(|(object, least)| measure(store, object, least))
+            .buffered(READS_MAX);
+        while let Some(found) = measured.next().await {
+            sizes.extend(found?);
+        }
+        let unused = sizes.iter().filter(|(object, _)| !expected_sizes.contains_key(object));
+        let unused = unused.map(|(object, size)| (*object, *size)).collect();
+        for (object, expected) in expected_sizes {
             match sizes.get(&object) {
                 None => report.problems.push(Problem::Missing(object)),
                 Some(size) if !expected.contains(size) => {
@@ -103,7 +116,7 @@ impl References {
         if depth == Depth::Data {
             self.check_data(store, head.volume, readable, &mut report.problems).await?;
         }
-        Ok(())
+        Ok(unused)
     }
 
     async fn check_data(
@@ -150,6 +163,24 @@ impl References {
             }
         }
         expected
+    }
+}
+
+/// The size of an ancestor's object, to within a byte of `least`. A fork's keys need not be able to
+/// list it.
+async fn measure(
+    store: &Store,
+    object: ObjectId,
+    least: u64,
+) -> Result<Option<(ObjectId, u64)>, StoreError> {
+    let last = least.saturating_sub(1);
+    match store
+        .read(&object.to_string(), Some(last..last.saturating_add(2)), Urgency::Foreground)
+        .await
+    {
+        Ok(end) => Ok(Some((object, last + end.bytes.len() as u64))),
+        Err(StoreError::NotFound(_)) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 

@@ -34,6 +34,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Subject::Fsck => Promise::Sound,
             Subject::Process => Promise::Undisturbed,
             Subject::Damage => Promise::DamageReported,
+            Subject::Fork => Promise::Forks,
             Subject::Import => Promise::Imports,
         };
         verdict.check(&[promise], inspection.passed, || inspection.detail.clone());

@@ -26,13 +26,14 @@ pub(crate) enum Promise {
     Rejoins,
     Batches,
     Imports,
+    Forks,
     Watched,
     Undisturbed,
     Sound,
     DamageReported,
 }
 
-const PROMISES: [(Promise, &str); 18] = [
+const PROMISES: [(Promise, &str); 19] = [
     (Promise::Durable, "1. What fsync or close confirmed survives crashes"),
     (Promise::Visible, "2. Confirmed changes are seen; renames are atomic"),
     (Promise::Intact, "3. No missing, foreign or torn bytes"),
@@ -47,6 +48,7 @@ const PROMISES: [(Promise, &str); 18] = [
     (Promise::Rejoins, "With --rejoin, a lapsed mount writes again"),
     (Promise::Batches, "tarn batch succeeds only once its work is durable"),
     (Promise::Imports, "An import is whole or absent"),
+    (Promise::Forks, "A fork stays whole, whatever befalls its relatives"),
     (Promise::Watched, "tarn watch reports every confirmed change"),
     (Promise::Undisturbed, "Unaffected mounts see no errors; nothing hangs"),
     (Promise::Sound, "fsck passes"),

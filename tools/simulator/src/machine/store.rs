@@ -143,6 +143,14 @@ impl Bucket {
         })
     }
 
+    /// A bucket for another volume, which is as unreliable as this one.
+    #[cfg(test)]
+    pub(crate) fn sibling(&self) -> Arc<Self> {
+        let mut bucket = Self::new(&self.dice);
+        Arc::get_mut(&mut bucket).expect("it is new").service = self.service.clone();
+        bucket
+    }
+
     fn happens(&self, chance: impl FnOnce(&Service) -> f64) -> bool {
         self.dice.chance(chance(&self.service.lock()))
     }

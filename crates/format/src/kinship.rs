@@ -1,0 +1,128 @@
+//! What ties a fork to the volumes whose objects it reads. A snapshot is a fork that nobody writes.
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, checksum};
+use serde::{Deserialize, Serialize};
+
+use crate::{Damaged, Epoch, ForkId, Identity, ObjectId, Run, VolumeId, WriterId, frame};
+
+/// The part of a head that only a fork has, or a volume that has been forked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kinship {
+    /// Tells it from its relatives, which all have one volume id. It is zero if it is no fork.
+    pub id: ForkId,
+    /// Whether it can be used.
+    pub phase: Phase,
+    /// Whether whoever deletes its objects must look for pins first. It is never cleared.
+    pub has_pins: bool,
+    /// The volumes that it descends from, oldest first. The last is its parent.
+    pub ancestors: Vec<Ancestor>,
+    /// The digest of its pin on its parent, once it has been made.
+    pub pin: Option<u64>,
+}
+
+/// A fork's head passes through these in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It only claims the URL, and says whom the fork is about to pin.
+    Forking,
+    /// It is an ordinary volume.
+    #[default]
+    Live,
+    /// It has been destroyed, and keeps only the objects that are pinned.
+    Retired,
+}
+
+/// A volume that holds some of a fork's objects. It is at the same endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    /// Where it is.
+    pub url: String,
+    /// Its own [`Kinship::id`].
+    pub id: ForkId,
+    /// Its epoch when it was forked. Its descendants' epochs are all later.
+    pub last_epoch: Epoch,
+    /// Its next writer when it was forked. Its descendants number theirs from there.
+    pub next_writer: WriterId,
+}
+
+impl Kinship {
+    /// The position of the ancestor that holds `object`, unless it is the volume's own.
+    pub fn holder_of(&self, object: ObjectId) -> Option<usize> {
+        self.ancestors.iter().position(|ancestor| match object {
+            ObjectId::Segment { .. } => false,
+            ObjectId::Pack { writer, .. } => writer < ancestor.next_writer,
+            ObjectId::Repack { epoch, .. }
+            | ObjectId::Run { epoch, .. }
+            | ObjectId::Hint { epoch, .. } => epoch <= ancestor.last_epoch,
+        })
+    }
+}
+
+/// An object under a volume's prefix that keeps what one fork inherited from being deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// The fork's URL.
+    pub fork: String,
+    /// What it needs.
+    pub base: Base,
+}
+
+/// The objects of a volume at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// Whose they are. A pin that arrives late may find another volume under the prefix.
+    pub owner: (VolumeId, ForkId),
+    /// These runs, and every pack that they refer to.
+    pub runs: Vec<Run>,
+    /// The hint, and the packs that only batches which were not yet folded refer to.
+    pub others: Vec<ObjectId>,
+}
+
+/// A pin's name. Pins with one digest have one base, so only one of them need be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PinKey {
+    /// The checksum of its base.
+    pub digest: u64,
+    /// The fork that it is for.
+    pub fork: ForkId,
+}
+
+impl Base {
+    /// Its checksum.
+    pub fn digest(&self) -> u64 {
+        checksum(CrcAlgorithm::Crc64Nvme, &postcard::to_stdvec(self).expect("a base serialises"))
+    }
+}
+
+impl Pin {
+    /// The stored form.
+    pub fn encode(&self) -> Bytes {
+        frame::encode(Identity::Pin, &postcard::to_stdvec(self).expect("a pin serialises"))
+    }
+
+    /// The pin that is stored under `key` in this form.
+    pub fn decode(key: PinKey, bytes: &Bytes) -> Result<Self, Damaged> {
+        let pin = postcard::from_bytes::<Self>(&frame::decode(Identity::Pin, bytes)?).ok();
+        pin.filter(|pin| pin.base.digest() == key.digest).ok_or(Damaged("it is not that pin"))
+    }
+}
+
+impl PinKey {
+    /// The directory that holds a volume's pins.
+    pub const DIRECTORY: &str = "pin";
+
+    /// The inverse of `Display`; `None` for any key that is not a pin's.
+    pub fn parse(key: &str) -> Option<Self> {
+        let (digest, fork) = key.strip_prefix("pin/")?.split_once('-')?;
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        let parsed = Self { digest: number(digest)?, fork: ForkId(number(fork)?) };
+        (parsed.to_string() == key).then_some(parsed)
+    }
+}
+
+impl std::fmt::Display for PinKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "pin/{:016x}-{:016x}", self.digest, self.fork.0)
+    }
+}

@@ -1,0 +1,173 @@
+//! Reading the objects that a fork has inherited, which stay under its ancestors' prefixes.
+//!
+//! A [`Store`] learns who those are from the first head that passes through it. Only reads are sent
+//! there: whatever a fork writes, lists or deletes is under its own prefix.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tarn_format::{Head, Kinship, ObjectId, Phase, VolumeId};
+use tarn_host::HostRef;
+
+use crate::{
+    Backend, Condition, Listed, Object, Progress, RequestError, Store, StoreError, Version,
+};
+
+/// Gives the way to the volume with this URL at the same endpoint, or says why there is none.
+pub type ConnectToVolume = dyn Fn(&str) -> Result<Arc<dyn Backend>, String> + Send + Sync;
+
+/// What a store knows of its volume's relatives.
+#[derive(Default)]
+pub(crate) struct Relatives {
+    /// The volume's own URL, and the way to others.
+    reach: OnceLock<(String, Arc<ConnectToVolume>)>,
+    lineage: OnceLock<Lineage>,
+    /// Set if the first head is to be given for every later one.
+    fixed_head: OnceLock<OnceLock<Object>>,
+}
+
+struct Lineage {
+    kinship: Kinship,
+    /// One for each ancestor, made when it is first needed.
+    backends: Vec<OnceLock<Result<Arc<dyn Backend>, String>>>,
+}
+
+impl Relatives {
+    /// Wraps the volume's own backend.
+    pub(crate) fn route(self: &Arc<Self>, own: Arc<dyn Backend>) -> Arc<dyn Backend> {
+        Arc::new(Router { own, relatives: self.clone() })
+    }
+
+    fn connect(&self, url: &str) -> Result<Arc<dyn Backend>, String> {
+        let (_, connect) = self.reach.get().ok_or(format!("this program has no way to {url}"))?;
+        connect(url)
+    }
+
+    fn holder_of(&self, key: &str) -> Option<&Result<Arc<dyn Backend>, String>> {
+        let Lineage { kinship, backends } =
+            self.lineage.get().filter(|lineage| !lineage.backends.is_empty())?;
+        let holder = kinship.holder_of(ObjectId::parse(key)?)?;
+        Some(backends[holder].get_or_init(|| self.connect(&kinship.ancestors[holder].url)))
+    }
+
+    /// Relatives have one volume id, so only this keeps a mount that has slept through a `destroy`
+    /// from joining the next fork under its prefix.
+    fn note_head(&self, head: &Object) -> Result<(), RequestError> {
+        let Some(kinship) = Head::kinship_in(&head.bytes).filter(|it| it.phase != Phase::Forking)
+        else {
+            return Ok(());
+        };
+        let id = kinship.id;
+        let lineage = self.lineage.get_or_init(|| {
+            let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
+            Lineage { kinship, backends }
+        });
+        if lineage.kinship.id != id {
+            let why = "the volume has been replaced since this process first read its head";
+            return Err(RequestError::Refused(why.to_owned()));
+        }
+        if let Some(fixed) = self.fixed_head.get() {
+            fixed.get_or_init(|| head.clone());
+        }
+        Ok(())
+    }
+}
+
+impl Store {
+    /// The volume at `url`, able to reach its ancestors and its forks.
+    pub fn among_relatives(
+        host: HostRef,
+        url: &str,
+        connect: Arc<ConnectToVolume>,
+    ) -> Result<Self, StoreError> {
+        let store = Self::new(host, connect(url).map_err(StoreError::Refused)?);
+        store.relatives.reach.get_or_init(|| (url.to_owned(), connect));
+        Ok(store)
+    }
+
+    /// Another volume at the same endpoint. It has no way to a fast log.
+    pub fn relative(&self, url: &str) -> Result<Self, StoreError> {
+        let (_, connect) = self.reach()?;
+        Self::among_relatives(self.host.clone(), url, connect.clone())
+    }
+
+    /// The volume's URL.
+    pub fn url(&self) -> Result<&str, StoreError> {
+        Ok(&self.reach()?.0)
+    }
+
+    /// The machine that it runs on.
+    pub fn host(&self) -> &HostRef {
+        &self.host
+    }
+
+    /// From now on the head is read only once: for mounting a snapshot, which never changes.
+    pub fn fix_head(&self) {
+        self.relatives.fixed_head.get_or_init(OnceLock::new);
+    }
+
+    /// Gives, for each object of `volume`, the id under which a shared cache should keep it.
+    ///
+    /// Relatives agree on the ids of the objects that they have in common, and on no others.
+    pub fn cache_scopes(&self, volume: VolumeId) -> impl Fn(ObjectId) -> VolumeId + use<> {
+        let kinship = self.relatives.lineage.get().map(|it| it.kinship.clone()).unwrap_or_default();
+        move |object| {
+            let owner = kinship.holder_of(object).map_or(kinship.id, |at| kinship.ancestors[at].id);
+            VolumeId(volume.0 ^ u128::from(owner.0))
+        }
+    }
+
+    fn reach(&self) -> Result<&(String, Arc<ConnectToVolume>), StoreError> {
+        let unknown = || StoreError::Refused("this program has no way to other volumes".into());
+        self.relatives.reach.get().ok_or_else(unknown)
+    }
+}
+
+struct Router {
+    own: Arc<dyn Backend>,
+    relatives: Arc<Relatives>,
+}
+
+#[async_trait]
+impl Backend for Router {
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress<'_>,
+    ) -> Result<Object, RequestError> {
+        if key == Head::KEY {
+            if let Some(head) = self.relatives.fixed_head.get().and_then(OnceLock::get) {
+                return Ok(head.clone());
+            }
+            let head = self.own.get_watched(key, range, progress).await?;
+            return self.relatives.note_head(&head).map(|()| head);
+        }
+        let backend = match self.relatives.holder_of(key) {
+            Some(ancestor) => {
+                ancestor.as_ref().map_err(|why| RequestError::Refused(why.clone()))?
+            }
+            None => &self.own,
+        };
+        backend.get_watched(key, range, progress).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+    ) -> Result<Version, RequestError> {
+        self.own.put(key, body, condition).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
+        self.own.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.own.delete(keys).await
+    }
+}

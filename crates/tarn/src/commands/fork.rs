@@ -1,0 +1,44 @@
+//! `tarn fork`
+
+use tarn_s3::VolumeUrl;
+use tarn_store::StoreError;
+use tarn_volume::VolumeError;
+
+use crate::failure::Failure;
+use crate::runtime;
+use crate::volume::Volume;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The fork reads its parent's objects where they are, so both must be at one endpoint.
+
+Examples:
+  tarn fork s3://workspaces/template@v7 s3://workspaces/ws-42
+  tarn fork s3://workspaces/ws-42 s3://workspaces/ws-43")]
+pub(crate) struct Args {
+    /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
+    url: VolumeUrl,
+    /// The new volume
+    new_url: VolumeUrl,
+    /// Give it a fast log, as `tarn create` does; its parent's is not inherited
+    #[arg(long, value_name = "URL")]
+    log: Option<VolumeUrl>,
+}
+
+pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    runtime::on_few_cores(fork(&args))
+        .map_err(|failure| failure.during(format!("cannot fork {} to {}", args.url, args.new_url)))
+}
+
+async fn fork(Args { url, new_url, log }: &Args) -> Result<(), Failure> {
+    let (parent, target) = (Volume::or_snapshot_at(url).await?, Volume::at(new_url)?);
+    let log = log.as_ref().map(VolumeUrl::to_string);
+    match tarn_volume::fork(parent.store, target.store, log.as_deref()).await {
+        Err(error @ VolumeError::Store(StoreError::Refused(_))) => Err(Failure::from(error).hint(
+            "Both volumes must be at one endpoint, and these keys must be able to write both.",
+        )),
+        outcome => outcome.map_err(Failure::from),
+    }?;
+    eprintln!("Forked {url} to {new_url}.");
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `tarn snapshot`
+
+use indicatif::HumanDuration;
+use tarn_s3::VolumeUrl;
+use tarn_volume::{ListedSnapshot, SnapshotName};
+
+use crate::failure::Failure;
+use crate::volume::Volume;
+use crate::{output, runtime};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A snapshot can be mounted, forked, checked and exported as s3://BUCKET/VOLUME@NAME.
+
+Examples:
+  tarn snapshot s3://workspaces/template v7
+  tarn snapshot s3://workspaces/template --list
+  tarn snapshot s3://workspaces/template v7 --delete")]
+pub(crate) struct Args {
+    /// The volume, as s3://BUCKET/VOLUME
+    url: VolumeUrl,
+    /// The snapshot's name
+    #[arg(required_unless_present = "list")]
+    name: Option<SnapshotName>,
+    /// List the volume's snapshots
+    #[arg(long, conflicts_with_all = ["name", "delete"])]
+    list: bool,
+    /// Delete the snapshot; the forks that were made of it live on
+    #[arg(long)]
+    delete: bool,
+}
+
+pub(crate) fn run(Args { url, name, delete: deletes, .. }: Args) -> Result<(), Failure> {
+    let (action, outcome) = match &name {
+        None => ("list the snapshots", runtime::on_few_cores(list(&url))),
+        Some(name) if deletes => ("delete a snapshot", runtime::on_few_cores(delete(&url, name))),
+        Some(name) => ("take a snapshot", runtime::on_few_cores(take(&url, name))),
+    };
+    outcome.map_err(|failure| failure.during(format!("cannot {action} of {url}")))
+}
+
+async fn take(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
+    tarn_volume::take_snapshot(Volume::at(url)?.store, name).await?;
+    eprintln!("Took {url}@{name}.");
+    Ok(())
+}
+
+async fn delete(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
+    let forks = tarn_volume::delete_snapshot(Volume::at(url)?.store, name).await?.dependants;
+    eprintln!("Deleted {url}@{name}.");
+    if forks > 0 {
+        eprintln!("What its forks need stays until they have gone. It has {forks}.");
+    }
+    Ok(())
+}
+
+async fn list(url: &VolumeUrl) -> Result<(), Failure> {
+    let line = |ListedSnapshot { name, age, is_complete }| match age {
+        _ if !is_complete => format!("{name}\tunfinished"),
+        Some(age) => format!("{name}\t{} ago", HumanDuration(age)),
+        None => name.to_string(),
+    };
+    output::print(tarn_volume::list_snapshots(&Volume::at(url)?.store).await?.into_iter().map(line))
+}

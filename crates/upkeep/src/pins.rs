@@ -1,0 +1,147 @@
+//! Sparing the objects that forks and snapshots still need.
+//!
+//! Whoever forks a volume writes a pin, and then checks that the head still uses all that the pin
+//! names. Whoever deletes commits a head that no longer uses an object, and then lists the pins. So
+//! either the deleter sees the pin, or the forker sees the new head and does not rely on the pin.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tarn_chunks::{ReadError, Reader};
+use tarn_format::{Base, Head, ObjectId, Pin, PinKey};
+use tarn_index::Merge;
+use tarn_store::{Store, StoreError};
+use tokio::sync::OnceCell;
+
+use crate::UpkeepError;
+use crate::liveness::{Fact, Liveness};
+use crate::moving::Changes;
+
+const READS_MAX: usize = 16;
+
+/// One volume's pins. It remembers what each base holds, which never changes.
+pub struct Pins {
+    store: Store,
+    reader: Reader,
+    bases: Mutex<BTreeMap<u64, Arc<Known>>>,
+}
+
+struct Known {
+    base: Base,
+    /// The packs that its runs refer to, which take a pass over them to find.
+    packs: OnceCell<BTreeSet<ObjectId>>,
+}
+
+/// What the pins with one digest hold.
+enum Hold {
+    Nothing,
+    Base(Arc<Known>),
+    /// They are damaged, so nothing is known to be safe to delete.
+    Everything,
+}
+
+/// The pins on a volume, in order.
+pub async fn list_pins(store: &Store) -> Result<Vec<PinKey>, StoreError> {
+    let listing = store.list(PinKey::DIRECTORY, None).await?;
+    Ok(listing.iter().filter_map(|listed| PinKey::parse(&listed.key)).collect())
+}
+
+impl Pins {
+    /// With nothing read yet.
+    pub fn new(store: Store, reader: Reader) -> Self {
+        Self { store, reader, bases: Mutex::default() }
+    }
+
+    /// Those of `objects` that no fork needs, or ever will. `head` must have been committed before
+    /// this is called, and must be retired or else use none of them.
+    pub async fn unpinned(
+        &self,
+        head: &Head,
+        mut objects: Vec<ObjectId>,
+    ) -> Result<Vec<ObjectId>, UpkeepError> {
+        let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
+        let is_pack =
+            |object: &ObjectId| matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. });
+        if !head.has_pins() || objects.iter().all(is_segment) {
+            return Ok(objects);
+        }
+        for hold in self.holds().await? {
+            let known = match hold {
+                Hold::Base(known) if known.base.owner == (head.volume, head.fork_id()) => known,
+                Hold::Base(_) | Hold::Nothing => continue,
+                Hold::Everything => {
+                    objects.retain(is_segment);
+                    break;
+                }
+            };
+            let Base { runs, others, .. } = &known.base;
+            let named: BTreeSet<_> =
+                runs.iter().map(|run| &run.contents.object).chain(others).collect();
+            objects.retain(|object| !named.contains(object));
+            if !objects.iter().any(is_pack) {
+                continue;
+            }
+            match known.packs.get_or_try_init(|| self.packs_of(&known.base)).await {
+                Ok(packs) => objects.retain(|object| !packs.contains(object)),
+                Err(error @ UpkeepError::Read(ReadError::Store(_))) => return Err(error),
+                Err(error) => {
+                    tracing::warn!("keeping every pack, since a pin cannot be followed: {error}");
+                    objects.retain(|object| !is_pack(object));
+                }
+            }
+        }
+        Ok(objects)
+    }
+
+    async fn holds(&self) -> Result<Vec<Hold>, StoreError> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for key in list_pins(&self.store).await? {
+            groups.entry(key.digest).or_default().push(key);
+        }
+        self.bases.lock().retain(|digest, _| groups.contains_key(digest));
+        let holds = stream::iter(groups).map(|(digest, keys)| self.hold_of(digest, keys));
+        holds.buffered(READS_MAX).try_collect().await
+    }
+
+    async fn hold_of(&self, digest: u64, keys: Vec<PinKey>) -> Result<Hold, StoreError> {
+        if let Some(known) = self.bases.lock().get(&digest) {
+            return Ok(Hold::Base(known.clone()));
+        }
+        let mut hold = Hold::Nothing;
+        for key in keys {
+            let Some(stored) = self.store.read_if_present(&key.to_string()).await? else {
+                continue;
+            };
+            match Pin::decode(key, &stored.bytes) {
+                Ok(Pin { base, .. }) => {
+                    let known = Arc::new(Known { base, packs: OnceCell::new() });
+                    self.bases.lock().insert(digest, known.clone());
+                    return Ok(Hold::Base(known));
+                }
+                Err(why) => {
+                    tracing::error!("object {key} is damaged: {why}");
+                    hold = Hold::Everything;
+                }
+            }
+        }
+        Ok(hold)
+    }
+
+    /// The pack table is not enough: a writer that died may have left places in a pack that it
+    /// never entered there.
+    async fn packs_of(&self, base: &Base) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+        let mut merge = Merge::open(&self.reader, &base.runs, Changes::new()).await?;
+        let (mut liveness, mut packs) = (Liveness::default(), BTreeSet::new());
+        while let Some((key, value)) = merge.next_live().await? {
+            packs.extend(match liveness.read(&key, &value)? {
+                Fact::Pack(object, _) => Some(object),
+                Fact::LiveChunk(chunk) => Some(chunk.place.object),
+                Fact::DeadChunk | Fact::Other => None,
+            });
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(packs)
+    }
+}

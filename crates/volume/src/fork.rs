@@ -1,0 +1,271 @@
+//! Making a volume that starts as another was at one moment, and shares its objects.
+//!
+//! The steps are these. A crash after any of them leaves something that `destroy` can finish.
+//!
+//! 1. Claim the new URL, with a head that says which volume is about to be pinned.
+//! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
+//! 3. Read the parent's head and lanes, write a pin, and check that the head still uses all that
+//!    the pin names. If it does not, take the pin back and repeat this step.
+//! 4. Fold what was only in the parent's lanes into the fork's own first run and pack.
+//! 5. Replace the claim with the fork's head.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::try_join;
+use tarn_chunks::{CacheConfig, Reader};
+use tarn_format::{
+    Ancestor, Base, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, Part, Phase, Pin, PinKey,
+    Place, Value, WriterId,
+};
+use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
+use tarn_upkeep::{Tails, Upkeep};
+
+use crate::create::check_vacant;
+use crate::head::{read_head, swap_head};
+use crate::{Problem, VolumeError, retire};
+
+const ATTEMPTS_MAX: usize = 20;
+const CACHE_BYTES: u64 = 64 << 20;
+
+/// Makes `target` a fork of `parent`, with all that was durable there when this was called.
+/// It keeps its lanes under `log_url`, if that is given.
+pub async fn fork(
+    parent: Store,
+    target: Store,
+    log_url: Option<&str>,
+) -> Result<Head, VolumeError> {
+    let (source, (found, next_writer)) =
+        try_join(Source::read(parent), check_vacant(&target)).await?;
+    if bucket(source.store.url()?) != bucket(target.url()?) {
+        target.check_conditional_writes().await?;
+    }
+    let mut draft = source.draft(new_id(&target), next_writer)?;
+    if let Some(url) = log_url {
+        draft.log = Some(target.start_log(url).await?);
+    }
+    Claim::stake(target, found, draft).await?.complete(source).await
+}
+
+pub(crate) fn new_id(store: &Store) -> ForkId {
+    ForkId(store.host().random().max(1))
+}
+
+fn bucket(url: &str) -> Option<&str> {
+    url.split('/').nth(2)
+}
+
+/// The volume to be forked, and its head as it was last read.
+pub(crate) struct Source {
+    store: Store,
+    head: Head,
+    version: Version,
+}
+
+/// A moment of the parent that is pinned.
+struct Moment {
+    head: Head,
+    tails: Tails,
+    digest: u64,
+}
+
+impl Source {
+    pub(crate) async fn read(store: Store) -> Result<Self, VolumeError> {
+        let Object { bytes, version, .. } = read_head(&store).await?.ok_or(VolumeError::Missing)?;
+        Ok(Self { head: Head::decode(&bytes)?, version, store })
+    }
+
+    /// The head that claims a fork's URL.
+    pub(crate) fn draft(&self, id: ForkId, next_writer: WriterId) -> Result<Head, VolumeError> {
+        let mut secret = [0; 32];
+        secret.as_chunks_mut().0.fill_with(|| self.store.host().random().to_le_bytes());
+        let ancestors = ancestors(self.store.url()?, &self.head);
+        let kinship = Kinship { id, phase: Phase::Forking, ancestors, ..Kinship::default() };
+        let empty = Head::new(self.head.volume, secret, Manifest::default());
+        Ok(Head { next_writer, kinship: Some(Box::new(kinship)), ..empty })
+    }
+
+    /// Reads the head again, and returns the one before.
+    async fn refresh(&mut self) -> Result<Head, VolumeError> {
+        let later = Self::read(self.store.clone()).await?;
+        if later.head.volume != self.head.volume {
+            return Err(VolumeError::Overtaken);
+        }
+        Ok(std::mem::replace(self, later).head)
+    }
+
+    /// The mark leaves the revision and the nonce as they are. That is how a steward whose swap it
+    /// has spoilt knows that it is still in office.
+    async fn mark(&mut self) -> Result<(), VolumeError> {
+        for _ in 0..ATTEMPTS_MAX {
+            if self.head.has_pins() {
+                return Ok(());
+            }
+            let mut marked = self.head.clone();
+            marked.kinship.get_or_insert_default().has_pins = true;
+            let body = marked.encode();
+            if self.store.replace(Head::KEY, &self.version, body.clone()).await? == Some(body) {
+                self.head = marked;
+            } else {
+                self.refresh().await?;
+            }
+        }
+        Err(VolumeError::Busy)
+    }
+
+    async fn pin(&mut self, fork: ForkId, url: &str) -> Result<Moment, VolumeError> {
+        self.mark().await?;
+        for _ in 0..ATTEMPTS_MAX {
+            let Some(tails) = self.read_tails().await? else { continue };
+            let pin = Pin { fork: url.to_owned(), base: base(&self.head, &tails) };
+            let key = PinKey { digest: pin.base.digest(), fork };
+            // Nobody else has this fork's id, so the name cannot be taken.
+            let _ = self.store.create(&key.to_string(), pin.encode(), Urgency::Foreground).await?;
+            let head = self.refresh().await?;
+            let (then, now) = (&head.manifest, &self.head.manifest);
+            if then.runs == now.runs && then.hint == now.hint {
+                return Ok(Moment { head, tails, digest: key.digest });
+            }
+            self.store.delete(&[key.to_string()]).await?;
+        }
+        Err(VolumeError::Busy)
+    }
+
+    /// Reads the lanes and then the head. There are no tails if the head has outrun them.
+    async fn read_tails(&mut self) -> Result<Option<Tails>, VolumeError> {
+        let mut tails = Tails::of(&self.head);
+        if self.head.is_all_folded() {
+            return Ok(Some(tails));
+        }
+        tails.catch_up(&self.store).await?;
+        let earlier = self.refresh().await?;
+        let flaw = tails.flaws().next();
+        match flaw {
+            Some(flaw) if earlier == self.head => Err(VolumeError::Damaged(Problem::from(flaw))),
+            Some(_) => Ok(None),
+            None => Ok(tails.are_whole(&earlier, &self.head).then_some(tails)),
+        }
+    }
+}
+
+/// The batches of `tails` that are not in the index of `head`, which may be later than theirs.
+fn unfolded<'a>(head: &'a Head, tails: &'a Tails) -> impl Iterator<Item = &'a DurableBatch> {
+    tails.batches().filter(|durable| {
+        let id = durable.batch.id;
+        head.member(id.writer).is_some_and(|member| id.sequence > member.folded_sequence)
+    })
+}
+
+fn base(head: &Head, tails: &Tails) -> Base {
+    let changes = unfolded(head, tails).flat_map(|durable| &durable.batch.changes);
+    let packs = changes.filter_map(|(key, value)| match key.part()? {
+        Part::Chunk(_) => Some(Place::decode(value.as_ref()?).ok()?.object),
+        Part::Pack(object) => Some(object),
+        _ => None,
+    });
+    let others: BTreeSet<_> = packs.chain(head.manifest.hint.map(|place| place.object)).collect();
+    Base {
+        owner: (head.volume, head.fork_id()),
+        runs: head.manifest.runs.clone(),
+        others: others.into_iter().collect(),
+    }
+}
+
+/// The ancestors of a fork of the volume at `url`.
+fn ancestors(url: &str, head: &Head) -> Vec<Ancestor> {
+    let parent = Ancestor {
+        url: url.to_owned(),
+        id: head.fork_id(),
+        last_epoch: head.epoch,
+        next_writer: head.next_writer,
+    };
+    head.kinship.iter().flat_map(|it| it.ancestors.clone()).chain([parent]).collect()
+}
+
+/// A URL whose head is in the phase of forking.
+pub(crate) struct Claim {
+    store: Store,
+    draft: Head,
+}
+
+impl Claim {
+    /// Replaces what was `found` there with `draft`.
+    pub(crate) async fn stake(
+        store: Store,
+        found: Option<Object>,
+        draft: Head,
+    ) -> Result<Self, VolumeError> {
+        let stored = swap_head(&store, found.map(|found| found.version), draft.encode()).await?;
+        if stored != Some(draft.encode()) {
+            return Err(VolumeError::Exists);
+        }
+        Ok(Self { store, draft })
+    }
+
+    /// Makes the fork, or else tries to leave nothing of it.
+    pub(crate) async fn complete(self, source: Source) -> Result<Head, VolumeError> {
+        let outcome = self.build(source).await;
+        if outcome.is_err() {
+            self.withdraw().await;
+        }
+        outcome
+    }
+
+    /// A claim that cannot be withdrawn now is left for `destroy` or `gc`.
+    pub(crate) async fn withdraw(&self) {
+        if let Ok(version) = self.version().await {
+            let _ = retire::retire(&self.store, self.draft.clone(), &version).await;
+        }
+    }
+
+    async fn version(&self) -> Result<Version, VolumeError> {
+        let stored = read_head(&self.store).await?.filter(|it| it.bytes == self.draft.encode());
+        Ok(stored.ok_or(VolumeError::Destroyed)?.version)
+    }
+
+    async fn build(&self, mut source: Source) -> Result<Head, VolumeError> {
+        let id = self.draft.fork_id();
+        let (moment, version) = try_join(source.pin(id, self.store.url()?), self.version()).await?;
+        let epoch = Epoch(moment.head.epoch.0 + 1);
+        let kinship = Kinship {
+            id,
+            phase: Phase::Live,
+            has_pins: self.draft.has_pins(),
+            ancestors: ancestors(source.store.url()?, &moment.head),
+            pin: Some(moment.digest),
+        };
+        let head = Head {
+            epoch,
+            next_writer: self.draft.next_writer.max(moment.head.next_writer),
+            manifest: self.fold(&moment, epoch).await?,
+            kinship: Some(Box::new(kinship)),
+            ..self.draft.clone()
+        };
+        let stored = self.store.replace(Head::KEY, &version, head.encode()).await?;
+        match stored.as_ref().map(Head::decode) {
+            // If our reply was lost, a mount may have swapped our head before we looked again.
+            Some(Ok(found)) if found.fork_id() == id => Ok(head),
+            _ => Err(VolumeError::Destroyed),
+        }
+    }
+
+    /// The parent may already have deleted the segments, so they are read from memory.
+    async fn fold(&self, moment: &Moment, epoch: Epoch) -> Result<Manifest, VolumeError> {
+        let Moment { head, tails, .. } = moment;
+        let segments = MemoryBackend::with_opaque_versions();
+        for (object, body) in &tails.segments {
+            segments.overwrite(&object.to_string(), body.clone());
+        }
+        let host = self.store.host();
+        let segments = Store::new(host.clone(), Arc::new(segments));
+        let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+        let reader = Reader::new(host.clone(), segments, None, head.volume, cache);
+        let upkeep = Upkeep::new(host.clone(), self.store.clone(), reader, epoch);
+        let batches: Vec<_> = unfolded(head, tails).cloned().collect();
+        let mut manifest =
+            upkeep.fold(&head.manifest, &batches, head.manifest.runs.len()).await?.manifest;
+        // These would have every fork sweep at once, for work that only the parent can do.
+        (manifest.totals.sealed_lanes, manifest.totals.postponed_packs) = (0, 0);
+        Ok(manifest)
+    }
+}

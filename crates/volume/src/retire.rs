@@ -1,0 +1,173 @@
+//! Destroying a fork, or a volume that has been forked.
+//!
+//! Its head is first *retired*, after which no new pin on it can hold. It then keeps only what is
+//! pinned, and keeps its own pin on its parent for as long as it has any. So a fork pins its parent
+//! alone, and whoever takes the last pin off a retired volume finishes destroying that one too.
+
+use futures::future::{BoxFuture, try_join};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tarn_chunks::{CacheConfig, Reader};
+use tarn_format::{Head, HeadError, Kinship, ObjectId, Phase, Pin, PinKey, Stage, StandIn};
+use tarn_store::{Object, Store, StoreError, Version};
+use tarn_upkeep::{Pins, list_pins};
+
+use crate::destroy::{after, delete_log, list_doomed};
+use crate::head::{is_abandoned, read_head};
+use crate::{Destroyed, VolumeError};
+
+const CACHE_BYTES: u64 = 64 << 20;
+const VISITS_MAX: usize = 16;
+
+/// Retires `head`, which is stored with `version`, and deletes what nobody needs.
+pub(crate) async fn retire(
+    store: &Store,
+    mut head: Head,
+    version: &Version,
+) -> Result<Destroyed, VolumeError> {
+    head.kinship.get_or_insert_default().phase = Phase::Retired;
+    if store.replace(Head::KEY, version, head.encode()).await? != Some(head.encode()) {
+        return Err(VolumeError::Overtaken);
+    }
+    let log = delete_log(store).await?;
+    let mut destroyed = finish(store).await?;
+    destroyed.count(&log);
+    Ok(destroyed)
+}
+
+/// Deletes what nobody needs of a retired volume, and then of its retired ancestors.
+pub(crate) async fn finish(store: &Store) -> Result<Destroyed, VolumeError> {
+    release_stale_pins(store).await?;
+    let (mut destroyed, mut released) = reclaim(store).await?;
+    while let Some(parent) = released {
+        match reclaim(&parent).await {
+            Ok((more, next)) => {
+                destroyed.objects += more.objects;
+                destroyed.bytes += more.bytes;
+                released = next;
+            }
+            Err(VolumeError::Store(StoreError::Refused(_))) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(destroyed)
+}
+
+/// Does that for one volume, if it is retired. Gives its parent if that has lost a pin.
+async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Store>), VolumeError> {
+    let mut destroyed = Destroyed::default();
+    let Some((head, stored)) = retired_head(store).await? else { return Ok((destroyed, None)) };
+    let store = &store.main_bucket();
+    let (mut doomed, pins) = try_join(list_doomed(store), list_pins(store)).await?;
+    if !pins.is_empty() {
+        let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+        let reader = Reader::new(store.host().clone(), store.clone(), None, head.volume, cache);
+        let objects = doomed.iter().filter_map(|listed| ObjectId::parse(&listed.key)).collect();
+        let mut unpinned = Pins::new(store.clone(), reader).unpinned(&head, objects).await?;
+        unpinned.sort();
+        let is_unpinned = |object| unpinned.binary_search(&object).is_ok();
+        doomed.retain(|listed| ObjectId::parse(&listed.key).is_some_and(is_unpinned));
+    }
+    // If a rival has finished the job, the listings may be of the next volume.
+    if read_head(store).await?.is_none_or(|later| later.bytes != stored.bytes) {
+        return Ok((destroyed, None));
+    }
+    store.delete(&doomed.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
+    destroyed.count(&doomed);
+    destroyed.dependants = pins.len() as u64;
+    if !pins.is_empty() {
+        return Ok((destroyed, None));
+    }
+    // The pin goes before the head, which alone says where it is.
+    let kinship = head.kinship.as_deref().expect("it is retired");
+    let parent = match release(store, kinship).await {
+        Err(StoreError::Refused(_)) => {
+            destroyed.has_left_pin = true;
+            None
+        }
+        outcome => outcome?,
+    };
+    let finished = StandIn { stage: Stage::Destroyed, next_writer: after(head.next_writer) };
+    store.replace(Head::KEY, &stored.version, finished.encode()).await?;
+    Ok((destroyed, parent))
+}
+
+async fn retired_head(store: &Store) -> Result<Option<(Head, Object)>, StoreError> {
+    let Some(stored) = read_head(store).await? else { return Ok(None) };
+    let head = Head::decode_in_any_phase(&stored.bytes).ok();
+    Ok(head.filter(|head| head.phase() == Phase::Retired).map(|head| (head, stored)))
+}
+
+/// Takes a fork's pins off its parent, and gives the parent.
+async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, StoreError> {
+    let Some(parent) = kinship.ancestors.last() else { return Ok(None) };
+    let parent = store.relative(&parent.url)?;
+    let keys = match kinship.pin {
+        Some(digest) => vec![PinKey { digest, fork: kinship.id }],
+        None => list_pins(&parent).await?,
+    };
+    for key in keys.into_iter().filter(|key| key.fork == kinship.id) {
+        // A copy of a fork has the same head, and so can anybody who may write one.
+        if holder_of(&parent, key).await?.as_deref() == Some(store.url()?) {
+            parent.delete(&[key.to_string()]).await?;
+        }
+    }
+    Ok(Some(parent))
+}
+
+/// The URL of the fork that a pin is for, if the pin is there and can be read.
+pub(crate) async fn holder_of(store: &Store, key: PinKey) -> Result<Option<String>, StoreError> {
+    let stored = store.read_if_present(&key.to_string()).await?;
+    Ok(stored.and_then(|stored| Pin::decode(key, &stored.bytes).ok()).map(|pin| pin.fork))
+}
+
+/// Removes the pins of forks that have gone without doing so, because they crashed or because their
+/// keys could only read this volume. It passes over any fork that these keys may not look at.
+pub fn release_stale_pins(store: &Store) -> BoxFuture<'_, Result<(), VolumeError>> {
+    let release = async move {
+        let head = read_head(store).await?.map(|stored| Head::decode_in_any_phase(&stored.bytes));
+        let Some(head) = head.and_then(Result::ok).filter(Head::has_pins) else { return Ok(()) };
+        let depth = depth_of(&head);
+        let visit = |key| async move {
+            match release_if_stale(store, depth, key).await {
+                Err(VolumeError::Store(StoreError::Refused(_)) | VolumeError::Overtaken) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        let visits = stream::iter(list_pins(store).await?).map(visit);
+        visits.buffer_unordered(VISITS_MAX).try_collect().await
+    };
+    release.boxed()
+}
+
+fn depth_of(head: &Head) -> usize {
+    head.kinship.as_ref().map_or(0, |kinship| kinship.ancestors.len())
+}
+
+/// A pin is written only after its fork's claim. So if the head there is by now any other volume's,
+/// the fork has gone for good. A head that is missing or damaged proves nothing.
+async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<(), VolumeError> {
+    let Some(url) = holder_of(store, key).await? else { return Ok(()) };
+    let fork = store.relative(&url)?;
+    let Some(stored) = read_head(&fork).await? else { return Ok(()) };
+    let is_stale = match Head::decode_in_any_phase(&stored.bytes) {
+        // Forged heads must not lead this round in a circle.
+        Ok(head) if head.fork_id() == key.fork && depth_of(&head) <= depth => false,
+        Ok(head) if head.fork_id() == key.fork => match head.phase() {
+            Phase::Live => head.kinship.is_some_and(|it| it.pin.is_some_and(|it| it != key.digest)),
+            Phase::Forking if is_abandoned(stored.age) => {
+                return retire(&fork, head, &stored.version).await.map(drop);
+            }
+            Phase::Forking => false,
+            Phase::Retired => {
+                release_stale_pins(&fork).await?;
+                return reclaim(&fork).await.map(drop);
+            }
+        },
+        Ok(_) | Err(HeadError::StandIn(_)) => true,
+        Err(_) => false,
+    };
+    if is_stale {
+        store.delete(&[key.to_string()]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Snapshots: forks that lie under their parent's prefix, are known by a name, and are never written.
+//!
+//! A name is a small object that holds a fork's id. It is in use for as long as that fork lives, and
+//! can then be pointed at another, while the old one stays on for the forks that were made of it.
+//! Names are never deleted, since a deletion that came late could take a later snapshot's.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use tarn_format::{ForkId, Head, HeadError, Phase, WriterId};
+use tarn_store::{Object, Store, Version};
+
+use crate::fork::{Claim, Source, new_id};
+use crate::head::{read_head, swap};
+use crate::{Destroyed, VolumeError, destroy};
+
+const NAMES: &str = "snapshot-name";
+const NAME_BYTES_MAX: usize = 128;
+const READS_MAX: usize = 16;
+
+/// What a snapshot is called.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotName(String);
+
+/// One line of a volume's list of snapshots.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedSnapshot {
+    /// Its name.
+    pub name: SnapshotName,
+    /// How long ago it was taken, if the store says.
+    pub age: Option<Duration>,
+    /// If it is not, it is still being taken, or the command that took it died.
+    pub is_complete: bool,
+}
+
+impl SnapshotName {
+    /// The suffix keeps it apart from the keys of a volume that is nested under this one.
+    fn key(&self) -> String {
+        format!("{NAMES}/{}.id", self.0)
+    }
+
+    fn of_key(key: &str) -> Option<Self> {
+        key.strip_prefix(NAMES)?.strip_prefix('/')?.strip_suffix(".id")?.parse().ok()
+    }
+}
+
+impl FromStr for SnapshotName {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        let is_valid = name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && name.len() <= NAME_BYTES_MAX
+            && name.bytes().all(is_allowed);
+        is_valid.then(|| Self(name.to_owned())).ok_or(
+            "a snapshot's name is up to 128 letters, digits, dots, hyphens and underscores, \
+             and starts with a letter or a digit",
+        )
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Takes a snapshot of all that was durable when this was called.
+pub async fn take_snapshot(store: Store, name: &SnapshotName) -> Result<(), VolumeError> {
+    let (source, old) = try_join(Source::read(store.clone()), Named::read(&store, name)).await?;
+    if old.as_ref().is_some_and(Named::is_in_use) {
+        return Err(VolumeError::NameInUse(name.clone()));
+    }
+    let id = new_id(&store);
+    let mut draft = source.draft(id, WriterId(1))?;
+    // Its forks then have nothing to write but a pin each.
+    draft.kinship.get_or_insert_default().has_pins = true;
+    let claim = Claim::stake(snapshot_with_id(&store, id)?, None, draft).await?;
+    let text = Bytes::from(format!("{:016x}", id.0));
+    if swap(&store, &name.key(), old.map(|old| old.version), text.clone()).await? != Some(text) {
+        claim.withdraw().await;
+        return Err(VolumeError::NameInUse(name.clone()));
+    }
+    claim.complete(source).await.map(drop)
+}
+
+/// The way to a snapshot, which can be read or forked like any paused volume.
+pub async fn open_snapshot(store: &Store, name: &SnapshotName) -> Result<Store, VolumeError> {
+    match Named::read(store, name).await? {
+        Some(named) if named.is_in_use() => Ok(named.store),
+        _ => Err(VolumeError::NoSnapshot(name.clone())),
+    }
+}
+
+/// Frees a snapshot's name, and deletes whatever none of its forks needs.
+pub async fn delete_snapshot(store: Store, name: &SnapshotName) -> Result<Destroyed, VolumeError> {
+    destroy(open_snapshot(&store, name).await?).await
+}
+
+/// A volume's snapshots, in order of name.
+pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, VolumeError> {
+    let listing = store.list(NAMES, None).await?;
+    let names: Vec<_> = listing.iter().filter_map(|it| SnapshotName::of_key(&it.key)).collect();
+    if names.is_empty() && read_head(store).await?.is_none() {
+        return Err(VolumeError::Missing);
+    }
+    let describe = |name| async move {
+        let named = Named::read(store, &name).await?.filter(Named::is_in_use);
+        Ok::<_, VolumeError>(named.and_then(|named| named.head).map(|head| ListedSnapshot {
+            name,
+            age: head.age,
+            is_complete: Head::decode(&head.bytes).is_ok(),
+        }))
+    };
+    let found: Vec<_> = stream::iter(names).map(describe).buffered(READS_MAX).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+fn snapshot_with_id(store: &Store, id: ForkId) -> Result<Store, VolumeError> {
+    Ok(store.relative(&format!("{}/snapshot/{:016x}", store.url()?, id.0))?)
+}
+
+/// A name, and the fork that it points at.
+struct Named {
+    version: Version,
+    store: Store,
+    head: Option<Object>,
+}
+
+impl Named {
+    async fn read(store: &Store, name: &SnapshotName) -> Result<Option<Self>, VolumeError> {
+        let Some(stored) = store.read_if_present(&name.key()).await? else { return Ok(None) };
+        let id = str::from_utf8(&stored.bytes).ok().and_then(|it| u64::from_str_radix(it, 16).ok());
+        // A damaged name points at nothing.
+        let store = snapshot_with_id(store, ForkId(id.unwrap_or_default()))?;
+        Ok(Some(Self { version: stored.version, head: read_head(&store).await?, store }))
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| match Head::decode_in_any_phase(&head.bytes) {
+            Ok(head) => head.phase() != Phase::Retired,
+            Err(error) => !matches!(error, HeadError::StandIn(_)),
+        })
+    }
+}

@@ -1,0 +1,199 @@
+//! Forks and snapshots that are made and destroyed, by commands that stall and die, while a random
+//! plan runs on their ancestor.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join};
+use parking_lot::Mutex;
+use tarn_format::ObjectId;
+use tarn_fs::Timing;
+use tarn_store::{Backend, Store};
+use tarn_volume::{Depth, SnapshotName, VolumeError};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{assert_sound, mount};
+use crate::history::Call;
+use crate::machine::process::Process;
+use crate::machine::store::{Bucket, LATENESS_MAX, Service, Wire};
+use crate::run::{end_mounts, simulate_for, work_under_faults};
+use crate::world::World;
+use crate::{Plan, chronicle};
+
+const ROOT: &str = "s3://bucket/root";
+const SEEDS: u64 = 120;
+const COMMANDS: u64 = 16;
+
+/// A tree's directories, files and bytes.
+type Outline = (u64, u64, u64);
+
+/// The volumes, each in a bucket of its own.
+struct Family {
+    world: Arc<World>,
+    buckets: Mutex<BTreeMap<String, Arc<Bucket>>>,
+    /// The forks that were made and that nobody has begun to destroy, as they were when first read.
+    living: Mutex<BTreeMap<String, Option<Outline>>>,
+}
+
+impl Family {
+    fn store(self: &Arc<Self>, process: &Arc<Process>, url: &str) -> Store {
+        let process_id = process.id;
+        let wire = move |bucket| -> Arc<dyn Backend> {
+            Arc::new(Wire { bucket, process: process_id, may_write: true })
+        };
+        let (family, log) = (self.clone(), self.world.log_bucket.clone());
+        let connect = move |url: &str| {
+            let (mut buckets, main) = (family.buckets.lock(), &family.world.bucket);
+            Ok(wire(buckets.entry(url.to_owned()).or_insert_with(|| main.sibling()).clone()))
+        };
+        let store = Store::among_relatives(process.clone(), url, Arc::new(connect)).unwrap();
+        store.reaching_logs(Box::new(move |_| Ok(wire(log.clone()))))
+    }
+
+    fn calm_store(self: &Arc<Self>, url: &str) -> Store {
+        self.store(&self.world.tool().0, url)
+    }
+
+    /// Fails only if the store does. Any problem is a violation, unless the fork is being destroyed.
+    async fn outline(self: &Arc<Self>, url: &str) -> Result<Outline, VolumeError> {
+        let store = self.calm_store(url);
+        let report = tarn_volume::fsck(store.host().clone(), store, Depth::Data).await?;
+        if !report.problems.is_empty() && self.living.lock().contains_key(url) {
+            chronicle::violation(format!("forks: {url} has {:?}", report.problems));
+        }
+        Ok((report.directories, report.files, report.file_bytes))
+    }
+
+    async fn check_living(self: &Arc<Self>) {
+        let living = self.living.lock().clone();
+        for (url, first) in living {
+            let now = self.outline(&url).await.unwrap();
+            assert_eq!(first.unwrap_or(now), now, "{url} has changed");
+        }
+    }
+
+    /// Gives true if it has made the fork at `new_url`.
+    fn random_command(
+        self: &Arc<Self>,
+        process: &Arc<Process>,
+        new_url: &str,
+    ) -> BoxFuture<'static, Result<bool, VolumeError>> {
+        let dice = &self.world.dice;
+        let urls: Vec<_> = self.living.lock().keys().cloned().collect();
+        let url = if urls.is_empty() || dice.chance(0.5) { ROOT.into() } else { dice.pick(&urls) };
+        let name: SnapshotName = dice.pick(&["a", "b"]).parse().unwrap();
+        let choice = dice.between(0, if url == ROOT { 6 } else { 9 });
+        if choice > 6 {
+            self.living.lock().remove(&url);
+        }
+        let (store, target) = (self.store(process, &url), self.store(process, new_url));
+        let command = async move {
+            match choice {
+                0 | 1 => _ = tarn_volume::fork(store, target, None).await?,
+                2 => {
+                    let snapshot = tarn_volume::open_snapshot(&store, &name).await?;
+                    tarn_volume::fork(snapshot, target, None).await?;
+                }
+                3 | 4 => tarn_volume::take_snapshot(store, &name).await?,
+                5 => _ = tarn_volume::delete_snapshot(store, &name).await?,
+                6 => tarn_volume::release_stale_pins(&store).await?,
+                _ => _ = tarn_volume::destroy(store).await?,
+            }
+            Ok(choice <= 2)
+        };
+        command.boxed()
+    }
+
+    async fn run_command(self: Arc<Self>, number: u64, at: Duration) {
+        sleep(at).await;
+        let (process, dice) = (self.world.tool().0, &self.world.dice);
+        let url = format!("s3://bucket/fork-{number}");
+        let mishap = async {
+            sleep(dice.millis(0, 8 * self.world.plan.service.delay_max_ms)).await;
+            match dice.between(0, 5) {
+                0 => process.kill(),
+                1 => {
+                    process.pause();
+                    sleep(dice.millis(0, dice.pick(&[2_000, 20_000, 90_000]))).await;
+                    process.resume();
+                }
+                _ => {}
+            }
+        };
+        let (outcome, ()) = join(process.run(self.random_command(&process, &url)), mishap).await;
+        if let Some(Ok(true)) = outcome {
+            tracing::info!("a fork has been made");
+            self.living.lock().insert(url.clone(), None);
+            let first = self.outline(&url).await.ok();
+            self.living.lock().entry(url).and_modify(|outline| *outline = first);
+        }
+    }
+
+    async fn destroy(self: &Arc<Self>, url: &str) {
+        let store = self.calm_store(url);
+        for snapshot in tarn_volume::list_snapshots(&store).await.unwrap_or_default() {
+            tarn_volume::delete_snapshot(store.clone(), &snapshot.name).await.unwrap();
+        }
+        match tarn_volume::destroy(store).await {
+            Ok(_) | Err(VolumeError::Missing) => {}
+            Err(error) => panic!("cannot destroy {url}: {error}"),
+        }
+    }
+}
+
+async fn script(world: &Arc<World>) {
+    let buckets = Mutex::new([(ROOT.to_owned(), world.bucket.clone())].into());
+    let family = Arc::new(Family { world: world.clone(), buckets, living: Mutex::default() });
+    let last_strike = world.plan.strikes.iter().map(|strike| strike.at).max().unwrap_or_default();
+    let span_ms = (last_strike + world.plan.aftermath).as_millis() as u64;
+    let run = |number| family.clone().run_command(number, world.dice.millis(0, span_ms));
+    let commands: JoinSet<_> = (0..COMMANDS).map(run).collect();
+    work_under_faults(world).await;
+    end_mounts(world).await;
+    commands.join_all().await;
+    *world.bucket.service.lock() = Service::default();
+    sleep(LATENESS_MAX).await;
+
+    // If the mounts were killed, part of this one is only in their lanes.
+    let last = "s3://bucket/last";
+    tarn_volume::fork(family.calm_store(ROOT), family.calm_store(last), None).await.unwrap();
+    let outline = family.outline(ROOT).await.unwrap();
+    family.living.lock().insert(last.to_owned(), Some(outline));
+
+    let collector = mount(world).await;
+    sleep(2 * Timing::LEASE).await;
+    collector.call(Call::CollectGarbage).await.unwrap();
+    world.leave(&world.node(collector.process.id).unwrap()).await;
+    family.check_living().await;
+
+    // Ancestors go before their forks as often as after.
+    let mut urls: Vec<_> = family.buckets.lock().keys().cloned().collect();
+    urls.retain(|url| !url.contains("/snapshot/"));
+    while !urls.is_empty() {
+        let url = urls.swap_remove(world.dice.between(0, urls.len() as u64 - 1) as usize);
+        family.living.lock().remove(&url);
+        family.destroy(&url).await;
+        family.check_living().await;
+    }
+    // What a command that died had left half destroyed needs the command again.
+    family.destroy(ROOT).await;
+    let left: Vec<_> = world.bucket.objects.snapshot().into_keys().collect();
+    assert!(left.iter().all(|key| ObjectId::parse(key).is_none()), "{left:?}");
+}
+
+#[test]
+fn no_relative_loses_an_object_and_all_space_returns() {
+    let seeds = std::env::var("TARN_FORK_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    let mut forks = 0;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let plan = if seed % 4 == 3 { Plan::with_fast_log_from_seed } else { Plan::from_seed };
+        let outcome = simulate_for(Duration::from_secs(3600), &plan(seed), seed, script);
+        assert_sound(&outcome);
+        forks += outcome.mentions("a fork has been made") as u64;
+    }
+    assert!(forks >= seeds, "only {forks} forks were made");
+}
