@@ -55,7 +55,14 @@ run compares afresh, so the mistake does not last.
 `git status` creates `.git/index.lock` and closes it, even when it has nothing to store. That close is
 durable, so it waits for a PUT. With a hook that did nothing but print a token, which is the floor for any design,
 4370cc6 took 74 to 112 ms on the 20-80 ms store, and 37 to 43 ms with `--no-optional-locks`. So
-no hook can reach twice a local disk's 40 ms on that store. Editors commonly pass that flag.
+even an empty hook barely reaches twice a local disk's 40 ms on that store. Ours takes 98 ms, and 53 ms with that flag
+([the figures](../docs/benchmarks.md#git-status-with-its-hook)).
 
 After a cold resume git reads `HEAD`, `config`, `packed-refs` and a pack one after another, and each
 was a trip to the store of its own in a trace. A session that reads so few chunks leaves no resume hint.
+
+## A side effect
+
+`tarn umount` began to fail after one `git status` in ten. On Linux 7.3 git's threads keep a mount busy for 10 to
+200 ms after they end: a tmpfs could not be unmounted in 99 tries of 100, and could in 15 of 15 with `core.preloadIndex`
+off. With the hook, git exits within that time. So `tarn umount` now keeps trying for two seconds.
