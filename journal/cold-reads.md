@@ -79,6 +79,22 @@ once, each on four or eight cores of its own, so the times suit only this compar
 **What it costs** is 40 to 50 MB more for a cold round. **What is left** of a cold round's extra time is the mount,
 two trips in `git status`, and the tests' reads at new places in large files, which nothing can foretell.
 
+**The warm `import pandas` is unexplained.** It was slower there, and in the medians of two more comparisons on a busy
+machine (1.89 s against 1.55, and 1.70 against 1.32), though those ranges overlap widely. A warm run makes no miss in either build,
+and about as many page faults. What varies from run to run is the daemon's system time, so we suspect the placement of threads.
+
+With the quicker kernel path (e52b0de), only a heavily loaded machine was to be had:
+
+| | Result | Load on 32 cores |
+| --- | --- | --- |
+| Cold over warm, `--drift 100`, one tar, 3 resumes | 1 mount: 0.99 (0.94 to 1.06). 5 mounts: 1.03 (0.89 to 1.14). | 100 to 160 |
+| 2,000 scattered files, first read, 3 runs | 2.2 to 3.1 s | about 150 |
+| Editor ready, 6 runs | 0.69 s (0.58 to 0.97) | about 40 |
+| Editor ready, 100 runs | 2.30 s, p99 3.33 | 44 to 240 |
+
+So the p99 of editor ready on a quiet machine is still to be measured. It now waits for four trips: two to
+mount, one for the index and the hint, and one for the branch's ref, which was written too late to be hinted.
+
 ## Processor time
 
 Reading 400 MB cold takes a daemon 0.85 s, and no part of that stands out: copying is 13%, checksums 3%, and
