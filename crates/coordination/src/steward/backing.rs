@@ -103,6 +103,9 @@ impl Steward {
                 && peer.heartbeat.is_none_or(|(heartbeat, _)| heartbeat.hears_steward)
         };
         let (rivals, supporters) = (self.rivals().count(), self.rivals().filter(supports).count());
+        // In a recovery these cannot be welcomed, and may be the only mounts that are still alive.
+        let resuming = self.others().filter(|peer| peer.resumption.is_some());
+        let supporters = supporters + self.recovery.as_ref().map_or(0, |_| resuming.count());
         let needed = match (&self.recovery, self.succession) {
             // It counts itself, and wins a tie.
             (None, _) => rivals / 2,
