@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tarn_host::HostRef;
+use tarn_host::blocking::Thread;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::slots::{Scopes, SlotFile};
@@ -59,7 +59,9 @@ impl Disk {
         tasks.spawn(async move {
             while let Some((spans, backlog)) = queued.recv().await {
                 let file = file.clone();
-                let _ = spawn_blocking(move || file.write(&spans)).await;
+                if let Some(thread) = Thread::take().await {
+                    thread.run(move || file.write(&spans)).await;
+                }
                 drop(backlog);
                 written.notify_waiters();
             }
@@ -71,7 +73,7 @@ impl Disk {
     pub(crate) async fn read(&self, stretch: Stretch) -> Vec<(Span, Bytes)> {
         let read = async {
             let (file, turn) = (self.file.clone(), self.readers.clone().acquire_owned().await);
-            spawn_blocking(move || (file.read(stretch), turn).0).await.ok()
+            Some(Thread::take().await?.run(move || (file.read(stretch), turn).0).await)
         };
         timeout(PATIENCE, read).await.ok().flatten().unwrap_or_default()
     }

@@ -39,4 +39,3 @@ pub use ioctls::{Batch, set_rebuildable};
 pub use meter::Timings;
 pub use mount::table::{MountEntry, Unmount, mount_points, resolve};
 pub use mount::{Mount, MountOptions, Serving};
-pub use readers::reset_scheduling;

@@ -1,8 +1,9 @@
 //! The threads that read the kernel's requests.
 //!
 //! A reader answers on the spot whatever needs no waiting, which is nearly everything. There are as many
-//! as the callers keep busy, plus one, so that a slow request holds up no other. An idle mount has one,
-//! and none of them ever spins. While callers make request after request, the readers give way to
+//! as the callers keep busy, plus one, so that a slow request holds up no other. A mount at rest has one,
+//! and one that has been idle for long has none: a task then starts one for the next request.
+//! None of them ever spins. While callers make request after request, the readers give way to
 //! `followers`, which are quicker.
 
 mod escort;
@@ -11,7 +12,7 @@ mod scheduling;
 mod whereabouts;
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -22,16 +23,19 @@ use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::io::Errno;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
 use self::followers::{Followers, Post};
-pub use self::scheduling::reset_scheduling;
 use crate::requests::{Dispatcher, REQUEST_BYTES_MAX, Request};
 
 /// Beyond this many they only wait for each other, in the kernel's one queue and at the mount's locks.
 const READERS_MAX: usize = 4;
 /// A reader that has had nothing to do for this long ends, unless it is the last.
 const SPARE_LIFE: Duration = Duration::from_secs(1);
+/// The last one waits this much longer, since the next request would have to wait for a new thread.
+const LAST_LIFE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Readers {
     dispatcher: &'static Dispatcher,
@@ -98,40 +102,69 @@ impl Readers {
         }
         pool.doorbells.push(Arc::downgrade(&doorbell));
         self.free.fetch_add(1, Relaxed);
+        self.start_thread(doorbell).inspect_err(|_| _ = self.free.fetch_sub(1, Relaxed))
+    }
+
+    fn start_thread(&'static self, doorbell: Arc<Doorbell>) -> io::Result<()> {
         let serve = move || self.serve(doorbell).unwrap_or_else(|Ended| self.ended.notify_one());
-        let started = thread::Builder::new().name("reader".into()).spawn(serve);
-        started.map(drop).inspect_err(|_| _ = self.free.fetch_sub(1, Relaxed))
+        thread::Builder::new().name("reader".into()).spawn(serve).map(drop)
     }
 
     fn serve(&'static self, doorbell: Arc<Doorbell>) -> Result<(), Ended> {
         let _entered = self.dispatcher.enter();
-        let (mut buffer, mut life) = (Vec::new(), Some(SPARE_LIFE));
+        let (mut buffer, mut life) = (Vec::new(), SPARE_LIFE);
         loop {
             let Some(rung) = doorbell.wait(life) else {
-                // The last free one stays, and needs no timer.
                 let leave = |free: usize| (free > 1).then(|| free - 1);
                 match self.free.fetch_update(Relaxed, Relaxed, leave) {
                     Ok(_) => return Ok(()),
-                    Err(_) => life = None,
+                    Err(_) if life == LAST_LIFE => break,
+                    Err(_) => life = LAST_LIFE,
                 }
                 continue;
             };
-            let late_answer = rung.for_answer.then(|| self.dispatcher.take_late_answer()).flatten();
-            let has_request = rung.for_request && self.receive(&mut buffer)?;
-            if late_answer.is_none() && !has_request {
-                continue;
+            if self.attend(rung, &mut buffer)? {
+                life = SPARE_LIFE;
             }
-            life = Some(SPARE_LIFE);
-            if self.free.fetch_sub(1, Relaxed) == 1 {
-                // One that cannot be had costs only speed.
-                let _ = self.add();
-            }
-            late_answer.into_iter().for_each(|answer| self.dispatcher.send(answer));
-            if has_request {
-                self.route(&buffer, None, || {});
-            }
-            self.free.fetch_add(1, Relaxed);
         }
+        tokio::spawn(async move {
+            self.stand_in(doorbell).await.unwrap_or_else(|Ended| self.ended.notify_one());
+        });
+        Ok(())
+    }
+
+    /// Takes the place of the last free reader until its doorbell rings, and then starts another. While
+    /// the machine has no thread to give, this task does the reader's work itself.
+    async fn stand_in(&'static self, doorbell: Arc<Doorbell>) -> Result<(), Ended> {
+        let mut buffer = Vec::new();
+        loop {
+            doorbell.until_rung().await;
+            if self.start_thread(doorbell.clone()).is_ok() {
+                return Ok(());
+            }
+            if let Some(rung) = doorbell.wait(Duration::ZERO) {
+                self.attend(rung, &mut buffer)?;
+            }
+        }
+    }
+
+    /// Does what a doorbell has rung for. Returns false if other threads have been quicker.
+    fn attend(&'static self, rung: Rung, buffer: &mut Vec<u8>) -> Result<bool, Ended> {
+        let late_answer = rung.for_answer.then(|| self.dispatcher.take_late_answer()).flatten();
+        let has_request = rung.for_request && self.receive(buffer)?;
+        if late_answer.is_none() && !has_request {
+            return Ok(false);
+        }
+        if self.free.fetch_sub(1, Relaxed) == 1 {
+            // One that cannot be had costs only speed.
+            let _ = self.add();
+        }
+        late_answer.into_iter().for_each(|answer| self.dispatcher.send(answer));
+        if has_request {
+            self.route(buffer, None, || {});
+        }
+        self.free.fetch_add(1, Relaxed);
+        Ok(true)
     }
 
     /// Reads the next request, and returns false if there is none. Another thread may have been quicker.
@@ -214,9 +247,18 @@ impl Doorbell {
         epoll::add(&self.0, &dispatcher.device, EventData::new_u64(Self::REQUEST), Self::EVENTS)
     }
 
+    /// Waits as a task, and leaves the ring for `wait` to find. It may return too soon.
+    async fn until_rung(&self) {
+        // SAFETY: the descriptor is borrowed, so it stays open for as long as it is registered.
+        match unsafe { AsyncFd::register_with_interest(self.0.as_fd(), Interest::READABLE) } {
+            Ok(watched) => _ = watched.readable().await,
+            Err(_) => tokio::time::sleep(Duration::from_millis(1)).await,
+        }
+    }
+
     /// Returns nothing if `limit` has passed in silence.
-    fn wait(&self, limit: Option<Duration>) -> Option<Rung> {
-        let limit = limit.and_then(|limit| limit.try_into().ok());
+    fn wait(&self, limit: Duration) -> Option<Rung> {
+        let limit = limit.try_into().ok();
         let mut events = [Event { flags: EventFlags::empty(), data: EventData::new_u64(0) }; 2];
         let count =
             rustix::io::retry_on_intr(|| epoll::wait(&self.0, &mut events, limit.as_ref())).ok()?;

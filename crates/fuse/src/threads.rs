@@ -9,7 +9,7 @@ use std::{fs, process};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
-use tokio::task::spawn_blocking;
+use tarn_host::blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::MountEntry;
@@ -118,7 +118,8 @@ impl Thread {
             }
             None
         };
-        let call = timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()??;
+        let looker = blocking::Thread::wait_for_one().await;
+        let call = timeout(LOOK_PATIENCE, looker.run(look)).await.ok()??;
         match call.number {
             libc::SYS_write | libc::SYS_pwrite64 => Some(1),
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {

@@ -5,6 +5,7 @@
 //! but never calls `tokio::spawn`, reads a system clock or iterates over a `HashMap`. Nor does it
 //! use tokio's `watch`, or a `select!` that is not `biased`: both wake in a random order.
 
+pub mod blocking;
 mod moment;
 mod network;
 mod task;

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::aws::AwsCredential;
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::client::HttpClient;
 use object_store::{ClientOptions, CredentialProvider};
 use reqsign_aws_core::DefaultCredentialProvider;
 use reqsign_command_execute_tokio::TokioCommandExecute;
@@ -164,7 +164,7 @@ impl HttpSend for Http {
     ) -> reqsign_core::Result<http::Response<Bytes>> {
         let connect = || async {
             let options = self.trust.clone().with_allow_http(true);
-            ReqwestConnector::default().connect(&options.with_connect_timeout(CONNECT_DEADLINE))
+            crate::transport::plain_client(options.with_connect_timeout(CONNECT_DEADLINE))
         };
         let client = self.client.get_or_try_init(connect).await.map_err(failure)?;
         let response = client.execute(request.map(Into::into)).await.map_err(failure)?;

@@ -1,6 +1,8 @@
 //! The HTTP client under `object_store`. It keeps what that library would throw away: the status
 //! and code of a rejection, and the store's own clock.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,8 +12,8 @@ use http::header::{CONNECTION, DATE, ETAG, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
+    HttpResponse, HttpService, ReqwestConnector,
 };
 
 use crate::rejection::Rejection;
@@ -29,8 +31,29 @@ pub(crate) struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = plain_client(options.clone())?;
         Ok(HttpClient::new(Transport { client, sparing: AtomicU32::new(0) }))
+    }
+}
+
+/// A client that passes on every response as it is.
+pub(crate) fn plain_client(options: ClientOptions) -> object_store::Result<HttpClient> {
+    ReqwestConnector::default().connect(&options.with_dns_resolver(Arc::new(Resolver)))
+}
+
+/// The library's own would panic on a machine that has run out of threads.
+#[derive(Debug)]
+struct Resolver;
+
+impl DnsResolver for Resolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let address = format!("{host}:0");
+        Box::pin(async move {
+            let mut found = tarn_host::blocking::resolve(&address).await?;
+            // This spreads the connections over the store's servers.
+            fastrand::shuffle(&mut found);
+            Ok(found.iter().map(SocketAddr::ip).collect())
+        })
     }
 }
 

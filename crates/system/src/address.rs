@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use tokio::net::lookup_host;
+use tarn_host::blocking;
 use tokio::time::timeout;
 
 const LOOKUP_DEADLINE: Duration = Duration::from_secs(2);
@@ -22,8 +22,8 @@ pub(crate) async fn facing(store_endpoint: &str) -> IpAddr {
 
 async fn resolve(endpoint: &str) -> Option<Vec<IpAddr>> {
     let uri: http::Uri = endpoint.parse().ok()?;
-    let found = timeout(LOOKUP_DEADLINE, lookup_host(format!("{}:0", uri.host()?))).await;
-    Some(found.ok()?.ok()?.map(|address| address.ip()).collect())
+    let found = timeout(LOOKUP_DEADLINE, blocking::resolve(&format!("{}:0", uri.host()?))).await;
+    Some(found.ok()?.ok()?.iter().map(SocketAddr::ip).collect())
 }
 
 /// Connecting a UDP socket consults the routing table and sends nothing.

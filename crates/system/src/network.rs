@@ -56,7 +56,7 @@ impl TlsNetwork {
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
         let connector = wait_for_identity(self.identity.subscribe()).await.connector;
-        let socket = TcpStream::connect(address).await?;
+        let socket = TcpStream::connect(&*tarn_host::blocking::resolve(address).await?).await?;
         framing::tune(&socket)?;
         let connector = connector.with_alpn(vec![protocol(channel).to_vec()]);
         Ok(framing::link(connector.connect(server_name(), socket).await?))

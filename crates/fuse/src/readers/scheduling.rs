@@ -31,7 +31,7 @@ pub(super) fn enter_idle_class_on(processor: usize) {
 
 /// Gives the calling thread the daemon's usual class and processors. Call it on every new thread that a
 /// request may have started, since a thread inherits those of its maker, which could be a follower.
-pub fn reset_scheduling() {
+pub(super) fn reset_scheduling() {
     restore(gettid());
 }
 

@@ -5,7 +5,7 @@ use std::io::{Seek, SeekFrom};
 use std::thread;
 use std::time::Duration;
 
-use tarn_testbed::{Testbed, VOLUME, wait_until};
+use tarn_testbed::{Mount, Testbed, VOLUME, wait_until};
 
 use crate::{TARN, build_shim, mount_with_shim};
 
@@ -31,6 +31,30 @@ fn a_running_daemon_carries_on_and_what_needs_a_thread_waits() {
     assert!(!seek.is_finished(), "the kernel's size was not checked");
     fs::remove_file(&refusals).unwrap();
     assert_eq!(seek.join().unwrap(), 5);
+    testbed.start_cold([here, elsewhere]);
+}
+
+/// The tasks are the daemon's threads and its sentinel.
+#[test]
+fn an_idle_mount_has_four_tasks_and_needs_no_other_to_answer_or_to_look_up_a_name() {
+    let testbed = Testbed::with_volume(TARN);
+    let (elsewhere, refusals) = (testbed.mount(), testbed.scratch().join("refusals"));
+    let by_name = testbed.endpoint().replace("127.0.0.1", "localhost");
+    let here = mount_with_shim(&testbed, "few_threads.c", |it| {
+        it.env("NO_THREADS", &refusals).env("AWS_ENDPOINT_URL", &by_name)
+    });
+    let tasks = |mount: &Mount| {
+        let threads = fs::read_dir(format!("/proc/{}/task", mount.pid())).unwrap().count();
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", mount.pid()));
+        threads + children.unwrap().split_whitespace().count()
+    };
+    wait_until("both are down to four tasks", || tasks(&here) <= 4 && tasks(&elsewhere) <= 4);
+    fs::write(&refusals, "").unwrap();
+    let sum = elsewhere.run("head -c 3M /dev/urandom | tee large | cksum");
+    // Closes that overlap need new connections to the store.
+    assert_eq!(here.run("for n in {1..8}; do cp large copy$n & done; wait; cksum < large"), sum);
+    assert_eq!(elsewhere.run("cksum < copy8"), sum);
+    assert_ne!(fs::metadata(&refusals).unwrap().len(), 0);
     testbed.start_cold([here, elsewhere]);
 }
 
