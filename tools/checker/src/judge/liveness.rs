@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Case, Promise, Verdict};
-use crate::history::{Action, CONTESTED, Manner, Operation, Outcome, SECOND, Subject, Time};
+use crate::history::{Action, Manner, Outcome, SECOND, Subject, Time};
 
 /// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
 const REJOINING: Time = 20 * SECOND;
@@ -14,7 +14,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             if operation.action != Action::Read(Manner::Lingering) {
                 verdict.note_unexcused(operation);
             }
-            verdict.check(&[Promise::Undisturbed], !is_error(operation), || {
+            let has_failed = matches!(operation.outcome, Outcome::Failed(_));
+            verdict.check(&[Promise::Undisturbed], !has_failed, || {
                 format!("an error on a mount that no fault had touched\n{operation}")
             });
         }
@@ -39,12 +40,6 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         };
         verdict.check(&[promise], inspection.passed, || inspection.detail.clone());
     }
-}
-
-/// `ESTALE` is the documented answer to a call whose names other mounts keep moving.
-fn is_error(operation: &Operation) -> bool {
-    let Outcome::Failed(error) = &operation.outcome else { return false };
-    !(operation.path.starts_with(CONTESTED) && error.contains("Stale file handle"))
 }
 
 const NEVER: Time = Time::MAX;

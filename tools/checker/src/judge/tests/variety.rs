@@ -120,10 +120,10 @@ fn a_watcher_reports_a_change_or_asks_for_a_rescan() {
 }
 
 #[test]
-fn estale_is_excused_only_among_contested_names() {
+fn estale_is_not_excused_even_among_contested_names() {
     assert_breaks(&[Undisturbed], |story, wrong| {
-        let outcome = Outcome::Failed("stat: Stale file handle (os error 116)".into());
-        story.add(0, if wrong { "d/f" } else { "contested/f" }, Action::STAT, outcome);
+        let stale = Outcome::Failed("stat: Stale file handle (os error 116)".into());
+        story.add(0, "contested/f", Action::STAT, if wrong { stale } else { Outcome::Absent });
     });
 }
 
