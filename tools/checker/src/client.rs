@@ -59,6 +59,9 @@ pub(crate) struct Load {
     /// Adds a thread that looks at those files only in ways for which the kernel asks nothing.
     #[arg(long)]
     pub blind: bool,
+    /// Adds threads that append with `RWF_APPEND` too, and leave a log open for about a second.
+    #[arg(long)]
+    pub slow_logs: bool,
     /// Keeps each mount's changes and locks in its own area, so that none conflicts with another's.
     #[arg(long)]
     pub apart: bool,
@@ -78,6 +81,7 @@ impl Load {
             self.racing.then_some("--racing"),
             self.tailing.then_some("--tailing"),
             self.blind.then_some("--blind"),
+            self.slow_logs.then_some("--slow-logs"),
             self.apart.then_some("--apart"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
@@ -242,6 +246,9 @@ fn roles(load: Load, is_writer: bool) -> Vec<Role> {
     }
     if load.tailing && is_writer {
         steps.extend([Workload::logging, Workload::logging, Workload::dawdling]);
+    }
+    if load.slow_logs && is_writer {
+        steps.extend([Workload::logging_slowly as fn(&mut Workload, &mut Caller); 3]);
     }
     let mut roles: Vec<_> = steps.into_iter().map(|step| Box::new(step) as Role).collect();
     for _ in (0..PACED_THREADS).filter(|_| is_writer && load.pace > 0) {

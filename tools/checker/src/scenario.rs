@@ -85,6 +85,7 @@ const USUAL: Scenario = Scenario {
         racing: false,
         tailing: false,
         blind: false,
+        slow_logs: false,
         apart: false,
         deferring: false,
         pace: 0,
@@ -370,6 +371,13 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[ASSORTED, SHORT_CUTS, SHORT_PAUSES],
         rounds: 2,
         calm_seconds: 10,
+        ..LOGS
+    },
+    Scenario {
+        name: "slow-logs",
+        readers: 1,
+        load: Load { slow_logs: true, blind: false, ..LOGS.load },
+        tracks: &[ASSORTED, SHORT_PAUSES],
         ..LOGS
     },
     Scenario { name: "contained-logs", contained: true, tracks: &[ASSORTED], ..LOGS },

@@ -1,11 +1,12 @@
 //! The ways to add a record to a log.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use rustix::io::{ReadWriteFlags, pwritev2};
 
 use super::steps::{During, open, while_closing_dups};
 use crate::history::{Appending, Commit};
@@ -22,7 +23,8 @@ pub(super) fn append(
     commit: Commit,
 ) -> io::Result<File> {
     let flags = if commit == Commit::Synchronous { libc::O_DSYNC } else { 0 };
-    options.write(true).create(true).append(style != Appending::Switched).custom_flags(flags);
+    let opens_to_append = !matches!(style, Appending::Switched | Appending::Flagged);
+    options.write(true).create(true).append(opens_to_append).custom_flags(flags);
     let file = open(path, &options)?;
     let write = || (&file).write_all(record).during("write");
     match style {
@@ -32,8 +34,17 @@ pub(super) fn append(
         }
         Appending::ClosingDups => while_closing_dups(&file, write),
         Appending::Tidying => write().and_then(|()| change_nothing(&file)),
+        Appending::Flagged => write_with_flag(&file, record).during("pwritev2"),
     }?;
     Ok(file)
+}
+
+fn write_with_flag(file: &File, mut record: &[u8]) -> io::Result<()> {
+    while !record.is_empty() {
+        let written = pwritev2(file, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND)?;
+        record = &record[written..];
+    }
+    Ok(())
 }
 
 /// Calls that depend on where the file ends, but leave every byte of it alone.

@@ -49,6 +49,8 @@ pub(crate) enum Appending {
     ClosingDups,
     /// Calls of `fallocate` that change nothing come before the commit.
     Tidying,
+    /// The descriptor lacks `O_APPEND`, and the call has `RWF_APPEND`.
+    Flagged,
 }
 
 /// How a file is looked at.

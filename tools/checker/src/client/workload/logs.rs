@@ -33,6 +33,17 @@ impl Workload {
         self.rest(20 * u64::from(self.nodes));
     }
 
+    /// Keeps a log open for about as long as its mount waits before it commits the record unasked.
+    pub(in crate::client) fn logging_slowly(&mut self, caller: &mut Caller) {
+        let style = self.pick(&[Appending::Plain, Appending::ClosingDups, Appending::Flagged]);
+        let size = 16 * self.random.u64(1..400);
+        let delay = if self.random.bool() { self.random.u64(800..1_400) } else { 0 };
+        caller.delay_commits(Duration::from_millis(delay));
+        let action = Action::Append { size, commit: self.file_commit(), style };
+        caller.call(&log_of(self.choose_owner()), action);
+        self.rest(20 * u64::from(self.nodes));
+    }
+
     pub(in crate::client) fn following(&mut self, caller: &mut Caller) {
         let log = log_of(self.choose_owner());
         let manner = self.pick(&[Manner::Followed, Manner::FollowedBySize]);
