@@ -14,6 +14,8 @@ const READS_MAX: usize = 16;
 pub struct Tails {
     volume: VolumeId,
     lanes: Vec<Lane>,
+    /// How many segments of each lane are read at once.
+    reads_max: usize,
     /// By stamp.
     found: BTreeMap<(u64, BatchId), DurableBatch>,
     /// Those with a higher stamp than this may lack something that they depend on.
@@ -41,7 +43,13 @@ impl Tails {
     pub fn of(head: &Head) -> Self {
         let lanes = head.members.iter().cloned().map(Lane::new).collect();
         let (found, segments) = Default::default();
-        Self { volume: head.volume, lanes, found, stamp_max: 0, segments }
+        Self { volume: head.volume, lanes, reads_max: READS_MAX, found, stamp_max: 0, segments }
+    }
+
+    /// The same, reading this many segments of each lane at once.
+    #[must_use]
+    pub fn reading_at_once(self, reads_max: usize) -> Self {
+        Self { reads_max, ..self }
     }
 
     /// Reads every batch that is durable by now, and whatever those depend on.
@@ -82,7 +90,10 @@ impl Tails {
     }
 
     async fn pass(&mut self, store: &Store) -> Result<(), StoreError> {
-        try_join_all(self.lanes.iter_mut().map(|lane| lane.advance(store, self.volume))).await?;
+        try_join_all(
+            self.lanes.iter_mut().map(|lane| lane.advance(store, self.volume, self.reads_max)),
+        )
+        .await?;
         let read: Vec<_> = self.lanes.iter_mut().flat_map(|lane| lane.read.drain(..)).collect();
         for (object, body, batches) in read {
             self.segments.insert(object, body);
@@ -131,7 +142,12 @@ impl Lane {
     }
 
     /// Reads the slots that have been filled since the last call.
-    async fn advance(&mut self, store: &Store, volume: VolumeId) -> Result<(), StoreError> {
+    async fn advance(
+        &mut self,
+        store: &Store,
+        volume: VolumeId,
+        reads_max: usize,
+    ) -> Result<(), StoreError> {
         let (mut slots, writer) = (self.slots(store).await?, self.member.writer);
         if self.flaw.is_none() && self.beyond.as_ref() == Some(&slots) {
             return Ok(());
@@ -141,7 +157,7 @@ impl Lane {
             let found = store.read_if_present(&object.to_string()).await?;
             Ok::<_, StoreError>((slot, found.map(|found| found.bytes)))
         };
-        let mut bodies = stream::iter(slots.clone()).map(read).buffered(READS_MAX).boxed();
+        let mut bodies = stream::iter(slots.clone()).map(read).buffered(reads_max).boxed();
         let mut settled_slot = self.member.end.map_or(0, |end| end.last_slot);
         (self.flaw, self.beyond) = (None, None);
         while let Some((slot, body)) = bodies.try_next().await? {

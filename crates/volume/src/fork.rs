@@ -2,17 +2,18 @@
 //!
 //! The steps are these. A crash after any of them leaves something that `destroy` can finish.
 //!
-//! 1. Claim the new URL, with a head that says which volume is about to be pinned.
+//! 1. Claim the new URL, with a head that says which volume is about to be pinned. Meanwhile read
+//!    the parent's lanes.
 //! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
-//! 3. Read the parent's head and lanes, write a pin, and check that the head still uses all that
-//!    the pin names. If it does not, take the pin back and repeat this step.
+//! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
+//!    not, take the pin back and repeat this step with the newer head.
 //! 4. Fold what was only in the parent's lanes into the fork's own first run and pack.
 //! 5. Replace the claim with the fork's head.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::{
     Ancestor, Base, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, Part, Phase, Pin, PinKey,
@@ -26,6 +27,8 @@ use crate::head::{read_head, swap_head};
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
+/// A busy volume has up to 160 slots that are not yet folded.
+const SEGMENTS_AT_ONCE: usize = 64;
 const CACHE_BYTES: u64 = 64 << 20;
 
 /// Makes `target` a fork of `parent`, with all that was durable there when this was called.
@@ -35,7 +38,7 @@ pub async fn fork(
     target: Store,
     log_url: Option<&str>,
 ) -> Result<Head, VolumeError> {
-    let (source, (found, next_writer)) =
+    let (mut source, (found, next_writer)) =
         try_join(Source::read(parent), check_vacant(&target)).await?;
     if bucket(source.store.url()?) != bucket(target.url()?) {
         target.check_conditional_writes().await?;
@@ -44,7 +47,8 @@ pub async fn fork(
     if let Some(url) = log_url {
         draft.log = Some(target.start_log(url).await?);
     }
-    Claim::stake(target, found, draft).await?.complete(source).await
+    let (claim, tails) = join(Claim::stake(target, found, draft), source.read_tails()).await;
+    claim?.complete(source, tails).await
 }
 
 pub(crate) fn new_id(store: &Store) -> ForkId {
@@ -113,10 +117,9 @@ impl Source {
         Err(VolumeError::Busy)
     }
 
-    async fn pin(&mut self, fork: ForkId, url: &str) -> Result<Moment, VolumeError> {
+    async fn pin(&mut self, tails: Tails, fork: ForkId, url: &str) -> Result<Moment, VolumeError> {
         self.mark().await?;
         for _ in 0..ATTEMPTS_MAX {
-            let Some(tails) = self.read_tails().await? else { continue };
             let pin = Pin { fork: url.to_owned(), base: base(&self.head, &tails) };
             let key = PinKey { digest: pin.base.digest(), fork };
             // Nobody else has this fork's id, so the name cannot be taken.
@@ -131,20 +134,25 @@ impl Source {
         Err(VolumeError::Busy)
     }
 
-    /// Reads the lanes and then the head. There are no tails if the head has outrun them.
-    async fn read_tails(&mut self) -> Result<Option<Tails>, VolumeError> {
-        let mut tails = Tails::of(&self.head);
-        if self.head.is_all_folded() {
-            return Ok(Some(tails));
+    /// Reads all that is durable by now. With any later head, it makes one consistent moment.
+    pub(crate) async fn read_tails(&mut self) -> Result<Tails, VolumeError> {
+        for _ in 0..ATTEMPTS_MAX {
+            let mut tails = Tails::of(&self.head).reading_at_once(SEGMENTS_AT_ONCE);
+            if self.head.is_all_folded() {
+                return Ok(tails);
+            }
+            tails.catch_up(&self.store).await?;
+            let earlier = self.refresh().await?;
+            let flaw = tails.flaws().next();
+            match flaw {
+                Some(flaw) if earlier == self.head => {
+                    return Err(VolumeError::Damaged(Problem::from(flaw)));
+                }
+                None if tails.are_whole(&earlier, &self.head) => return Ok(tails),
+                _ => {}
+            }
         }
-        tails.catch_up(&self.store).await?;
-        let earlier = self.refresh().await?;
-        let flaw = tails.flaws().next();
-        match flaw {
-            Some(flaw) if earlier == self.head => Err(VolumeError::Damaged(Problem::from(flaw))),
-            Some(_) => Ok(None),
-            None => Ok(tails.are_whole(&earlier, &self.head).then_some(tails)),
-        }
+        Err(VolumeError::Busy)
     }
 }
 
@@ -203,8 +211,12 @@ impl Claim {
     }
 
     /// Makes the fork, or else tries to leave nothing of it.
-    pub(crate) async fn complete(self, source: Source) -> Result<Head, VolumeError> {
-        let outcome = self.build(source).await;
+    pub(crate) async fn complete(
+        self,
+        source: Source,
+        tails: Result<Tails, VolumeError>,
+    ) -> Result<Head, VolumeError> {
+        let outcome = async { self.build(source, tails?).await }.await;
         if outcome.is_err() {
             self.withdraw().await;
         }
@@ -223,9 +235,10 @@ impl Claim {
         Ok(stored.ok_or(VolumeError::Destroyed)?.version)
     }
 
-    async fn build(&self, mut source: Source) -> Result<Head, VolumeError> {
+    async fn build(&self, mut source: Source, tails: Tails) -> Result<Head, VolumeError> {
         let id = self.draft.fork_id();
-        let (moment, version) = try_join(source.pin(id, self.store.url()?), self.version()).await?;
+        let (moment, version) =
+            try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,

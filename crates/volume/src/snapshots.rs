@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_format::{ForkId, Head, HeadError, Phase, WriterId};
 use tarn_store::{Object, Store, Version};
@@ -71,7 +71,8 @@ impl fmt::Display for SnapshotName {
 
 /// Takes a snapshot of all that was durable when this was called.
 pub async fn take_snapshot(store: Store, name: &SnapshotName) -> Result<(), VolumeError> {
-    let (source, old) = try_join(Source::read(store.clone()), Named::read(&store, name)).await?;
+    let (mut source, old) =
+        try_join(Source::read(store.clone()), Named::read(&store, name)).await?;
     if old.as_ref().is_some_and(Named::is_in_use) {
         return Err(VolumeError::NameInUse(name.clone()));
     }
@@ -79,13 +80,17 @@ pub async fn take_snapshot(store: Store, name: &SnapshotName) -> Result<(), Volu
     let mut draft = source.draft(id, WriterId(1))?;
     // Its forks then have nothing to write but a pin each.
     draft.kinship.get_or_insert_default().has_pins = true;
-    let claim = Claim::stake(snapshot_with_id(&store, id)?, None, draft).await?;
-    let text = Bytes::from(format!("{:016x}", id.0));
-    if swap(&store, &name.key(), old.map(|old| old.version), text.clone()).await? != Some(text) {
-        claim.withdraw().await;
-        return Err(VolumeError::NameInUse(name.clone()));
-    }
-    claim.complete(source).await.map(drop)
+    let claim = async {
+        let claim = Claim::stake(snapshot_with_id(&store, id)?, None, draft).await?;
+        let (text, version) = (Bytes::from(format!("{:016x}", id.0)), old.map(|old| old.version));
+        if swap(&store, &name.key(), version, text.clone()).await? != Some(text) {
+            claim.withdraw().await;
+            return Err(VolumeError::NameInUse(name.clone()));
+        }
+        Ok(claim)
+    };
+    let (claim, tails) = join(claim, source.read_tails()).await;
+    claim?.complete(source, tails).await.map(drop)
 }
 
 /// The way to a snapshot, which can be read or forked like any paused volume.

@@ -4,5 +4,6 @@ mod copying;
 mod create;
 mod destroy;
 mod fixture;
+mod forks;
 mod fsck;
 mod lanes;

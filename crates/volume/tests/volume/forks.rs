@@ -1,0 +1,49 @@
+//! What many forks of one template cost. The simulator and the model test them under faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tarn_format::Head;
+use tarn_store::{Backend, MemoryBackend, Store};
+use tarn_volume::{destroy, fork, open_snapshot, take_snapshot};
+
+use crate::fixture::Fixture;
+
+const TEMPLATE: &str = "s3://bucket/template";
+const FORKS: usize = 10_000;
+
+/// Gives a new process's way to any URL. The fixture's volume is the template.
+fn endpoint(fixture: &Fixture) -> impl Fn(&str) -> Store {
+    let template: Arc<dyn Backend> = fixture.backend.clone();
+    let volumes = Mutex::new(BTreeMap::from([(TEMPLATE.to_owned(), template)]));
+    let connect = Arc::new(move |url: &str| {
+        let mut volumes = volumes.lock();
+        Ok(volumes.entry(url.to_owned()).or_insert_with(|| Arc::new(MemoryBackend::new())).clone())
+    });
+    move |url| Store::among_relatives(fixture.host.clone(), url, connect.clone()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_ten_thousand_forks_adds_one_pin_and_replaces_nothing() {
+    let fixture = Fixture::sample().await;
+    let (at, name) = (endpoint(&fixture), "v1".parse().unwrap());
+    take_snapshot(at(TEMPLATE), &name).await.unwrap();
+    let snapshot = open_snapshot(&at(TEMPLATE), &name).await.unwrap();
+    let (template, head) =
+        (fixture.backend.memory.snapshot(), snapshot.read_if_present(Head::KEY).await);
+
+    let mut costs = BTreeSet::new();
+    for number in 0..FORKS {
+        let (parent, target) = (at(snapshot.url().unwrap()), at(&format!("s3://bucket/{number}")));
+        fork(parent.clone(), target.clone(), None).await.unwrap();
+        costs.insert([parent.usage(), target.usage()].map(|usage| (usage.gets, usage.puts)));
+    }
+    assert_eq!(Vec::from_iter(costs), [[(2, 1), (2, 2)]]);
+    assert_eq!(fixture.backend.memory.snapshot(), template);
+    let later = snapshot.read_if_present(Head::KEY).await;
+    assert_eq!(later.unwrap().unwrap().version, head.unwrap().unwrap().version);
+
+    destroy(at("s3://bucket/0")).await.unwrap();
+    assert_eq!(snapshot.list("pin", None).await.unwrap().len(), FORKS - 1);
+}
