@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 source scripts/require.sh
 source scripts/isolate.sh
 
-require openssl:openssl curl:curl /usr/sbin/ip:iproute2
+require openssl:openssl curl:curl jq:jq /usr/sbin/ip:iproute2
 scripts/install-peers.sh
 cargo build --locked
 
@@ -44,8 +44,8 @@ try_policy() {
     local volume=s3://workspaces/ws-42 name
     PATH=$PWD/target/debug:$PWD/.tools/bin:$PATH
     # SeaweedFS has users where AWS has roles.
-    sed -n '/^```json/,/^```$/{/^```/d;s|111122223333:role|000000000000:user|;p}' \
-        docs/operations.md >"$TMPDIR/policy.json"
+    sed -n '/^```json/,/^```$/{/^```/d;s|111122223333:role|000000000000:user|;p}' docs/operations.md |
+        jq --slurp '.[1] as $for_forks | .[0] | .Statement += [$for_forks]' >"$TMPDIR/policy.json"
     cd "$TMPDIR"
     export AWS_ENDPOINT_URL=https://localhost:8333 AWS_REGION=us-east-1
     unset AWS_CA_BUNDLE
@@ -72,8 +72,37 @@ try_policy() {
     fails_with "not allowed" as worker tarn destroy ${volume}0 --yes
     fails_with "not allowed" as worker tarn create s3://workspaces/ws-4
     as worker tarn destroy $volume --yes
+    try_fork $volume
 }
-export -f as fails_with put start_store try_policy
+
+try_fork() {
+    local volume=$1 template=s3://workspaces/template
+    as admin tarn create $template
+    as admin tarn mount $template here --cache-size 0 --log-file log
+    cp expected here/large
+    echo small >here/small
+    as admin tarn snapshot $template v1
+    tarn umount here
+    as admin tarn fork $template@v1 "$volume"
+
+    as worker tarn mount "$volume" here --cache-size 0 --log-file log
+    cmp expected here/large
+    grep -q small here/small
+    rm here/small
+    tarn umount here
+    as worker tarn gc "$volume"
+    as worker tarn fsck "$volume" --data
+    fails_with "not allowed" as worker tarn status $template
+    fails_with "not allowed" as worker tarn mount $template there --read-only --log-file log
+    fails_with "not allowed" as worker tarn snapshot $template v1 --delete
+    fails_with "not allowed" as worker tarn destroy $template --yes
+    as worker tarn destroy "$volume" --yes 2>&1 | grep "may not change its parent"
+    as admin tarn snapshot $template v1 --delete
+    as admin tarn destroy $template --yes
+    # This needs the URL to be free, and so the pin that the worker left to have been released.
+    as admin tarn create $template
+}
+export -f as fails_with put start_store try_policy try_fork
 
 isolate 5m unshare --net bash -euo pipefail -c try_policy
 echo "The policy holds."
