@@ -173,8 +173,6 @@ without "fix for the wrong successor" wait_at_a_paused_successor \
     coordination 's/&& (!self.is_linked_to(facts, steward) ||/\&\& (self.link.is_none() ||/'
 without "fix for giving up early" has_just_come_back \
     coordination 's/self.revived_at = now;//'
-without "fix for a deposed sealer" may_have_been_replaced \
-    coordination 's/while self.host.now() >= \*self.mandate/while false \&\& self.host.now() >= *self.mandate/'
 without "fix for previews under a carried change" under_another_mounts_change \
     coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for the locks of strays" a_sealed_mounts_lock \

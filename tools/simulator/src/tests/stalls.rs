@@ -451,6 +451,49 @@ fn offers_that_nobody_is_left_to_store_do_not_keep_their_writers_from_resuming()
     assert!(dropped > 0);
 }
 
+/// Only the silent mounts used to count as a steward's supporters, so each survivor took the
+/// office in turn, stood aside, and could go on like that for ever.
+#[test]
+fn survivors_that_have_all_been_suspended_resume() {
+    for seed in 0..4 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let mut clients = Vec::new();
+            for name in ["a", "b", "c", "d", "e"] {
+                let client = mount(world).await;
+                let ino = make_file(&client, name).await;
+                chronicle::record(client.process.id, Fact::Harmed);
+                clients.push((client, ino));
+            }
+            // The steward is among the silent.
+            clients.rotate_left(1);
+            let (survivors, silent) = clients.split_at(2);
+            for (client, ino) in survivors {
+                client.call(Call::SetMode(*ino, 1)).await.unwrap();
+                workload::sync(client).await.unwrap();
+            }
+            let (_, store) = world.tool();
+            let slots = (2..=3).flat_map(|writer| (1..=12).map(move |slot| (writer, slot)));
+            join_all(slots.map(async |(writer, slot)| {
+                let key = ObjectId::Segment { writer: WriterId(writer), slot }.to_string();
+                let _ = store.create(&key, Default::default(), Urgency::Foreground).await.unwrap();
+            }))
+            .await;
+            silent.iter().for_each(|(client, _)| client.process.pause());
+            let began = Instant::now();
+            join_all(survivors.iter().map(async |(client, ino)| {
+                client.call(Call::SetMode(*ino, 2)).await.unwrap();
+                workload::sync(client).await.unwrap();
+            }))
+            .await;
+            assert!(began.elapsed() < seconds(5), "it took {:?}", began.elapsed());
+            world.living().iter().for_each(|node| world.kill(node));
+            audit(world).await;
+        });
+        assert_sound(&outcome);
+        assert!(outcome.mentions("resuming after") >= 2, "{}", outcome.transcript());
+    }
+}
+
 /// Every mount is short of processor time, and all of them read and replace one file.
 #[test]
 fn waiters_for_one_key_are_served_in_turn() {

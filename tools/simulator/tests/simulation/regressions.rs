@@ -361,15 +361,3 @@ fn a_successor_that_is_cut_off_from_the_fast_log_stands_aside() {
             .reaches(&["the steward stands aside"]);
     }
 }
-
-/// Only the two dead mounts counted as a steward's supporters, so each survivor took the office in
-/// turn, stood aside, and never sealed them.
-#[test]
-fn survivors_that_have_all_been_suspended_resume() {
-    Scenario::new()
-        .with(|plan| plan.mounts = 5)
-        .strike(2600, Member, PowerLoss, 90_000)
-        .strike(2700, Member, PowerLoss, 90_000)
-        .strike(2800, All, Cut(CutKind::HalfOpen), 20_000)
-        .reaches(&["resuming after the batches"]);
-}
