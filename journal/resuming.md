@@ -67,4 +67,4 @@ stored, and it is most of the traffic.
 ## What was not done
 
 The election and liveness are free of I/O and own their state. The steward is still one task with one state, spread over
-many files, and it naps instead of computing its next deadline. The crate grew by about a thousand lines.
+many files, and it naps instead of computing its next deadline. The crate grew, from about 8,900 lines to 10,400.
