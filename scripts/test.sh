@@ -10,7 +10,8 @@ step() { printf '\n== %s (at %d s)\n' "$1" "$SECONDS"; }
 step "Tools"
 require cc:build-essential make:make fusermount3:fuse3 unshare:util-linux \
     git:git npm:npm rsync:rsync sqlite3:sqlite3 /usr/share/doc/python3-venv:python3-venv \
-    /usr/sbin/ip:iproute2 /usr/sbin/nft:nftables curl:curl /usr/share/doc/libfaketime:libfaketime
+    /usr/sbin/ip:iproute2 /usr/sbin/nft:nftables curl:curl /usr/share/doc/libfaketime:libfaketime \
+    inotifywait:inotify-tools watchman:watchman
 require_crate cargo-nextest@0.9.143
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

@@ -38,7 +38,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub use tarn_coordination::{
-    Alert, Alerts, Census, Leases, MountError, MountState, Mounted, Sealed, Setup, Timing, Vitals,
+    Alert, Alerts, Census, Feed, Leases, MountError, MountState, Mounted, Sealed, Setup, Timing,
+    Vitals,
 };
 use tarn_coordination::{Life, Mount, Transaction};
 use tarn_format::{Time, Totals};
@@ -52,6 +53,7 @@ pub use names::{Listed, NewNode};
 pub use open::{Handle, OpenMode};
 pub use read::Excerpt;
 pub use rename::RenameMode;
+pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{PathChange, PathEvent, Watcher};
 pub use write::Position;
 pub use xattr::XattrMode;

@@ -3,6 +3,8 @@
 //! A batch names inodes, and a file does not know its names. So a watcher reads all the names
 //! once, and keeps them up to date from the very batches that it reports.
 
+pub(crate) mod entries;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -46,13 +46,15 @@ use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::place::NodeId;
+use crate::replay::Replay;
 
 pub(crate) struct Adapter {
     pub(crate) filesystem: Arc<Filesystem>,
     pub(crate) own_calls: OwnCalls,
     sightings: Sightings,
-    notifier: Arc<Notifier>,
-    nodes: Nodes,
+    pub(crate) notifier: Arc<Notifier>,
+    pub(crate) nodes: Nodes,
+    pub(crate) replay: Replay,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// What all listings hold in memory.
@@ -73,6 +75,7 @@ impl Adapter {
             filesystem,
             nodes: Nodes::new(),
             own_calls,
+            replay: Replay::new(),
             sightings: Sightings::new(notifier.clone()),
             notifier,
             files: Mutex::default(),

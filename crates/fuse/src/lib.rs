@@ -12,6 +12,7 @@
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `double_vision` | It would let two mounts win one rename. |
 //! | `write_calls` | It cuts a `write()` into pieces, and a commit could fall between them. |
+//! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! They act on it through `notifier` and `own_calls`, and see its callers through `threads`.
 
@@ -29,6 +30,7 @@ mod notifier;
 mod own_calls;
 mod place;
 mod readers;
+mod replay;
 mod requests;
 mod sharded;
 mod threads;

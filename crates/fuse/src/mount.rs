@@ -20,6 +20,7 @@ use crate::meter::Timings;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::readers::Readers;
+use crate::replay;
 use crate::requests::Dispatcher;
 
 /// How a mount appears to the kernel.
@@ -37,6 +38,7 @@ pub struct MountOptions {
 pub struct Mount {
     device: File,
     attachment: Attachment,
+    is_read_only: bool,
 }
 
 /// A mount that is answering requests.
@@ -67,7 +69,7 @@ impl Mount {
         if let Err(error) = sentinel::post(&attachment.entry) {
             tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
         }
-        Ok(Self { device, attachment })
+        Ok(Self { device, attachment, is_read_only: options.read_only })
     }
 
     /// How the kernel lists this mount.
@@ -77,7 +79,7 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, attachment } = self;
+        let Self { device, attachment, is_read_only } = self;
         let Attachment { entry, notifier } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let adapter =
@@ -85,6 +87,10 @@ impl Mount {
         // A process serves one mount until it exits, so requests may borrow all this for good.
         let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, device)?));
         tokio::spawn(dispatcher.adapter.keep_watch());
+        // The kernel would refuse the calls that raise events.
+        if !is_read_only {
+            tokio::spawn(replay::follow_changes(&dispatcher.adapter, &entry.device));
+        }
         Ok(Serving { readers: Readers::start(dispatcher)?, dispatcher, attachment })
     }
 }

@@ -72,6 +72,9 @@ pub(crate) struct Access {
     pub(crate) is_direct: bool,
 }
 
+/// Counts as a lookup of a node until it is dropped.
+pub(crate) struct Pinned<'a>(&'a Nodes, NodeId);
+
 impl Nodes {
     pub(crate) fn new() -> Self {
         let nodes =
@@ -153,6 +156,16 @@ impl Nodes {
 
     pub(crate) fn place_of(&self, id: NodeId) -> Option<Place> {
         self.with(id, |node| node.place.as_deref().cloned())
+    }
+
+    pub(crate) fn has(&self, id: NodeId) -> bool {
+        self.nodes.contains_key(&id)
+    }
+
+    /// Keeps the record of a node, if there is one, as a reply on its way would.
+    pub(crate) fn pin(&self, id: NodeId) -> Option<Pinned<'_>> {
+        self.nodes.get_mut(&id)?.lookups += 1;
+        Some(Pinned(self, id))
     }
 
     pub(crate) fn is_directory(&self, id: NodeId) -> bool {
@@ -251,6 +264,18 @@ impl Nodes {
 
     fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {
         self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
+    }
+}
+
+impl Drop for Pinned<'_> {
+    fn drop(&mut self) {
+        let Self(nodes, id) = *self;
+        let is_last = nodes.with(id, |node| {
+            let is_last = node.lookups == 1;
+            node.lookups -= u64::from(!is_last);
+            is_last
+        });
+        is_last.then(|| nodes.forget(id, 1));
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::OnceLock;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
-pub(crate) use self::target::{NAME_BYTES, Target};
+pub(crate) use self::target::{NAME_BYTES, Target, node_of};
 use crate::place::NodeId;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -84,6 +84,23 @@ impl OwnCalls {
             Some(look(AtFlags::STATX_FORCE_SYNC)? == look(AtFlags::STATX_DONT_SYNC)?)
         });
         call.await.await.ok()
+    }
+
+    /// Has a new thread make any number of calls from the root. A second mount is preferred, since
+    /// that lets the first be unmounted meanwhile, and has nothing mounted on its directories.
+    pub(crate) async fn make_many<T: Send + 'static>(
+        &'static self,
+        make: impl FnOnce(OwnedFd) -> T + Send + 'static,
+    ) -> Option<T> {
+        let work = move |copies: device::Copies<2>| {
+            let root = copies.mount_again();
+            drop(copies);
+            self.running.insert(Thread::current(), Call { node: NodeId::ROOT, locked: None });
+            let outcome = root.or_else(|| self.open_root()).map(make);
+            self.running.remove(&Thread::current());
+            outcome
+        };
+        device::apart(self.devices, "own-calls", work).await.await.ok()
     }
 
     /// The node that `thread` is making a call on, if it is ours.

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod dispatcher;
+mod replayed;
 mod replies;
 mod request;
 
@@ -27,6 +28,9 @@ impl Dispatcher {
             (&self.adapter, request.id(), request.node(), request.caller());
         // Only directories have nodes with other numbers.
         let (file, thread) = (Ino(node.0), caller.thread);
+        if adapter.replay.is_made_by(thread) {
+            return self.start_replayed(request);
+        }
         match request.kind()? {
             // Lookups and attributes.
             FUSE_LOOKUP => {

@@ -137,6 +137,20 @@ impl Thread {
         directories.map(PathBuf::from).chain(files)
     }
 
+    /// The first thread of its process.
+    pub(crate) fn leader(self) -> Option<Self> {
+        field(&self.read("status")?, "Tgid:")?.parse().ok().map(Self)
+    }
+
+    /// The `fdinfo` of each of its inotify descriptors, which has a line for every watch.
+    pub(crate) fn inotify_tables(self) -> impl Iterator<Item = String> {
+        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        entries.into_iter().flatten().flatten().filter_map(move |entry| {
+            fs::read_link(entry.path()).ok().filter(|it| it.as_os_str() == "anon_inode:inotify")?;
+            self.read(&format!("fdinfo/{}", entry.file_name().display()))
+        })
+    }
+
     /// A path to wherever it sees `mount`, which may be in another namespace.
     pub(crate) fn mount_points(self, mount: &MountEntry) -> Vec<PathBuf> {
         let table = self.path_of("mountinfo").and_then(|path| fs::read(path).ok());

@@ -6,34 +6,53 @@
 use std::sync::Arc;
 
 use tarn_chunks::ReadError;
-use tarn_format::Batch;
+use tarn_format::{Batch, WriterId};
 use tarn_index::Merge;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Mount;
 use super::listeners::Tap;
+use super::state::State;
 
 /// Durable batches, with none left out. It ends rather than skip one.
-pub struct Feed(mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>);
+pub struct Feed {
+    batches: mpsc::UnboundedReceiver<(Arc<Batch>, OwnedSemaphorePermit)>,
+    /// This mount's id, which cannot change while the feed lasts.
+    writer: Option<WriterId>,
+}
 
 impl Mount {
     /// Every key as this mount now believes it to be, and the batches that become durable from
     /// now on. The first few of those may already be part of what it believes.
     pub async fn follow(&self) -> Result<(Merge, Feed), ReadError> {
-        let (batches, feed) = mpsc::unbounded_channel();
-        let (runs, changes) = self.shared.with_state(|state| {
-            state.taps.retain(Tap::is_open);
-            state.taps.push(Tap::new(batches));
-            self.shared.progress.notify_waiters();
-            (state.view.index.runs(), state.view.unfolded())
-        });
-        Ok((Merge::open(&self.shared.reader, &runs, changes).await?, Feed(feed)))
+        let (feed, runs, changes) = self
+            .shared
+            .with_state(|state| (self.tap(state), state.view.index.runs(), state.view.unfolded()));
+        Ok((Merge::open(&self.shared.reader, &runs, changes).await?, feed))
+    }
+
+    /// The batches that become durable from now on.
+    pub fn feed(&self) -> Feed {
+        self.shared.with_state(|state| self.tap(state))
+    }
+
+    fn tap(&self, state: &mut State) -> Feed {
+        let (sender, batches) = mpsc::unbounded_channel();
+        state.taps.retain(Tap::is_open);
+        state.taps.push(Tap::new(sender));
+        self.shared.progress.notify_waiters();
+        Feed { batches, writer: state.writer_id() }
     }
 }
 
 impl Feed {
     /// The next batch; `None` if some were missed, through slowness or a change of link.
     pub async fn next(&mut self) -> Option<Arc<Batch>> {
-        self.0.recv().await.map(|(batch, _)| batch)
+        self.batches.recv().await.map(|(batch, _)| batch)
+    }
+
+    /// Whether this mount made `batch`.
+    pub fn is_own(&self, batch: &Batch) -> bool {
+        self.writer == Some(batch.id.writer)
     }
 }

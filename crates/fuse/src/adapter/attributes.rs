@@ -33,7 +33,9 @@ impl Adapter {
         }
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.sightings.note_stat(thread, node).await;
-        self.catch_up(node, Some(thread)).await
+        let stat = self.catch_up(node, Some(thread)).await;
+        self.replay.note_caller(thread);
+        stat
     }
 
     pub(crate) async fn set_attributes(

@@ -52,7 +52,11 @@ impl Adapter {
         }
     }
 
-    async fn look_up_name(&'static self, thread: Thread, place: &Place) -> Result<Entry> {
+    pub(crate) async fn look_up_name(
+        &'static self,
+        thread: Thread,
+        place: &Place,
+    ) -> Result<Entry> {
         let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, place.clone(), found);
         let stat = self.find(place).await.inspect_err(|_| note(None))?;
@@ -74,7 +78,7 @@ impl Adapter {
         Ok(self.entry(node, stat, is_contradicted))
     }
 
-    async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Entry> {
+    pub(crate) async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Entry> {
         let mark = self.nodes.mark();
         let stat = self.filesystem.stat(self.nodes.ino(node)).await?;
         // Whoever wants the lock may be holding a page.
@@ -105,7 +109,7 @@ impl Adapter {
         stale
     }
 
-    pub(super) async fn find(&self, place: &Place) -> Result<Stat> {
+    pub(crate) async fn find(&self, place: &Place) -> Result<Stat> {
         self.filesystem.lookup(self.nodes.ino(place.directory), &place.name).await
     }
 }

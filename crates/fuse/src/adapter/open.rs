@@ -67,6 +67,9 @@ impl Adapter {
             self.release(opened.handle).await;
             return Err(error);
         }
+        if open.flags & EXECUTES != 0 {
+            self.replay.outlast_writing(ino).await;
+        }
         Ok(opened)
     }
 

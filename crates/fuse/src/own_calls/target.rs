@@ -60,7 +60,7 @@ fn step(directory: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
 }
 
 /// It asks us nothing. An inode number would not do, since a directory can have several nodes.
-pub(super) fn node_of(opened: &OwnedFd) -> Option<NodeId> {
+pub(crate) fn node_of(opened: &OwnedFd) -> Option<NodeId> {
     let (mut handle, mut mount) = ([12_u32, 0, 0, 0, 0], 0);
     // SAFETY: `handle` is a `struct file_handle` with room for 12 bytes, and the path is a C string.
     let outcome = unsafe {

@@ -1,0 +1,235 @@
+//! Turning batches into what happened to each directory entry, in the terms that inotify has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tarn_chunks::ReadError;
+use tarn_coordination::Feed;
+use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
+
+use super::{Names, is_name};
+use crate::Filesystem;
+use crate::limits::{ANCESTORS_MAX, NAME_BYTES_MAX};
+
+/// A change to a file is reported under at most this many of its names.
+const LINKS_MAX: usize = 1000;
+/// Stands for what a name referred to, if it was removed before the table could know it.
+const UNKNOWN: Entry = Entry { ino: Ino(0), kind: Kind::File };
+
+/// Every name in a volume, and enough about each inode to tell how it has changed.
+#[derive(Default)]
+pub struct EntryTable {
+    names: Names,
+    digests: BTreeMap<Ino, Digest>,
+}
+
+/// A name in a directory. It is one that a system call would accept, or else empty for the root's own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Link {
+    /// The directory.
+    pub directory: Ino,
+    /// The name.
+    pub name: Vec<u8>,
+}
+
+/// Something that has happened to an inode under one of its names.
+#[derive(Clone, Debug)]
+pub struct EntryChange {
+    /// What happened.
+    pub event: EntryEvent,
+    /// The name.
+    pub link: Link,
+    /// The inode.
+    pub entry: Entry,
+}
+
+/// What can happen to an inode under a name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EntryEvent {
+    /// It lost the name.
+    Removed,
+    /// It lost the name to another file, whose arrival is reported too.
+    Replaced,
+    /// It came here from this other name.
+    MovedFrom(Link),
+    /// It was made or linked here.
+    Created,
+    /// Its bytes changed.
+    Written,
+    /// Its mode, owner, times or extended attributes changed.
+    Altered,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Digest {
+    version: u64,
+    /// A hash of the mode and owner.
+    access: u32,
+    modified: u32,
+    changed: u32,
+}
+
+impl Filesystem {
+    /// The batches that become durable from now on. It costs nothing but their queue.
+    pub fn feed(&self) -> Feed {
+        self.mount.feed()
+    }
+
+    /// Reads all the names. The table may already hold the next few batches of an earlier [`Feed`].
+    pub async fn entry_table(&self) -> Result<EntryTable, ReadError> {
+        let (mut keys, _) = self.mount.follow().await?;
+        let mut table = EntryTable::default();
+        while let Some((key, value)) = keys.next_live().await? {
+            if is_name(&key) {
+                table.names.set(&key, Some(&value));
+            } else if key.part() == Some(Part::Attributes) {
+                table.digests.extend(Digest::of(&value).map(|digest| (key.ino(), digest)));
+            }
+            // An index that is in memory would otherwise keep a thread of the runtime to itself.
+            tokio::task::consume_budget().await;
+        }
+        Ok(table)
+    }
+}
+
+impl EntryTable {
+    /// Takes in a batch, and returns what it changed. One that the table already holds is reported too,
+    /// but less exactly: a rename as a removal and a creation, and any change to a file as a write.
+    pub fn apply(&mut self, batch: &Batch) -> Vec<EntryChange> {
+        let renamed = || batch.changes.iter().filter(|(key, _)| is_name(key));
+        let decoded = renamed().map(|(key, value)| {
+            let new = value.as_ref().and_then(|value| Entry::decode(value).ok());
+            (key, self.names.entries.get(key).copied().filter(|old| Some(*old) != new), new)
+        });
+        let mut changes = self.name_changes(decoded);
+        renamed().for_each(|(key, value)| self.names.set(key, value.as_ref()));
+
+        let (mut written, mut altered) = (BTreeSet::new(), BTreeSet::new());
+        for (key, value) in &batch.changes {
+            let (is_written, is_altered) = match key.part() {
+                Some(Part::Attributes) => {
+                    let Some(new) = value.as_deref().and_then(Digest::of) else {
+                        self.digests.remove(&key.ino());
+                        continue;
+                    };
+                    let old = self.digests.insert(key.ino(), new);
+                    new.since(old.filter(|old| *old != new))
+                }
+                Some(Part::Xattr(_)) => (false, true),
+                _ => continue,
+            };
+            written.extend(is_written.then_some(key.ino()));
+            altered.extend(is_altered.then_some(key.ino()));
+        }
+        written.into_iter().for_each(|ino| self.report(ino, true, &mut changes));
+        altered.into_iter().for_each(|ino| self.report(ino, false, &mut changes));
+        changes
+    }
+
+    /// What has changed between an `older` table and this one.
+    pub fn since(&self, older: &Self) -> Vec<EntryChange> {
+        let (old, new) = (&older.names.entries, &self.names.entries);
+        let keys = old.keys().chain(new.keys().filter(|key| !old.contains_key(key)));
+        let entries = keys.map(|key| (key, old.get(key).copied(), new.get(key).copied()));
+        let mut changes = older.name_changes(entries.filter(|(_, old, new)| old != new));
+        for (ino, digest) in &self.digests {
+            let (is_written, is_altered) = digest.since(older.digests.get(ino).copied());
+            is_written.then(|| self.report(*ino, true, &mut changes));
+            is_altered.then(|| self.report(*ino, false, &mut changes));
+        }
+        changes
+    }
+
+    /// The names that lead from the root to `directory`, the last first.
+    pub fn ancestry(&self, mut directory: Ino) -> Option<Vec<Vec<u8>>> {
+        let mut names = Vec::new();
+        while directory != Ino::ROOT {
+            let link = Link::of(self.names.links_to(directory).next()?)?;
+            names.push(link.name);
+            directory = (names.len() <= ANCESTORS_MAX).then_some(link.directory)?;
+        }
+        Some(names)
+    }
+
+    /// Pairs what has left one name with what has come to another. The table must be as it was before.
+    fn name_changes<'a>(
+        &self,
+        names: impl Iterator<Item = (&'a Key, Option<Entry>, Option<Entry>)>,
+    ) -> Vec<EntryChange> {
+        let (mut departures, mut arrivals) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (key, old, new) in names {
+            let Some(link) = Link::of(key) else { continue };
+            // A name that came and went within the batch may have been seen meanwhile.
+            if let Some(entry) = old.or(new.is_none().then_some(UNKNOWN)) {
+                let is_replaced =
+                    new.is_some_and(|new| ![new.kind, entry.kind].contains(&Kind::Directory));
+                let event = if is_replaced { EntryEvent::Replaced } else { EntryEvent::Removed };
+                let change = EntryChange { event, link: link.clone(), entry };
+                departures.entry(entry.ino).or_default().push(change);
+            }
+            arrivals.extend(new.map(|entry| (link, entry)));
+        }
+        let arrivals = Vec::from_iter(arrivals.into_iter().map(|(link, entry)| {
+            let origin = departures.get_mut(&entry.ino).and_then(Vec::pop);
+            let event = origin.map_or(EntryEvent::Created, |it| EntryEvent::MovedFrom(it.link));
+            EntryChange { event, link, entry }
+        }));
+        let mut changes = Vec::from_iter(departures.into_values().flatten().chain(arrivals));
+        // A directory goes after all that was in it, and a name is vacated before it is taken again.
+        changes.sort_by_cached_key(|change| match change.event {
+            EntryEvent::Removed if change.entry.kind == Kind::Directory => {
+                (1, usize::MAX - self.ancestry(change.entry.ino).map_or(0, |names| names.len()))
+            }
+            EntryEvent::Removed | EntryEvent::Replaced => (0, 0),
+            EntryEvent::MovedFrom(_) => (2, 0),
+            _ => (3, 0),
+        });
+        changes
+    }
+
+    /// Adds a change of `ino` under each of its names. Only a regular file can be written.
+    fn report(&self, ino: Ino, is_written: bool, changes: &mut Vec<EntryChange>) {
+        if ino == Ino::ROOT && !is_written {
+            let link = Link { directory: ino, name: Vec::new() };
+            let entry = Entry { ino, kind: Kind::Directory };
+            changes.push(EntryChange { event: EntryEvent::Altered, link, entry });
+        }
+        let event = if is_written { EntryEvent::Written } else { EntryEvent::Altered };
+        changes.extend(self.names.links_to(ino).take(LINKS_MAX).filter_map(|key| {
+            let entry = self.names.entries[key];
+            let link = Link::of(key).filter(|_| !is_written || entry.kind == Kind::File)?;
+            Some(EntryChange { event: event.clone(), link, entry })
+        }));
+    }
+}
+
+impl Link {
+    /// A hostile writer could have stored any bytes as a name.
+    fn of(key: &Key) -> Option<Self> {
+        let Part::Entry(name) = key.part()? else { return None };
+        let is_plain = !matches!(name, b"" | b"." | b"..") && !name.contains(&b'/');
+        (is_plain && name.len() <= NAME_BYTES_MAX)
+            .then(|| Self { directory: key.ino(), name: name.to_vec() })
+    }
+}
+
+impl Digest {
+    fn of(value: &[u8]) -> Option<Self> {
+        fn hash(value: impl Hash) -> u32 {
+            let mut hasher = DefaultHasher::new();
+            value.hash(&mut hasher);
+            hasher.finish() as u32
+        }
+        let Attributes { version, mode, uid, gid, modified, changed, .. } =
+            Attributes::decode(value).ok()?;
+        let (access, modified, changed) = (hash((mode, uid, gid)), hash(modified), hash(changed));
+        Some(Self { version, access, modified, changed })
+    }
+
+    /// Whether the inode has been written since it was `old`, and whether it has been altered.
+    fn since(self, old: Option<Self>) -> (bool, bool) {
+        let Some(old) = old else { return (true, false) };
+        let is_written = self.version != old.version;
+        (is_written, self.access != old.access || !is_written && self.modified != old.modified)
+    }
+}

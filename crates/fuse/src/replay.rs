@@ -1,0 +1,63 @@
+//! Raises inotify events for other mounts' changes.
+//!
+//! The kernel raises an event only for a call that is made on this machine. So a thread of ours repeats
+//! each change through the mount. That thread alone is shown the names as they were, and its calls are
+//! answered with success and do nothing. No name is cached, so nobody else can see what it was shown.
+//!
+//! `lookout` finds what is watched, `follow` turns the feed into rounds of changes, `calls` makes the
+//! calls for a round, and `scene` decides what they find. `requests/replayed.rs` answers the rest.
+
+mod calls;
+mod follow;
+mod lookout;
+mod scene;
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::Ino;
+
+pub(crate) use self::follow::follow_changes;
+use self::lookout::Callers;
+pub(crate) use self::scene::Phantom;
+use self::scene::Scene;
+use crate::threads::Thread;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What requests share with the replay.
+pub(crate) struct Replay {
+    callers: Callers,
+    /// The id of the replaying thread, or 0 while there is none.
+    thread: AtomicU32,
+    scene: Mutex<Scene>,
+    phantoms_made: AtomicU64,
+    /// The real file that the thread may have open for writing, or 0.
+    writing: AtomicU64,
+}
+
+impl Replay {
+    pub(crate) fn new() -> Self {
+        let (thread, scene, phantoms_made, writing) = Default::default();
+        Self { callers: Callers::new(), thread, scene, phantoms_made, writing }
+    }
+
+    pub(crate) fn is_made_by(&self, thread: Thread) -> bool {
+        !thread.is_anonymous() && self.thread.load(SeqCst) == thread.0
+    }
+
+    /// Notes the answer to a GETATTR, which is all that `inotify_add_watch` shows us.
+    pub(crate) fn note_caller(&self, thread: Thread) {
+        self.callers.note(thread);
+    }
+
+    /// No executable is opened for writing, but a file can become one while it is open. Running it
+    /// would then fail with ETXTBSY, which this prevents.
+    pub(crate) async fn outlast_writing(&self, ino: Ino) {
+        while self.writing.load(SeqCst) == ino.0 {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

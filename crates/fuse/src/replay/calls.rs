@@ -1,0 +1,286 @@
+//! The system calls that raise the events of each change.
+//!
+//! | call | event |
+//! | --- | --- |
+//! | `mknod`, `mkdir` | `CREATE` |
+//! | `unlink`, `rmdir` | `DELETE`, and `DELETE_SELF` on a real inode |
+//! | `rename` | `MOVED_FROM` and `MOVED_TO`, and `MOVE_SELF` on a real inode |
+//! | `utimensat` | `MODIFY` if it sets only the modification time, and `ATTRIB` if it sets both |
+//! | `open` for writing, and `close` | `CLOSE_WRITE` |
+//!
+//! These calls are harmless only on our own mount. So none follows a link or crosses a mount point.
+
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, ResolveFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT,
+    mkdirat, mknodat, openat2, renameat, unlinkat, utimensat,
+};
+use rustix::io::{Errno, Result};
+use tarn_format::{Entry, Ino, Kind};
+use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
+
+use super::lookout::Watches;
+use super::scene::Role;
+use crate::adapter::Adapter;
+use crate::own_calls::{NAME_BYTES, node_of};
+use crate::place::{NodeId, Place};
+use crate::threads::Thread;
+
+/// While this exists, its thread is the replaying thread.
+pub(super) struct Calls<'a> {
+    adapter: &'static Adapter,
+    root: Rc<OwnedFd>,
+    table: &'a EntryTable,
+    watches: &'a Watches,
+    /// The directory that was opened last, since changes come in runs.
+    recent: Option<(NodeId, Rc<OwnedFd>)>,
+}
+
+/// A name in an open directory.
+struct Spot {
+    directory: Rc<OwnedFd>,
+    place: Place,
+}
+
+impl<'a> Calls<'a> {
+    pub(super) fn begin(
+        adapter: &'static Adapter,
+        root: OwnedFd,
+        table: &'a EntryTable,
+        watches: &'a Watches,
+    ) -> Self {
+        adapter.replay.thread.store(Thread::current().0, SeqCst);
+        Self { adapter, root: Rc::new(root), table, watches, recent: None }
+    }
+
+    /// Each change comes with whether its inode is dead. Returns how many are done with.
+    pub(super) fn replay<'c>(
+        &mut self,
+        changes: impl Iterator<Item = (&'c EntryChange, bool)>,
+    ) -> usize {
+        let scene = &self.adapter.replay.scene;
+        let is_done = |&(change, is_dead): &(&EntryChange, bool)| {
+            self.raise(change, is_dead);
+            scene.lock().end_change()
+        };
+        changes.take_while(is_done).count()
+    }
+
+    /// Raises `ATTRIB` on all that is watched.
+    pub(super) fn touch_everything(&mut self) {
+        for ino in self.watches.inodes() {
+            self.touch_watched(ino, false);
+            self.adapter.replay.scene.lock().end_change();
+        }
+    }
+
+    fn raise(&mut self, EntryChange { event, link, entry }: &EntryChange, is_dead: bool) {
+        let is_watched_file = entry.kind != Kind::Directory && self.watches.has(entry.ino);
+        match event {
+            EntryEvent::Created => self.create(link, *entry),
+            EntryEvent::Removed | EntryEvent::Replaced => {
+                match is_watched_file {
+                    true if is_dead => self.remove_aside(entry.ino),
+                    true => self.touch_watched(entry.ino, false),
+                    false => {}
+                }
+                if *event == EntryEvent::Removed {
+                    self.remove(link, *entry, is_dead);
+                }
+            }
+            EntryEvent::MovedFrom(origin) => {
+                if self.rename(origin, link, *entry).is_none() {
+                    self.remove(origin, *entry, false);
+                    self.create(link, *entry);
+                }
+                is_watched_file.then(|| self.rename_aside(entry.ino));
+            }
+            EntryEvent::Written | EntryEvent::Altered => {
+                let is_written = *event == EntryEvent::Written;
+                let mut is_told = false;
+                for spot in self.spots(link).iter().filter(|_| !link.name.is_empty()) {
+                    is_told |=
+                        self.touch(spot, self.present(*entry), is_written) == Some(entry.ino);
+                }
+                if !is_told {
+                    self.touch_watched(entry.ino, is_written);
+                }
+            }
+        }
+    }
+
+    fn create(&mut self, link: &Link, entry: Entry) {
+        for spot in self.spots(link) {
+            let (directory, name) = (&spot.directory, &spot.place.name);
+            let made = self.staged(&[(&spot, Role::Absent)], || match entry.kind {
+                Kind::Directory => mkdirat(directory, name, Mode::RWXU),
+                _ => mknodat(directory, name, FileType::RegularFile, Mode::RWXU, 0),
+            });
+            made.unwrap_or_else(|_| self.point_at(&spot, entry));
+        }
+    }
+
+    fn remove(&mut self, link: &Link, entry: Entry, is_dead: bool) {
+        let is_directory = entry.kind == Kind::Directory;
+        let flags = if is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+        for spot in self.spots(link) {
+            // The kernel takes a directory that it has removed for dead, so that must be true.
+            let role = match self.watches.of(entry.ino).first() {
+                Some(node) if is_directory && is_dead => Role::Former(*node),
+                _ => Role::Phantom(self.adapter.replay.phantom(is_directory)),
+            };
+            self.staged(&[(&spot, role)], || unlinkat(&spot.directory, &spot.place.name, flags))
+                .unwrap_or_else(|_| self.point_at(&spot, entry));
+        }
+    }
+
+    /// A directory that the kernel holds is really moved, so the watches on it and under it follow.
+    fn rename(&mut self, origin: &Link, link: &Link, entry: Entry) -> Option<()> {
+        let nodes = &self.adapter.nodes;
+        let [from, to] = [origin, link].map(|link| match self.watches.of(link.directory) {
+            [] => self.spot(link.directory.into(), link),
+            [node] => self.spot(*node, link),
+            _ => None,
+        });
+        let (from, to) = (from?, to?);
+        let role = match nodes.directory_at(&from.place) {
+            Some(node) if nodes.ino(node) == entry.ino => Role::Former(node),
+            _ => Role::Phantom(self.adapter.replay.phantom(entry.kind == Kind::Directory)),
+        };
+        self.move_between(&from, role, &to).ok()
+    }
+
+    fn move_between(&self, from: &Spot, role: Role, to: &Spot) -> Result<()> {
+        self.staged(&[(from, role), (to, Role::Absent)], || {
+            renameat(&from.directory, &from.place.name, &to.directory, &to.place.name)
+        })
+    }
+
+    /// Where the right event cannot be raised, one that names the same place is the next best.
+    fn point_at(&self, spot: &Spot, entry: Entry) {
+        self.touch(spot, self.present(entry), entry.kind == Kind::File);
+    }
+
+    fn present(&self, entry: Entry) -> Role {
+        Role::Present(self.adapter.replay.phantom(entry.kind == Kind::Directory))
+    }
+
+    /// Returns the inode that the events were raised on.
+    fn touch(&self, spot: &Spot, role: Role, is_written: bool) -> Option<Ino> {
+        let replay = &self.adapter.replay;
+        let opened = self.staged(&[(spot, role)], || spot.open(OFlags::PATH)).ok()?;
+        // Only an owner may set one time alone.
+        if !is_written || set_times(&opened, UTIME_OMIT).is_err() {
+            set_times(&opened, UTIME_NOW).ok()?;
+        }
+        if is_written {
+            replay.scene.lock().opens_for_writing = true;
+            drop(self.staged(&[(spot, role)], || spot.open(OFlags::WRONLY | OFlags::NONBLOCK)));
+            replay.scene.lock().opens_for_writing = false;
+            replay.writing.store(0, SeqCst);
+        }
+        node_of(&opened).map(|node| self.adapter.nodes.ino(node))
+    }
+
+    /// Raises an event for the watches on an inode itself, whatever its names are now.
+    fn touch_watched(&mut self, ino: Ino, is_written: bool) {
+        for &node in self.watches.of(ino) {
+            if node == NodeId::ROOT || self.adapter.nodes.is_directory(node) {
+                self.open_directory(node).map(|directory| set_times(&directory, UTIME_NOW));
+            } else if let Some([spot, _]) = self.aside() {
+                self.touch(&spot, Role::Former(node), is_written);
+            }
+        }
+    }
+
+    fn remove_aside(&self, ino: Ino) {
+        if let Some([spot, _]) = self.aside() {
+            let unlink = || unlinkat(&spot.directory, &spot.place.name, AtFlags::empty());
+            let _ = self.staged(&[(&spot, Role::Former(ino.into()))], unlink);
+        }
+    }
+
+    fn rename_aside(&self, ino: Ino) {
+        self.aside().map(|[from, to]| self.move_between(&from, Role::Former(ino.into()), &to));
+    }
+
+    /// Two names in a phantom directory. What is done to a file there reaches only its own watches.
+    fn aside(&self) -> Option<[Spot; 2]> {
+        let phantom = self.adapter.replay.phantom(true);
+        let place = Place { directory: NodeId::ROOT, name: vec![b'a'; NAME_BYTES] };
+        let entrance = Spot { directory: self.root.clone(), place };
+        let opened =
+            self.staged(&[(&entrance, Role::Phantom(phantom))], || entrance.open(OFlags::PATH));
+        let directory = Rc::new(opened.ok()?);
+        Some([b"from".as_slice(), b"to"].map(|name| Spot {
+            directory: directory.clone(),
+            place: Place { directory: phantom.node(), name: name.to_vec() },
+        }))
+    }
+
+    /// Makes a call that finds each of these in its role.
+    fn staged<T>(&self, cast: &[(&Spot, Role)], call: impl FnOnce() -> Result<T>) -> Result<T> {
+        let scene = &self.adapter.replay.scene;
+        if scene.lock().was_held_up {
+            return Err(Errno::AGAIN);
+        }
+        scene.lock().roles = cast.iter().map(|(spot, role)| (spot.place.clone(), *role)).collect();
+        let outcome = call();
+        scene.lock().roles.clear();
+        outcome
+    }
+
+    /// Where `link` is in each watched node of its directory.
+    fn spots(&mut self, link: &Link) -> Vec<Spot> {
+        self.watches.of(link.directory).iter().filter_map(|node| self.spot(*node, link)).collect()
+    }
+
+    fn spot(&mut self, node: NodeId, link: &Link) -> Option<Spot> {
+        let place = Place { directory: node, name: link.name.clone() };
+        Some(Spot { directory: self.open_directory(node)?, place })
+    }
+
+    /// Goes by the kernel's names as far up as it has any. A watch does not keep a directory's
+    /// ancestors from being evicted, so the rest of the way comes from the table.
+    fn open_directory(&mut self, node: NodeId) -> Option<Rc<OwnedFd>> {
+        if self.recent.as_ref().is_none_or(|(recent, _)| *recent != node) {
+            self.recent = None;
+            let places = self.adapter.nodes.places_of(node);
+            let top = places.last().map_or(node, |place| place.directory);
+            let above = self.table.ancestry(self.adapter.nodes.ino(top))?;
+            let mut names = places.into_iter().map(|place| place.name).chain(above).rev();
+            let opened = names.try_fold(self.root.clone(), |directory, name| {
+                open(&directory, &name, OFlags::PATH | OFlags::DIRECTORY).ok().map(Rc::new)
+            })?;
+            self.recent = (node_of(&opened) == Some(node)).then_some((node, opened));
+        }
+        self.recent.as_ref().map(|(_, opened)| opened.clone())
+    }
+}
+
+impl Drop for Calls<'_> {
+    fn drop(&mut self) {
+        self.adapter.replay.thread.store(0, SeqCst);
+    }
+}
+
+impl Spot {
+    fn open(&self, flags: OFlags) -> Result<OwnedFd> {
+        open(&self.directory, &self.place.name, flags)
+    }
+}
+
+fn open(directory: &OwnedFd, name: &[u8], flags: OFlags) -> Result<OwnedFd> {
+    let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    openat2(directory, name, flags, Mode::empty(), ResolveFlags::NO_XDEV)
+}
+
+/// Sets the modification time, and the access time unless `access` is `UTIME_OMIT`.
+fn set_times(inode: &OwnedFd, access: i64) -> Result<()> {
+    let [last_access, last_modification] =
+        [access, UTIME_NOW].map(|tv_nsec| Timespec { tv_sec: 0, tv_nsec });
+    utimensat(inode, "", &Timestamps { last_access, last_modification }, AtFlags::EMPTY_PATH)
+}

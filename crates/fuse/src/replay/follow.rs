@@ -1,0 +1,240 @@
+//! Follows the feed, and decides which changes to replay and when.
+//!
+//! While nobody watches, a batch is kept only until a look has shown that nobody had a watch when it
+//! came. There is then no table of names, and on a mount that gets no requests there is no timer.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tarn_format::{Batch, Kind};
+use tarn_fs::{EntryChange, EntryEvent, EntryTable, Feed, Link};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::POLL_INTERVAL;
+use super::calls::Calls;
+use super::lookout::{Lookout, Watches};
+use crate::adapter::Adapter;
+use crate::place::Place;
+
+/// Changes are gathered for this long, since each round needs a thread and takes leases from the writers.
+const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// The most changes for one thread, which keeps copies of the daemon's descriptors while it lives.
+const ROUND_CHANGES_MAX: usize = 256;
+/// How many polls to wait for the kernel's word of what it has evicted.
+const EVICTION_POLLS: usize = 10;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Follower {
+    adapter: &'static Adapter,
+    feed: Feed,
+    /// Those that have come and are not yet in the table, each with whether this mount made it.
+    batches: Vec<(Arc<Batch>, bool)>,
+    /// Some batches have been missed since the table was read.
+    has_gap: bool,
+    table: Option<Arc<Mutex<EntryTable>>>,
+    watches: Arc<Watches>,
+    /// Changes that matter to no known watch, until the next look.
+    undecided: Vec<EntryChange>,
+    /// Names whose last replayed event was out of date when it was raised. If this mount had overtaken it,
+    /// its own event came first, and must be repeated so that the last event tells the truth.
+    overtaken: HashSet<Link>,
+}
+
+/// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
+pub(crate) fn follow_changes(
+    adapter: &'static Adapter,
+    device: &str,
+) -> impl Future<Output = ()> + use<> {
+    let (batches, has_gap, table, watches, undecided, overtaken) = Default::default();
+    let feed = adapter.filesystem.feed();
+    Follower { adapter, feed, batches, has_gap, table, watches, undecided, overtaken }
+        .run(Lookout::new(&adapter.replay.callers, device))
+}
+
+impl Follower {
+    async fn run(mut self, mut lookout: Lookout) {
+        loop {
+            if self.undecided.is_empty() && !self.has_gap {
+                tokio::select! {
+                    batch = self.feed.next() => self.receive(batch),
+                    () = lookout.await_suspects() => {}
+                }
+            }
+            match self.table {
+                Some(_) => sleep(ROUND_INTERVAL).await,
+                None if lookout.has_suspects() => {
+                    sleep_until(lookout.rests_until().max(Instant::now() + ROUND_INTERVAL)).await;
+                }
+                None => {
+                    self.stand_down();
+                    continue;
+                }
+            }
+            while let Some(batch) = tokio::task::unconstrained(self.feed.next()).now_or_never() {
+                self.receive(batch);
+            }
+            let is_looking = Instant::now() >= lookout.rests_until();
+            if is_looking {
+                let watches;
+                (lookout, watches) = lookout.look().await;
+                self.watches = Arc::new(watches);
+            }
+            if self.watches.is_empty() {
+                self.stand_down();
+                continue;
+            }
+            let changes = self.take_changes().await;
+            let (watched, others): (Vec<_>, _) =
+                changes.into_iter().partition(|change| self.is_watched(change));
+            self.undecided = if is_looking { Vec::new() } else { others };
+            self.replay(watched.into()).await;
+        }
+    }
+
+    fn receive(&mut self, batch: Option<Arc<Batch>>) {
+        match batch {
+            Some(batch) => self.batches.push((batch.clone(), self.feed.is_own(&batch))),
+            None => (self.feed, self.has_gap) = (self.adapter.filesystem.feed(), true),
+        }
+    }
+
+    /// Nobody was watching when the batches so far came.
+    fn stand_down(&mut self) {
+        (self.batches, self.has_gap, self.table, self.undecided, self.overtaken) =
+            Default::default();
+    }
+
+    /// Brings the table up to date, and returns all the changes that have yet to be replayed.
+    async fn take_changes(&mut self) -> Vec<EntryChange> {
+        let mut changes = std::mem::take(&mut self.undecided);
+        if self.table.is_none() {
+            self.table = Some(Arc::new(Mutex::new(self.read_table().await)));
+            if std::mem::take(&mut self.has_gap) {
+                // There is nothing to compare with, so all that can be said is "look again".
+                self.call(|calls| calls.touch_everything()).await;
+            }
+        }
+        let table = self.table.clone().expect("it has just been read");
+        for (batch, is_own) in std::mem::take(&mut self.batches) {
+            let mut applied = table.lock().apply(&batch);
+            applied.retain(|change| {
+                let origin = origin_of(change).is_some_and(|link| self.overtaken.remove(link));
+                self.overtaken.remove(&change.link) || origin || !is_own
+            });
+            changes.append(&mut applied);
+            tokio::task::consume_budget().await;
+        }
+        if std::mem::take(&mut self.has_gap) {
+            let newer = self.read_table().await;
+            let older = std::mem::replace(&mut *table.lock(), newer);
+            let compare = move || table.lock().since(&older);
+            changes.extend(tokio::task::spawn_blocking(compare).await.unwrap_or_default());
+        }
+        changes
+    }
+
+    async fn read_table(&self) -> EntryTable {
+        loop {
+            match self.adapter.filesystem.entry_table().await {
+                Ok(table) => return table,
+                Err(error) => tracing::warn!("cannot read the names for inotify yet: {error}"),
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    fn is_watched(&self, change: &EntryChange) -> bool {
+        let origin = origin_of(change).map(|link| link.directory);
+        let mut inodes = [change.entry.ino, change.link.directory].into_iter().chain(origin);
+        inodes.any(|ino| self.watches.has(ino))
+    }
+
+    async fn replay(&mut self, mut changes: VecDeque<EntryChange>) {
+        while !changes.is_empty() {
+            let round = Vec::from_iter(changes.iter().take(ROUND_CHANGES_MAX).cloned());
+            let (count, is_dead) = (round.len(), self.prepare(&round).await);
+            let done = self.call(move |calls| calls.replay(round.iter().zip(is_dead))).await;
+            // With no way into the mount, nothing can be done about them.
+            changes.drain(..done.unwrap_or(count));
+        }
+    }
+
+    /// Takes the leases that the calls will need, while no lock is held. And has the kernel evict the
+    /// inodes that have new names, unless they are in use, so that those names can be shown as absent.
+    ///
+    /// Returns for each change whether it concerns a watched inode that has no name left.
+    async fn prepare(&mut self, round: &[EntryChange]) -> Vec<bool> {
+        let (Adapter { filesystem, nodes, notifier, .. }, watches) = (self.adapter, &self.watches);
+        let find = async |link: &Link| filesystem.lookup(link.directory, &link.name).await.ok();
+        let found = join_all(round.iter().map(async |change| {
+            let at_origin = match origin_of(change) {
+                Some(origin) => find(origin).await,
+                None => None,
+            };
+            let is_dead = watches.has(change.entry.ino)
+                && filesystem.stat(change.entry.ino).await.is_ok_and(|it| it.attributes.links == 0);
+            (find(&change.link).await, at_origin, is_dead)
+        }))
+        .await;
+        let mut obstacles = Vec::new();
+        for (change, (present, at_origin, _)) in round.iter().zip(&found) {
+            let is_removal = change.event == EntryEvent::Removed;
+            match present.is_some() == is_removal {
+                true => self.overtaken.insert(change.link.clone()),
+                false => self.overtaken.remove(&change.link),
+            };
+            if let Some(origin) = origin_of(change) {
+                match at_origin {
+                    Some(_) => self.overtaken.insert(origin.clone()),
+                    None => self.overtaken.remove(origin),
+                };
+            }
+            let Some(present) = present.as_ref().filter(|it| !watches.has(it.ino)) else {
+                continue;
+            };
+            let is_obstacle = match change.event {
+                EntryEvent::Written => present.attributes.mode & 0o111 != 0,
+                EntryEvent::Replaced | EntryEvent::Altered => false,
+                EntryEvent::Removed => change.entry.kind == Kind::Directory,
+                EntryEvent::Created | EntryEvent::MovedFrom(_) => true,
+            };
+            for &directory in watches.of(change.link.directory).iter().filter(|_| is_obstacle) {
+                let place = Place { directory, name: change.link.name.clone() };
+                obstacles.extend(self.adapter.held_node(&place, present));
+            }
+        }
+        // The kernel raises DELETE_SELF only as it drops the last name that it has for a file.
+        let dead = round.iter().zip(&found).filter(|(_, (.., is_dead))| *is_dead);
+        let dead = dead.map(|(change, _)| change.entry).filter(|it| it.kind != Kind::Directory);
+        let unwanted = Vec::from_iter(dead.map(|it| it.ino.into()).chain(obstacles.clone()));
+        if !unwanted.is_empty() {
+            notifier.prune(&unwanted).await;
+            for _ in 0..EVICTION_POLLS {
+                if obstacles.iter().any(|node| nodes.has(*node)) {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        }
+        found.into_iter().map(|(.., is_dead)| is_dead).collect()
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        make: impl FnOnce(&mut Calls<'_>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (adapter, table, watches) = (self.adapter, self.table.clone()?, self.watches.clone());
+        let make = move |root| make(&mut Calls::begin(adapter, root, &table.lock(), &watches));
+        adapter.own_calls.make_many(make).await
+    }
+}
+
+fn origin_of(change: &EntryChange) -> Option<&Link> {
+    match &change.event {
+        EntryEvent::MovedFrom(origin) => Some(origin),
+        _ => None,
+    }
+}

@@ -1,0 +1,181 @@
+//! What the replaying thread finds when it looks a name up.
+//!
+//! If a lookup contradicts the dentry that the kernel has for a name, the kernel drops that dentry,
+//! which detaches whatever is mounted on it and breaks `getcwd` and `/proc/self/exe`. So the thread is
+//! never lied to about a name whose present inode the kernel holds. Such a lookup fails instead, with the
+//! one error that leaves a dentry alone.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::task::Poll;
+use std::time::Duration;
+
+use rustix::process::{getegid, geteuid};
+use tarn_format::{Attributes, Ino, Kind};
+use tarn_fs::{Errno, Result, Stat};
+use tokio::time::timeout;
+
+use super::Replay;
+use crate::adapter::{Adapter, Entry};
+use crate::nodes::Nodes;
+use crate::own_calls::NAME_BYTES;
+use crate::place::{NodeId, Place};
+use crate::threads::Thread;
+
+/// Above the later nodes of directories, and below the decoys of `double_vision`.
+const FIRST_PHANTOM: u64 = 3 << 62;
+const REFUSED: Errno = Errno(libc::ENOMEM);
+/// The thread may hold a directory's lock, which must not wait for a lease that a slow mount has.
+const PATIENCE: Duration = Duration::from_millis(20);
+const DOUBLINGS_MAX: u32 = 5;
+
+/// A node that stands for no inode. Its id says whether it is a directory.
+#[derive(Clone, Copy)]
+pub(crate) struct Phantom(NodeId);
+
+/// What the present call is to find.
+#[derive(Default)]
+pub(super) struct Scene {
+    /// Any other name is a step on the way, and shows the directory that the kernel has there.
+    pub(super) roles: Vec<(Place, Role)>,
+    pub(super) opens_for_writing: bool,
+    /// A lookup ran out of patience, so the change must be tried again.
+    pub(super) was_held_up: bool,
+    /// How often in a row that has happened.
+    setbacks: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Absent,
+    Phantom(Phantom),
+    /// A real inode that does not have this name any more, or never had.
+    Former(NodeId),
+    /// What has this name now if the kernel holds that, and otherwise the phantom.
+    Present(Phantom),
+}
+
+impl Scene {
+    /// Returns whether the change is done with.
+    pub(super) fn end_change(&mut self) -> bool {
+        self.setbacks = if std::mem::take(&mut self.was_held_up) { self.setbacks + 1 } else { 0 };
+        self.setbacks == 0
+    }
+
+    /// It grows, or else a name that a distant mount keeps changing would hold up all later events.
+    fn patience(&self) -> Duration {
+        PATIENCE * 2_u32.pow(self.setbacks.min(DOUBLINGS_MAX))
+    }
+}
+
+impl Phantom {
+    pub(crate) fn of(node: NodeId) -> Option<Self> {
+        (node.0 >= FIRST_PHANTOM).then_some(Self(node))
+    }
+
+    pub(super) fn node(self) -> NodeId {
+        self.0
+    }
+
+    /// It belongs to the daemon, who may therefore do anything to it.
+    pub(crate) fn entry(self) -> Entry {
+        let Self(node) = self;
+        let attributes = Attributes {
+            kind: if node.0 % 2 == 1 { Kind::Directory } else { Kind::File },
+            mode: 0o700,
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            links: 1,
+            size: 0,
+            allocated: 0,
+            accessed: 0,
+            modified: 0,
+            changed: 0,
+            device: 0,
+            parent: Ino(0),
+            version: 0,
+        };
+        Entry { node, stat: Stat { ino: Ino(node.0), attributes } }
+    }
+}
+
+impl Replay {
+    pub(crate) fn phantom(&self, is_directory: bool) -> Phantom {
+        let number = self.phantoms_made.fetch_add(1, Relaxed);
+        Phantom(NodeId(FIRST_PHANTOM + 2 * number + u64::from(is_directory)))
+    }
+
+    pub(crate) fn shows_real_directory(&self, place: &Place, nodes: &Nodes) -> bool {
+        matches!(self.role_of(place), Some(Role::Former(node)) if nodes.is_directory(node))
+    }
+
+    fn role_of(&self, place: &Place) -> Option<Role> {
+        self.scene.lock().roles.iter().find(|(at, _)| at == place).map(|(_, role)| *role)
+    }
+}
+
+impl Adapter {
+    pub(crate) async fn look_up_for_replay(
+        &'static self,
+        thread: Thread,
+        place: Place,
+    ) -> Result<Entry> {
+        let _holding = self.notifier.holding(place.directory);
+        let is_real = Phantom::of(place.directory).is_none() && place.name.len() != NAME_BYTES;
+        let present = if is_real { self.find_promptly(place.clone()).await? } else { None };
+        let held = present.as_ref().and_then(|present| self.held_node(&place, present));
+        let node = match (self.replay.role_of(&place), held) {
+            (Some(Role::Present(_)) | None, Some(node)) | (Some(Role::Former(node)), None) => node,
+            (Some(_), Some(_)) => return Err(REFUSED),
+            (Some(Role::Absent), None) => return Err(Errno(libc::ENOENT)),
+            (Some(Role::Phantom(phantom) | Role::Present(phantom)), None) => {
+                return Ok(phantom.entry());
+            }
+            (None, None) => match self.nodes.directory_at(&place) {
+                Some(node) => node,
+                None => return self.look_up_name(thread, &place).await.map_err(|_| REFUSED),
+            },
+        };
+        if self.replay.scene.lock().opens_for_writing {
+            // First, so that either we see the mode that allows an `exec`, or that `exec` sees this.
+            self.replay.writing.store(node.0, SeqCst);
+            let Stat { attributes, .. } =
+                self.filesystem.stat(self.nodes.ino(node)).await.map_err(|_| REFUSED)?;
+            if attributes.kind != Kind::File || attributes.mode & 0o111 != 0 {
+                return Err(REFUSED);
+            }
+        }
+        // Were the kernel to forget a directory meanwhile, its node would come back with no place.
+        let _pinned = self.nodes.pin(node).ok_or(REFUSED)?;
+        self.look_up_node(thread, node).await.map_err(|_| REFUSED)
+    }
+
+    /// The node for which the kernel may have a dentry at `place`, where `present` is.
+    pub(super) fn held_node(&self, place: &Place, present: &Stat) -> Option<NodeId> {
+        match present.attributes.kind {
+            Kind::Directory => {
+                self.nodes.directory_at(place).filter(|node| self.nodes.ino(*node) == present.ino)
+            }
+            _ => Some(present.ino.into()).filter(|node| self.nodes.has(*node)),
+        }
+    }
+
+    async fn find_promptly(&'static self, place: Place) -> Result<Option<Stat>> {
+        let mut finding = Box::pin(async move { self.find(&place).await });
+        let patience = self.replay.scene.lock().patience();
+        let found = match futures::poll!(&mut finding) {
+            Poll::Ready(found) => found,
+            Poll::Pending => match timeout(patience, tokio::spawn(finding)).await {
+                Ok(Ok(found)) => found,
+                _ => {
+                    self.replay.scene.lock().was_held_up = true;
+                    return Err(REFUSED);
+                }
+            },
+        };
+        match found {
+            Ok(stat) => Ok(Some(stat)),
+            Err(Errno(libc::ENOENT)) => Ok(None),
+            Err(_) => Err(REFUSED),
+        }
+    }
+}

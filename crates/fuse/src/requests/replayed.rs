@@ -1,0 +1,56 @@
+//! The requests of the thread that replays other mounts' changes. None of them changes anything.
+
+use fuse_abi::linux::fuse_opcode::*;
+use fuse_abi::linux::*;
+use tarn_fs::{AttributeChanges, Errno, RenameMode, Result};
+
+use super::replies::Reply;
+use super::{Dispatcher, Request};
+use crate::meter::Operation;
+use crate::place::{NodeId, Place};
+use crate::replay::Phantom;
+
+impl Dispatcher {
+    pub(super) fn start_replayed(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
+        let (adapter, id, node, caller) =
+            (&self.adapter, request.id(), request.node(), request.caller());
+        let reply = match (request.kind()?, Phantom::of(node)) {
+            (FUSE_LOOKUP, _) => {
+                let work = adapter.look_up_for_replay(caller.thread, request.take_place()?);
+                return self.answer(id, Operation::Lookup, work);
+            }
+            (FUSE_GETATTR | FUSE_SETATTR, Some(phantom)) => phantom.entry().stat.into(),
+            // The kernel keeps what it is told of a real inode, so it is told the truth.
+            (FUSE_GETATTR, None) => {
+                return self.answer(id, Operation::Stat, adapter.stat(caller.thread, node, None));
+            }
+            (FUSE_SETATTR, None) => {
+                let nothing = AttributeChanges::default();
+                let work = adapter.set_attributes(caller, node, None, nothing, false);
+                return self.answer(id, Operation::SetAttr, work);
+            }
+            (kind @ (FUSE_MKNOD | FUSE_MKDIR), _) => {
+                adapter.replay.phantom(kind == FUSE_MKDIR).entry().into()
+            }
+            (FUSE_RENAME, _) => {
+                let directory = NodeId(request.take()?);
+                let (from, to) =
+                    (request.take_place()?, Place { directory, name: request.take_name()? });
+                if adapter.replay.shows_real_directory(&from, &adapter.nodes) {
+                    adapter.nodes.note_renamed(from, to, RenameMode::Replace);
+                }
+                ().into()
+            }
+            // No real handle has this number, so its RELEASE, which names no thread, does nothing.
+            (FUSE_OPEN, _) => {
+                let open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO | FOPEN_NOFLUSH;
+                Reply::of(&fuse_open_out { fh: u64::MAX, open_flags, backing_id: 0 })
+            }
+            (FUSE_UNLINK | FUSE_RMDIR | FUSE_FLUSH | FUSE_RELEASE, _) => ().into(),
+            (FUSE_GETXATTR, _) => return Err(Errno(libc::ENODATA)),
+            // ENOSYS would make the kernel stop sending such requests for anybody.
+            _ => return Err(Errno(libc::EPERM)),
+        };
+        Ok(Some(reply))
+    }
+}
