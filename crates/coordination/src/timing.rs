@@ -90,8 +90,10 @@ pub(crate) const RECENT: Duration = scaled(VALIDITY, 7, 20);
 
 // Commits.
 
-/// How long changes that nobody has synced stay in memory alone, and how long a batch waits on one
-/// route to the store before it tries the other too.
+/// How long changes that nobody has synced stay in memory alone. Watchers on other mounts hear of them
+/// only once they are stored, which should be within a second.
+pub(crate) const UNSYNCED: Duration = scaled(VALIDITY, 3, 10);
+/// How long a batch waits on one route to the store before it tries the other too.
 pub(crate) const FLUSH: Duration = scaled(VALIDITY, 1, 2);
 /// The longest that announcements are gathered for one round, which a close does not notice beside
 /// a usual PUT.

@@ -13,7 +13,7 @@ use tarn_host::Moment;
 use super::record::Record;
 use super::redo::Redo;
 use crate::lease::is_leased;
-use crate::timing::FLUSH;
+use crate::timing::UNSYNCED;
 
 /// The open batch is closed at this size, so that a segment or a message stays modest.
 const BATCH_BYTES_MAX: usize = 2 << 20;
@@ -77,7 +77,7 @@ impl Outbox {
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;
-        self.close_at.get_or_insert(now + FLUSH);
+        self.close_at.get_or_insert(now + UNSYNCED);
         if self.open_bytes >= BATCH_BYTES_MAX {
             self.close_within(now, Duration::ZERO);
         }

@@ -74,6 +74,12 @@ impl Transaction<'_> {
         self.get_bytes(key)?.map(|bytes| self.decode(key, &bytes)).transpose()
     }
 
+    /// The latest value of `key` that this mount knows of. It takes no lease, so there may be a later one.
+    pub fn glimpse<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {
+        let bytes = self.view.get(key).map_err(|miss| self.missed(miss))?;
+        bytes.map(|bytes| self.decode(key, &bytes)).transpose()
+    }
+
     /// The value of `key`, undecoded.
     pub fn get_bytes(&mut self, key: &Key) -> Result<Option<Bytes>, Incomplete> {
         if let Some(written) = self.effects.record.changes.get(key) {

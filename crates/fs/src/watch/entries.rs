@@ -8,8 +8,8 @@ use tarn_coordination::Feed;
 use tarn_format::{Attributes, Batch, Entry, Ino, Key, Kind, Part, Value};
 
 use super::{Names, is_name};
-use crate::Filesystem;
 use crate::limits::{ANCESTORS_MAX, NAME_BYTES_MAX};
+use crate::{Filesystem, inode};
 
 /// A change to a file is reported under at most this many of its names.
 const LINKS_MAX: usize = 1000;
@@ -73,6 +73,13 @@ impl Filesystem {
     /// The batches that become durable from now on. It costs nothing but their queue.
     pub fn feed(&self) -> Feed {
         self.mount.feed()
+    }
+
+    /// What a name refers to, as far as this mount has heard. That is no older than any answer that it
+    /// has given, and costs the other mounts nothing.
+    pub async fn glimpse(&self, directory: Ino, name: &[u8]) -> crate::Result<Option<Entry>> {
+        let key = inode::entry_key(directory, name)?;
+        self.inspect(|transaction| Ok(transaction.glimpse(&key)?)).await
     }
 
     /// Reads all the names. The table may already hold the next few batches of an earlier [`Feed`].

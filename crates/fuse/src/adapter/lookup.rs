@@ -109,7 +109,7 @@ impl Adapter {
         stale
     }
 
-    pub(crate) async fn find(&self, place: &Place) -> Result<Stat> {
+    pub(super) async fn find(&self, place: &Place) -> Result<Stat> {
         self.filesystem.lookup(self.nodes.ino(place.directory), &place.name).await
     }
 }

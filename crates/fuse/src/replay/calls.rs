@@ -18,7 +18,7 @@ use rustix::fs::{
     AtFlags, FileType, Mode, OFlags, ResolveFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT,
     mkdirat, mknodat, openat2, renameat, unlinkat, utimensat,
 };
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 use tarn_format::{Entry, Ino, Kind};
 use tarn_fs::{EntryChange, EntryEvent, EntryTable, Link};
 
@@ -56,28 +56,19 @@ impl<'a> Calls<'a> {
         Self { adapter, root: Rc::new(root), table, watches, recent: None }
     }
 
-    /// Each change comes with whether its inode is dead. Returns how many are done with.
-    pub(super) fn replay<'c>(
-        &mut self,
-        changes: impl Iterator<Item = (&'c EntryChange, bool)>,
-    ) -> usize {
-        let scene = &self.adapter.replay.scene;
-        let is_done = |&(change, is_dead): &(&EntryChange, bool)| {
-            self.raise(change, is_dead);
-            scene.lock().end_change()
-        };
-        changes.take_while(is_done).count()
-    }
-
     /// Raises `ATTRIB` on all that is watched.
     pub(super) fn touch_everything(&mut self) {
         for ino in self.watches.inodes() {
             self.touch_watched(ino, false);
-            self.adapter.replay.scene.lock().end_change();
         }
     }
 
-    fn raise(&mut self, EntryChange { event, link, entry }: &EntryChange, is_dead: bool) {
+    /// `is_dead` says whether the inode is known to have no name left.
+    pub(super) fn raise(
+        &mut self,
+        EntryChange { event, link, entry }: &EntryChange,
+        is_dead: bool,
+    ) {
         let is_watched_file = entry.kind != Kind::Directory && self.watches.has(entry.ino);
         match event {
             EntryEvent::Created => self.create(link, *entry),
@@ -128,7 +119,8 @@ impl<'a> Calls<'a> {
         let flags = if is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
         for spot in self.spots(link) {
             // The kernel takes a directory that it has removed for dead, so that must be true.
-            let role = match self.watches.of(entry.ino).first() {
+            let mut watched = self.watches.of(entry.ino).iter();
+            let role = match watched.find(|node| !self.adapter.is_elsewhere(**node, &spot.place)) {
                 Some(node) if is_directory && is_dead => Role::Former(*node),
                 _ => Role::Phantom(self.adapter.replay.phantom(is_directory)),
             };
@@ -224,9 +216,6 @@ impl<'a> Calls<'a> {
     /// Makes a call that finds each of these in its role.
     fn staged<T>(&self, cast: &[(&Spot, Role)], call: impl FnOnce() -> Result<T>) -> Result<T> {
         let scene = &self.adapter.replay.scene;
-        if scene.lock().was_held_up {
-            return Err(Errno::AGAIN);
-        }
         scene.lock().roles = cast.iter().map(|(spot, role)| (spot.place.clone(), *role)).collect();
         let outcome = call();
         scene.lock().roles.clear();

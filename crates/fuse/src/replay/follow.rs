@@ -3,14 +3,14 @@
 //! While nobody watches, a batch is kept only until a look has shown that nobody had a watch when it
 //! came. There is then no table of names, and on a mount that gets no requests there is no timer.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tarn_format::{Batch, Kind};
+use tarn_format::{Batch, Entry, Ino, Kind};
 use tarn_fs::{EntryChange, EntryEvent, EntryTable, Feed, Link};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,9 +18,9 @@ use super::POLL_INTERVAL;
 use super::calls::Calls;
 use super::lookout::{Lookout, Watches};
 use crate::adapter::Adapter;
-use crate::place::Place;
+use crate::place::{NodeId, Place};
 
-/// Changes are gathered for this long, since each round needs a thread and takes leases from the writers.
+/// Changes are gathered for this long, since each round needs a thread.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// The most changes for one thread, which keeps copies of the daemon's descriptors while it lives.
 const ROUND_CHANGES_MAX: usize = 256;
@@ -91,7 +91,9 @@ impl Follower {
             let (watched, others): (Vec<_>, _) =
                 changes.into_iter().partition(|change| self.is_watched(change));
             self.undecided = if is_looking { Vec::new() } else { others };
-            self.replay(watched.into()).await;
+            for round in watched.chunks(ROUND_CHANGES_MAX) {
+                self.replay(round.to_vec()).await;
+            }
         }
     }
 
@@ -153,82 +155,67 @@ impl Follower {
         inodes.any(|ino| self.watches.has(ino))
     }
 
-    async fn replay(&mut self, mut changes: VecDeque<EntryChange>) {
-        while !changes.is_empty() {
-            let round = Vec::from_iter(changes.iter().take(ROUND_CHANGES_MAX).cloned());
-            let (count, is_dead) = (round.len(), self.prepare(&round).await);
-            let done = self.call(move |calls| calls.replay(round.iter().zip(is_dead))).await;
-            // With no way into the mount, nothing can be done about them.
-            changes.drain(..done.unwrap_or(count));
-        }
-    }
-
-    /// Takes the leases that the calls will need, while no lock is held. And has the kernel evict the
-    /// inodes that have new names, unless they are in use, so that those names can be shown as absent.
-    ///
-    /// Returns for each change whether it concerns a watched inode that has no name left.
-    async fn prepare(&mut self, round: &[EntryChange]) -> Vec<bool> {
-        let (Adapter { filesystem, nodes, notifier, .. }, watches) = (self.adapter, &self.watches);
-        let find = async |link: &Link| filesystem.lookup(link.directory, &link.name).await.ok();
-        let found = join_all(round.iter().map(async |change| {
-            let at_origin = match origin_of(change) {
-                Some(origin) => find(origin).await,
-                None => None,
-            };
-            let is_dead = watches.has(change.entry.ino)
-                && filesystem.stat(change.entry.ino).await.is_ok_and(|it| it.attributes.links == 0);
-            (find(&change.link).await, at_origin, is_dead)
-        }))
-        .await;
+    async fn replay(&mut self, round: Vec<EntryChange>) {
         let mut obstacles = Vec::new();
-        for (change, (present, at_origin, _)) in round.iter().zip(&found) {
-            let is_removal = change.event == EntryEvent::Removed;
-            match present.is_some() == is_removal {
-                true => self.overtaken.insert(change.link.clone()),
-                false => self.overtaken.remove(&change.link),
-            };
+        for change in &round {
             if let Some(origin) = origin_of(change) {
-                match at_origin {
-                    Some(_) => self.overtaken.insert(origin.clone()),
-                    None => self.overtaken.remove(origin),
-                };
+                self.check(origin, false).await;
             }
-            let Some(present) = present.as_ref().filter(|it| !watches.has(it.ino)) else {
-                continue;
-            };
-            let is_obstacle = match change.event {
-                EntryEvent::Written => present.attributes.mode & 0o111 != 0,
-                EntryEvent::Replaced | EntryEvent::Altered => false,
-                EntryEvent::Removed => change.entry.kind == Kind::Directory,
-                EntryEvent::Created | EntryEvent::MovedFrom(_) => true,
-            };
-            for &directory in watches.of(change.link.directory).iter().filter(|_| is_obstacle) {
+            let present = self.check(&change.link, change.event != EntryEvent::Removed).await;
+            let Some(present) = present.filter(|it| !self.watches.has(it.ino)) else { continue };
+            for &directory in self.watches.of(change.link.directory) {
                 let place = Place { directory, name: change.link.name.clone() };
                 obstacles.extend(self.adapter.held_node(&place, present));
             }
         }
+        let is_dead = join_all(round.iter().map(|change| self.is_dead(change.entry.ino))).await;
         // The kernel raises DELETE_SELF only as it drops the last name that it has for a file.
-        let dead = round.iter().zip(&found).filter(|(_, (.., is_dead))| *is_dead);
+        let dead = round.iter().zip(&is_dead).filter(|(_, is_dead)| **is_dead);
         let dead = dead.map(|(change, _)| change.entry).filter(|it| it.kind != Kind::Directory);
-        let unwanted = Vec::from_iter(dead.map(|it| it.ino.into()).chain(obstacles.clone()));
-        if !unwanted.is_empty() {
-            notifier.prune(&unwanted).await;
-            for _ in 0..EVICTION_POLLS {
-                if obstacles.iter().any(|node| nodes.has(*node)) {
-                    sleep(POLL_INTERVAL).await;
-                }
-            }
-        }
-        found.into_iter().map(|(.., is_dead)| is_dead).collect()
+        self.evict(&obstacles, dead.map(|it| it.ino.into())).await;
+        self.call(move |calls| {
+            round.iter().zip(is_dead).for_each(|(change, is_dead)| calls.raise(change, is_dead));
+        })
+        .await;
     }
 
-    async fn call<T: Send + 'static>(
-        &self,
-        make: impl FnOnce(&mut Calls<'_>) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (adapter, table, watches) = (self.adapter, self.table.clone()?, self.watches.clone());
+    /// Returns what `link` refers to now, and notes whether that belies an event that says it `exists`.
+    async fn check(&mut self, link: &Link, exists: bool) -> Option<Entry> {
+        let present = self.adapter.filesystem.glimpse(link.directory, &link.name).await.ok()?;
+        match present.is_some() == exists {
+            true => self.overtaken.remove(link),
+            false => self.overtaken.insert(link.clone()),
+        };
+        present
+    }
+
+    /// Whether `ino` is watched and has no name left. This also takes the lease that a call on it will
+    /// need, while no directory is locked.
+    async fn is_dead(&self, ino: Ino) -> bool {
+        self.watches.has(ino)
+            && self.adapter.filesystem.stat(ino).await.is_ok_and(|it| it.attributes.links == 0)
+    }
+
+    /// Has the kernel drop its names for these nodes, unless they are in use. Phantoms can then stand in
+    /// for the `obstacles`, once it has told us that it has forgotten them.
+    async fn evict(&self, obstacles: &[NodeId], others: impl Iterator<Item = NodeId>) {
+        let nodes = Vec::from_iter(others.chain(obstacles.iter().copied()));
+        if !nodes.is_empty() {
+            self.adapter.notifier.prune(&nodes).await;
+        }
+        for _ in 0..EVICTION_POLLS {
+            if obstacles.iter().any(|node| self.adapter.nodes.has(*node)) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// With no way into the mount, it does nothing.
+    async fn call(&self, make: impl FnOnce(&mut Calls<'_>) + Send + 'static) {
+        let Some(table) = self.table.clone() else { return };
+        let (adapter, watches) = (self.adapter, self.watches.clone());
         let make = move |root| make(&mut Calls::begin(adapter, root, &table.lock(), &watches));
-        adapter.own_calls.make_many(make).await
+        adapter.own_calls.make_many(make).await;
     }
 }
 

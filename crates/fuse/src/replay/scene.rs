@@ -4,15 +4,14 @@
 //! which detaches whatever is mounted on it and breaks `getcwd` and `/proc/self/exe`. So the thread is
 //! never lied to about a name whose present inode the kernel holds. Such a lookup fails instead, with the
 //! one error that leaves a dentry alone.
+//!
+//! Telling that takes no lease: the kernel can have learned a name only from this mount's own view.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::task::Poll;
-use std::time::Duration;
 
 use rustix::process::{getegid, geteuid};
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Result, Stat};
-use tokio::time::timeout;
 
 use super::Replay;
 use crate::adapter::{Adapter, Entry};
@@ -24,9 +23,6 @@ use crate::threads::Thread;
 /// Above the later nodes of directories, and below the decoys of `double_vision`.
 const FIRST_PHANTOM: u64 = 3 << 62;
 const REFUSED: Errno = Errno(libc::ENOMEM);
-/// The thread may hold a directory's lock, which must not wait for a lease that a slow mount has.
-const PATIENCE: Duration = Duration::from_millis(20);
-const DOUBLINGS_MAX: u32 = 5;
 
 /// A node that stands for no inode. Its id says whether it is a directory.
 #[derive(Clone, Copy)]
@@ -38,10 +34,6 @@ pub(super) struct Scene {
     /// Any other name is a step on the way, and shows the directory that the kernel has there.
     pub(super) roles: Vec<(Place, Role)>,
     pub(super) opens_for_writing: bool,
-    /// A lookup ran out of patience, so the change must be tried again.
-    pub(super) was_held_up: bool,
-    /// How often in a row that has happened.
-    setbacks: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -52,19 +44,6 @@ pub(super) enum Role {
     Former(NodeId),
     /// What has this name now if the kernel holds that, and otherwise the phantom.
     Present(Phantom),
-}
-
-impl Scene {
-    /// Returns whether the change is done with.
-    pub(super) fn end_change(&mut self) -> bool {
-        self.setbacks = if std::mem::take(&mut self.was_held_up) { self.setbacks + 1 } else { 0 };
-        self.setbacks == 0
-    }
-
-    /// It grows, or else a name that a distant mount keeps changing would hold up all later events.
-    fn patience(&self) -> Duration {
-        PATIENCE * 2_u32.pow(self.setbacks.min(DOUBLINGS_MAX))
-    }
 }
 
 impl Phantom {
@@ -121,9 +100,15 @@ impl Adapter {
     ) -> Result<Entry> {
         let _holding = self.notifier.holding(place.directory);
         let is_real = Phantom::of(place.directory).is_none() && place.name.len() != NAME_BYTES;
-        let present = if is_real { self.find_promptly(place.clone()).await? } else { None };
-        let held = present.as_ref().and_then(|present| self.held_node(&place, present));
+        let present = match is_real {
+            true => self.filesystem.glimpse(self.nodes.ino(place.directory), &place.name).await,
+            false => Ok(None),
+        };
+        let held = present.map_err(|_| REFUSED)?.and_then(|it| self.held_node(&place, it));
         let node = match (self.replay.role_of(&place), held) {
+            (Some(Role::Former(node)), _) if self.is_elsewhere(node, &place) => {
+                return Err(REFUSED);
+            }
             (Some(Role::Present(_)) | None, Some(node)) | (Some(Role::Former(node)), None) => node,
             (Some(_), Some(_)) => return Err(REFUSED),
             (Some(Role::Absent), None) => return Err(Errno(libc::ENOENT)),
@@ -149,33 +134,18 @@ impl Adapter {
         self.look_up_node(thread, node).await.map_err(|_| REFUSED)
     }
 
+    /// Whether showing `node` at `place` would make the kernel move a directory.
+    pub(super) fn is_elsewhere(&self, node: NodeId, place: &Place) -> bool {
+        self.nodes.is_directory(node) && self.nodes.place_of(node).is_some_and(|at| at != *place)
+    }
+
     /// The node for which the kernel may have a dentry at `place`, where `present` is.
-    pub(super) fn held_node(&self, place: &Place, present: &Stat) -> Option<NodeId> {
-        match present.attributes.kind {
+    pub(super) fn held_node(&self, place: &Place, present: tarn_format::Entry) -> Option<NodeId> {
+        match present.kind {
             Kind::Directory => {
                 self.nodes.directory_at(place).filter(|node| self.nodes.ino(*node) == present.ino)
             }
             _ => Some(present.ino.into()).filter(|node| self.nodes.has(*node)),
-        }
-    }
-
-    async fn find_promptly(&'static self, place: Place) -> Result<Option<Stat>> {
-        let mut finding = Box::pin(async move { self.find(&place).await });
-        let patience = self.replay.scene.lock().patience();
-        let found = match futures::poll!(&mut finding) {
-            Poll::Ready(found) => found,
-            Poll::Pending => match timeout(patience, tokio::spawn(finding)).await {
-                Ok(Ok(found)) => found,
-                _ => {
-                    self.replay.scene.lock().was_held_up = true;
-                    return Err(REFUSED);
-                }
-            },
-        };
-        match found {
-            Ok(stat) => Ok(Some(stat)),
-            Err(Errno(libc::ENOENT)) => Ok(None),
-            Err(_) => Err(REFUSED),
         }
     }
 }

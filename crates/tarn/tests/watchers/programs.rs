@@ -1,13 +1,16 @@
 //! Programs that watch, unchanged and with their default settings. Those from npm are fetched, so they are
 //! left to `scripts/test-long.sh`.
 
-use tarn_testbed::{Job, Testbed, run_script, wait_until};
+use std::process::Command;
+
+use tarn_testbed::{Job, Testbed, succeed, wait_until};
 
 use crate::TARN;
 
 /// Installs `package` on the local disk, in a directory that is above every mount.
 fn install(testbed: &Testbed, package: &str) -> String {
-    run_script(testbed.scratch(), &format!("npm install --silent --prefix . {package}"));
+    let mut npm = Command::new("npm");
+    succeed(npm.args(["install", "--no-audit", package, "--prefix"]).arg(testbed.scratch()));
     testbed.scratch().join("node_modules").display().to_string()
 }
 
