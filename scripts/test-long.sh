@@ -13,7 +13,7 @@ tests=(cargo nextest run --locked --workspace --profile long)
 cargo build --locked --workspace --all-targets
 for part in "${parts[@]}"; do
     case $part in
-    large) # A file of 30 GB, and a thousand crashes.
+    large) # A file of 30 GB, a thousand crashes, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \
             -E 'package(=tarn) and not binary(=hostile)'
         ;;

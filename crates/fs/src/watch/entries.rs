@@ -158,6 +158,23 @@ impl EntryTable {
         Some(names)
     }
 
+    /// All that is under `directory`, parents before their children. A table that is catching up can
+    /// hold a loop, and then this never ends.
+    pub fn descendants(&self, directory: Ino) -> impl Iterator<Item = Ino> {
+        let children = |ino| self.names.entries.range(Key::family(ino, Part::Entry(b"")));
+        let mut stack = vec![children(directory)];
+        std::iter::from_fn(move || {
+            loop {
+                let Some((_, entry)) = stack.last_mut()?.next() else {
+                    stack.pop();
+                    continue;
+                };
+                stack.push(children(entry.ino));
+                return Some(entry.ino);
+            }
+        })
+    }
+
     /// Pairs what has left one name with what has come to another. The table must be as it was before.
     fn name_changes<'a>(
         &self,

@@ -26,6 +26,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const ROUND_CHANGES_MAX: usize = 256;
 /// How many polls to wait for the kernel's word of what it has evicted.
 const EVICTION_POLLS: usize = 10;
+/// How far to search a new directory for what to evict.
+const DESCENDANTS_MAX: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Follower {
@@ -156,7 +158,7 @@ impl Follower {
     }
 
     async fn replay(&mut self, round: Vec<EntryChange>) {
-        let mut obstacles = Vec::new();
+        let (mut obstacles, mut others) = (Vec::new(), Vec::new());
         for change in &round {
             if let Some(origin) = origin_of(change) {
                 self.check(origin, false).await;
@@ -165,14 +167,19 @@ impl Follower {
             let Some(present) = present.filter(|it| !self.watches.has(it.ino)) else { continue };
             for &directory in self.watches.of(change.link.directory) {
                 let place = Place { directory, name: change.link.name.clone() };
-                obstacles.extend(self.adapter.held_node(&place, present));
+                let Some(node) = self.adapter.held_node(&place, present) else { continue };
+                obstacles.push(node);
+                if present.kind == Kind::Directory && change.event != EntryEvent::Altered {
+                    others.extend(self.held_under(present.ino));
+                }
             }
         }
         let is_dead = join_all(round.iter().map(|change| self.is_dead(change.entry.ino))).await;
         // The kernel raises DELETE_SELF only as it drops the last name that it has for a file.
         let dead = round.iter().zip(&is_dead).filter(|(_, is_dead)| **is_dead);
         let dead = dead.map(|(change, _)| change.entry).filter(|it| it.kind != Kind::Directory);
-        self.evict(&obstacles, dead.map(|it| it.ino.into())).await;
+        others.extend(dead.map(|it| NodeId::from(it.ino)));
+        self.evict(&obstacles, others).await;
         self.call(move |calls| {
             round.iter().zip(is_dead).for_each(|(change, is_dead)| calls.raise(change, is_dead));
         })
@@ -196,10 +203,19 @@ impl Follower {
             && self.adapter.filesystem.stat(ino).await.is_ok_and(|it| it.attributes.links == 0)
     }
 
+    /// What keeps the kernel from evicting `directory`, children before their parents.
+    fn held_under(&self, directory: Ino) -> Vec<NodeId> {
+        let Some(table) = self.table.as_ref().map(|table| table.lock()) else { return Vec::new() };
+        let nodes = table.descendants(directory).take(DESCENDANTS_MAX).map(NodeId::from);
+        let mut held = Vec::from_iter(nodes.filter(|node| self.adapter.nodes.has(*node)));
+        held.reverse();
+        held
+    }
+
     /// Has the kernel drop its names for these nodes, unless they are in use. Phantoms can then stand in
     /// for the `obstacles`, once it has told us that it has forgotten them.
-    async fn evict(&self, obstacles: &[NodeId], others: impl Iterator<Item = NodeId>) {
-        let nodes = Vec::from_iter(others.chain(obstacles.iter().copied()));
+    async fn evict(&self, obstacles: &[NodeId], others: Vec<NodeId>) {
+        let nodes = [&others, obstacles].concat();
         if !nodes.is_empty() {
             self.adapter.notifier.prune(&nodes).await;
         }

@@ -71,6 +71,21 @@ fn a_file_that_is_watched_by_itself_hears_of_its_fate() {
     watch.expect("mv three two", &["ATTRIB two", "DELETE_SELF two"]);
 }
 
+/// A recursive watcher starts to watch a directory only on this very event.
+#[test]
+fn a_new_directory_is_created_though_it_has_been_walked_first() {
+    let testbed = Testbed::with_volume(TARN);
+    let [there, here] = testbed.mounts();
+    prepare(&there, "true");
+    let mut watch = Inotifywait::start(&here, &there, ".").settled();
+    // Nothing is replayed before it is durable, and the other mount sees it sooner.
+    testbed.set_store(r#"{"latency_ms": "1500"}"#);
+    there.run("mkdir -p new/a/b; ln -s . new/a/b/link");
+    here.run("stat new/a/b/link");
+    testbed.set_store(r#"{"latency_ms": "0"}"#);
+    assert_eq!(watch.events(), ["CREATE,ISDIR new"]);
+}
+
 #[test]
 fn a_change_just_after_the_first_watch_is_not_lost() {
     let testbed = Testbed::with_volume(TARN);

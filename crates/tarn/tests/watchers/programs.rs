@@ -16,8 +16,8 @@ fn install(testbed: &Testbed, package: &str) -> String {
 
 #[track_caller]
 fn read_until(job: &mut Job, text: &str) -> String {
-    let mut lines = std::iter::repeat_with(|| job.line().expect("the program has ended"));
-    lines.find(|line| line.contains(text)).unwrap()
+    let lines = std::iter::repeat_with(|| job.line().expect("the program has ended"));
+    lines.inspect(|line| println!("{line}")).find(|line| line.contains(text)).unwrap()
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn chokidar_reports_each_change() {
     let modules = install(&testbed, "chokidar@4");
     let mut node = here.spawn(&format!(
         r#"exec node -e 'require("{modules}/chokidar").watch(".")
-            .on("all", (event, path) => console.log(event, path))
+            .on("all", (event, path) => console.log(event, require("path").relative(".", path)))
             .on("ready", () => console.log("ready"))'"#
     ));
     read_until(&mut node, "ready");

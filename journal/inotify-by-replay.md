@@ -1,0 +1,72 @@
+# inotify events come from replaying each change
+
+**The problem.** With an edit on one mount, vite on another served the old code for ever, and `tsc --watch` found no errors
+in a broken file. [`tarn watch`](change-feed.md) had the changes, but every program would have needed glue to use it.
+
+**Options.**
+- *FUSE notifications.* In a prototype they raised only `DELETE_SELF`, on a watch of the file itself.
+- *Tell users to poll.* A pass over 60,000 files took 5 to 8 s, and takes leases from the writers.
+- *Replay.* The kernel raises an event for any call that succeeds, whoever answers it. So a thread of the daemon repeats the
+  change, and is answered with success and no effect. No name is cached, so that thread alone can be shown a name as it was.
+
+## What makes it safe
+
+A lookup that contradicts a dentry makes the kernel drop it. That unmounts whatever is on it, and breaks `getcwd` and
+`/proc/self/exe` for programs that have done nothing wrong. Showing a new name as absent, so as to create it, is such a
+contradiction. So each lookup of the replaying thread is checked as it arrives: if the kernel holds what has that name now, the
+lookup fails with `ENOMEM`, which is an error that leaves a dentry alone, and `MODIFY` or `ATTRIB` is raised on the real inode instead.
+A dentry that is being checked existed before the request was sent, so this check has no race. To keep the fallback rare, each round first
+asks the kernel to evict the inodes concerned, which it does only if nothing is using them. Phantom nodes then stand in for them.
+
+`CLOSE_WRITE` needs an open for writing, which would give a racing `exec` `ETXTBSY`. Executables are never opened, but a file can
+become one while it is open. The kernel sends an `exec`'s OPEN before it denies writers, so that OPEN waits for our close.
+It is the only request that waits for the replay by design. Others can meet the lock of a directory for the length of one call.
+
+The calls are harmless only on our own mount. A name on which something else is mounted would pass them to another
+filesystem, where they would be real, so nothing is opened without `RESOLVE_NO_XDEV`.
+
+## What is replayed
+
+The plan was to replay in every directory that the kernel holds. On a worker that is nearly all of them, `target/` and
+`node_modules` included. But the `fdinfo` that shows that a process has watches also lists them, with their nodes, so only what is
+watched is replayed. A change that matches no known watch is kept until a look that began after it came, so a new watch loses nothing.
+Looks follow requests, rest for a hundred times the processor time that they took, and so use at most 1% of one core.
+A mount that nobody watches keeps no table, and one that gets no requests has no timer.
+
+## Leases: the first version slowed the writers
+
+The first version found out what has a name now by an ordinary lookup. That took the writer's leases, and it needed a
+timeout and retries, since the thread holds a directory's lock meanwhile. But the kernel can have learned a name only from this mount's
+own view, so reading the view without a lease is enough. The timeout and the retries went too.
+
+Sixteen threads each saved 60 files by write and rename, on a store at 20 to 80 ms, while `inotifywait -r` ran on another mount.
+These are alternating runs of a development build, on 24 cores with a load of 130 to 250, so they show little but the direction.
+
+| The writer's seconds | unwatched | watched | the watching daemon's processor seconds |
+| --- | --- | --- | --- |
+| leased lookups | 3.80, 4.53, 4.65 | 4.99, 4.95, 4.85 | 1.51, 1.00, 1.48 |
+| no lease | 3.46, 3.76, 4.71 | 4.07, 3.81, 4.44 | 0.75, 0.75, 0.73 |
+
+Every run reported all 960 names. Unwatched, that daemon used 0.04 to 0.07 s.
+
+## A second was too long to wait for the store
+
+The feed has only durable changes, and one that nobody synced stayed in memory for a second. It now stays for 0.6 s. The price is that a
+mount which makes only such changes stores up to 1.7 batches a second, in place of one.
+
+| From the call to its event, median and worst of six, ms | after 1 s | after 0.6 s |
+| --- | --- | --- |
+| write and close | 42, 52 | 23, 40 |
+| unlink | 1,110, 1,138 | 720, 739 |
+| mkdir | 1,134, 1,154 | 745, 771 |
+| write, close and rename | 125, 162 | 720, 730 |
+
+The last row got slower for another reason: the leased lookups had made the writer store its rename early.
+
+## Wrong guesses
+
+- *Unlinking any name of a dead file raises `DELETE_SELF`.* It did not while the kernel still had another name for it, so that one is evicted first.
+- *A watch keeps its directory reachable.* It pins the inode but no dentry, so an idle mount forgets the directories above it. The way down
+  then comes from the table of names.
+- *An event may be late without harm.* If this mount removes a file before another's creation of it is replayed, the last event would say that it
+  exists. So this mount's own change is replayed too, when it has overtaken one.
