@@ -18,6 +18,7 @@ use super::POLL_INTERVAL;
 use super::calls::Calls;
 use super::lookout::{Lookout, Watches};
 use crate::adapter::Adapter;
+use crate::device;
 use crate::place::{NodeId, Place};
 
 /// Changes are gathered for this long, since each round needs a thread.
@@ -136,7 +137,7 @@ impl Follower {
             let newer = self.read_table().await;
             let older = std::mem::replace(&mut *table.lock(), newer);
             let compare = move || table.lock().since(&older);
-            changes.extend(tokio::task::spawn_blocking(compare).await.unwrap_or_default());
+            changes.extend(device::compute("comparison", compare).await);
         }
         changes
     }

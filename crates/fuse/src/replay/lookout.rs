@@ -9,9 +9,9 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
+use crate::device;
 use crate::place::NodeId;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -118,11 +118,7 @@ impl Lookout {
             self.rests_until = Instant::now() + rest.max(LOOK_INTERVAL_MIN);
             (self, watches)
         };
-        match spawn_blocking(look).await {
-            Ok(outcome) => outcome,
-            // The runtime is shutting down.
-            Err(_) => std::future::pending().await,
-        }
+        device::compute("lookout", look).await
     }
 
     fn read_proc(&mut self) -> Watches {
