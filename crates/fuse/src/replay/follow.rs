@@ -124,13 +124,20 @@ impl Follower {
             }
         }
         let table = self.table.clone().expect("it has just been read");
+        // The events that have yet to be raised can be overtaken too.
+        let mut pending = HashSet::<Link>::from_iter(changes.iter().flat_map(renamed).cloned());
         for (batch, is_own) in std::mem::take(&mut self.batches) {
-            let mut applied = table.lock().apply(&batch);
-            applied.retain(|change| {
-                let origin = origin_of(change).is_some_and(|link| self.overtaken.remove(link));
-                self.overtaken.remove(&change.link) || origin || !is_own
-            });
-            changes.append(&mut applied);
+            let applied = table.lock().apply(&batch);
+            for change in applied {
+                let mut has_overtaken = false;
+                for link in renamed(&change) {
+                    has_overtaken |= self.overtaken.remove(link) || pending.contains(link);
+                }
+                if has_overtaken || !is_own {
+                    pending.extend(renamed(&change).cloned());
+                    changes.push(change);
+                }
+            }
             tokio::task::consume_budget().await;
         }
         if std::mem::take(&mut self.has_gap) {
@@ -241,4 +248,10 @@ fn origin_of(change: &EntryChange) -> Option<&Link> {
         EntryEvent::MovedFrom(origin) => Some(origin),
         _ => None,
     }
+}
+
+/// The names that `change` makes or removes.
+fn renamed(change: &EntryChange) -> impl Iterator<Item = &Link> {
+    let is_renaming = !matches!(change.event, EntryEvent::Written | EntryEvent::Altered);
+    origin_of(change).into_iter().chain(is_renaming.then_some(&change.link))
 }

@@ -87,6 +87,21 @@ fn a_new_directory_is_created_though_it_has_been_walked_first() {
 }
 
 #[test]
+fn the_last_event_is_true_though_this_mount_has_overtaken_another() {
+    let testbed = Testbed::with_volume(TARN);
+    let [there, here] = testbed.mounts();
+    prepare(&there, "true");
+    let mut watch = Inotifywait::start(&here, &there, ".").settled();
+    for name in ["first", "second", "third"] {
+        fs::create_dir(there.join(name)).unwrap();
+        fs::remove_dir(here.join(name)).unwrap();
+        sync(&here);
+        let events = watch.events();
+        assert_eq!(events.last(), Some(&format!("DELETE,ISDIR {name}")), "{events:?}");
+    }
+}
+
+#[test]
 fn a_change_just_after_the_first_watch_is_not_lost() {
     let testbed = Testbed::with_volume(TARN);
     let [there, here] = testbed.mounts();
