@@ -59,14 +59,6 @@ pub(crate) async fn apart<T: Send + 'static, const N: usize>(
     }
 }
 
-/// Runs `work`, which makes no call on the mount, on a thread that ends with it.
-pub(crate) async fn compute<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    apart([], name, |_| Some(work())).await.await.expect("it gives something")
-}
-
 impl<const N: usize> Copies<N> {
     /// The root of a second mount of the connection, which nobody else can see. It needs root.
     pub(crate) fn mount_again(&self) -> Option<OwnedFd> {

@@ -12,13 +12,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::{Batch, Entry, Ino, Kind};
 use tarn_fs::{EntryChange, EntryEvent, EntryTable, Feed, Link};
+use tarn_host::blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::POLL_INTERVAL;
 use super::calls::Calls;
 use super::lookout::{Lookout, Watches};
 use crate::adapter::Adapter;
-use crate::device;
 use crate::place::{NodeId, Place};
 
 /// Changes are gathered for this long, since each round needs a thread.
@@ -144,7 +144,7 @@ impl Follower {
             let newer = self.read_table().await;
             let older = std::mem::replace(&mut *table.lock(), newer);
             let compare = move || table.lock().since(&older);
-            changes.extend(device::compute("comparison", compare).await);
+            changes.extend(blocking::Thread::wait_for_one().await.run(compare).await);
         }
         changes
     }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
+use tarn_host::blocking;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::device;
 use crate::place::NodeId;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -118,7 +118,7 @@ impl Lookout {
             self.rests_until = Instant::now() + rest.max(LOOK_INTERVAL_MIN);
             (self, watches)
         };
-        device::compute("lookout", look).await
+        blocking::Thread::wait_for_one().await.run(look).await
     }
 
     fn read_proc(&mut self) -> Watches {
