@@ -26,7 +26,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// The most changes for one thread, which keeps copies of the daemon's descriptors while it lives.
 const ROUND_CHANGES_MAX: usize = 256;
 /// How many polls to wait for the kernel's word of what it has evicted.
-const EVICTION_POLLS: usize = 10;
+const EVICTION_POLLS: usize = 40;
 /// How far to search a new directory for what to evict.
 const DESCENDANTS_MAX: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
