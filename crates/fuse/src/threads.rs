@@ -186,6 +186,11 @@ impl SystemCall {
         self.number == libc::SYS_pwritev2 && self.arguments[5] & libc::RWF_APPEND as u64 != 0
     }
 
+    /// How many bytes it is to write, if it is a write from one buffer.
+    pub(crate) fn bytes_written(&self) -> Option<u64> {
+        [libc::SYS_write, libc::SYS_pwrite64].contains(&self.number).then_some(self.arguments[2])
+    }
+
     fn parse(line: &str) -> Option<Self> {
         let mut fields = line.split_whitespace();
         let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);

@@ -49,6 +49,8 @@ pub(crate) struct Piece {
     pub(crate) end: u64,
     /// It went around the kernel's pages.
     pub(crate) is_direct: bool,
+    /// It is known to be all of its call, which spares a close by another thread the wait for the lock.
+    pub(crate) is_whole_call: bool,
 }
 
 /// What the request that wants to commit proves by arriving.
@@ -85,7 +87,7 @@ impl WriteCalls {
             Progress::After(last) if piece.may_continue(&last) => {}
             _ => between.await?,
         }
-        *turn = Progress::After(piece);
+        *turn = if piece.is_whole_call { Progress::BetweenCalls } else { Progress::After(piece) };
         Ok(turn)
     }
 

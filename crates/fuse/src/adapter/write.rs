@@ -8,7 +8,7 @@ use tarn_fs::{Errno, Handle, Position, Result};
 
 use super::{Adapter, OpenFile};
 use crate::caller::Caller;
-use crate::threads::Thread;
+use crate::threads::{SystemCall, Thread};
 use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Piece, Turn, surely_one_piece};
 
 /// A WRITE request.
@@ -53,15 +53,27 @@ impl Adapter {
             self.nodes
                 .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
-        let appends = open_flags & libc::O_APPEND != 0
-            || self.asks_to_append(&file, thread, offset, data.len()).await;
+        let call = match open_flags & libc::O_APPEND {
+            0 => self.look_at_call(&file, thread, offset, data.len()).await,
+            _ => None,
+        };
+        let appends =
+            open_flags & libc::O_APPEND != 0 || call.as_ref().is_some_and(SystemCall::appends);
         // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
         let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;
         if needs_sync {
             data.truncate(ending_the_call(thread, data.len()).await);
         }
         let (length, end) = (data.len() as u32, offset + data.len() as u64);
-        let piece = Piece { thread, handle, start: offset, end, is_direct: file.access.is_direct };
+        let is_whole_call = call.is_some_and(|call| call.bytes_written() == Some(length.into()));
+        let piece = Piece {
+            thread,
+            handle,
+            start: offset,
+            end,
+            is_direct: file.access.is_direct,
+            is_whole_call,
+        };
         let turn = file.write_calls.admit(piece, make_room).await?;
         if drops_privileges {
             self.drop_privileges(caller, ino).await?;
@@ -69,7 +81,6 @@ impl Adapter {
         if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
             self.drop_capabilities(ino).await?;
         }
-        // The kernel's idea of the end is only as new as its last look.
         if file.access.is_direct && !appends {
             self.write_around_pages(&file, handle, (offset, data), turn).await?;
         } else {
@@ -113,27 +124,28 @@ impl Adapter {
         Ok(())
     }
 
-    /// Whether a write is part of a call with `RWF_APPEND`. The kernel sends that as a plain write at
-    /// the end of the file, so only the caller can tell. Looking at it costs as much as the write, and is
-    /// spared once the handle has an uncommitted plain write there, which has already claimed that end.
-    async fn asks_to_append(
+    /// The system call that a write is part of, if that could have `RWF_APPEND`. The kernel sends such a
+    /// call as a plain write at the end of the file, so only the caller can tell. Looking costs as much as
+    /// the write, and is spared once the handle has an uncommitted plain write which has claimed that end.
+    async fn look_at_call(
         &self,
         file: &OpenFile,
         thread: Thread,
         offset: u64,
         length: usize,
-    ) -> bool {
+    ) -> Option<SystemCall> {
         let continues = *file.plain_end.lock() == Some(offset);
-        if !continues {
-            if !self.nodes.copy(file.ino, |copy| copy.may_end_at(offset)) {
-                return false;
+        let call = match continues {
+            true => None,
+            false if self.nodes.copy(file.ino, |copy| copy.may_end_at(offset)) => {
+                thread.waiting_call().await
             }
-            if thread.waiting_call().await.is_some_and(|call| call.appends()) {
-                return true;
-            }
+            false => return None,
+        };
+        if !call.as_ref().is_some_and(SystemCall::appends) {
+            *file.plain_end.lock() = Some(offset + length as u64);
         }
-        *file.plain_end.lock() = Some(offset + length as u64);
-        false
+        call
     }
 
     async fn write_around_pages(
