@@ -111,6 +111,7 @@ impl Readers {
     }
 
     fn serve(&'static self, doorbell: Arc<Doorbell>) -> Result<(), Ended> {
+        scheduling::hurry_wake_ups();
         let _entered = self.dispatcher.enter();
         let (mut buffer, mut life) = (Vec::new(), SPARE_LIFE);
         loop {

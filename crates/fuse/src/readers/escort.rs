@@ -14,7 +14,7 @@ use rustix::process::Pid;
 use rustix::thread::futex;
 
 use super::followers::{Post, state};
-use super::scheduling::{reset_scheduling, restore};
+use super::scheduling::{hurry_wake_ups, reset_scheduling, restore};
 use super::{Readers, SPARE_LIFE};
 
 /// A stall, or a request that no follower is there to take, waits for one or two of these.
@@ -23,7 +23,7 @@ const TICK: Duration = Duration::from_micros(200);
 const STALL_TICKS: u32 = 2;
 /// A follower is dismissed once its caller has computed for this many ticks, so that the escort can sleep.
 const QUIET_TICKS_MAX: u32 = 16;
-/// A stall costs what following saves on this many requests.
+/// A stall costs what following saves on this many requests, for each caller that it may hold up.
 const STALL_COST: i64 = 32;
 const CREDIT_MAX: i64 = 32 * STALL_COST;
 /// How long the followers rest when the credit has run out, and what they then start with.
@@ -80,11 +80,13 @@ impl Escort {
 
     fn run(&self, readers: &'static Readers) {
         reset_scheduling();
+        hurry_wake_ups();
         let mut charges: Vec<_> = readers.followers.posts.iter().map(Charge::new).collect();
         let mut credit = FRESH_CREDIT;
         loop {
             while charges.iter().any(Charge::is_active) {
                 let (mut served, mut stalls) = (0, 0);
+                let awake = charges.iter().filter(|charge| charge.post.is_awake()).count() as i64;
                 for charge in &mut charges {
                     charge.staff(readers);
                     served += charge.note_progress();
@@ -93,7 +95,7 @@ impl Escort {
                 credit = if credit < 0 {
                     credit
                 } else {
-                    CREDIT_MAX.min(credit + served - stalls * STALL_COST)
+                    CREDIT_MAX.min(credit + served - stalls * awake * STALL_COST)
                 };
                 self.is_resting.store(credit < 0, Relaxed);
                 if let Some(mut pool) = readers.pool.try_lock() {
@@ -159,7 +161,7 @@ impl Charge {
         if post.state.load(SeqCst) == state::WANTED {
             // Nothing may be forwarded to it until its thread is sure to come.
             let follow = move || {
-                post.change_state(state::WANTED, state::AWAKE);
+                post.change_state(state::WANTED, state::SUMMONED);
                 post.follow(readers);
             };
             if self.thread.is_none() {
@@ -188,6 +190,7 @@ impl Charge {
         if has_stalled || self.quiet_ticks >= QUIET_TICKS_MAX || (must_rest && self.is_active()) {
             // This is repeated until it sleeps, since it may have been entering the idle class just then.
             let was_awake = self.post.change_state(state::AWAKE, state::DISMISSED);
+            self.post.change_state(state::SUMMONED, state::DISMISSED);
             self.restore();
             return has_stalled && was_awake;
         }

@@ -37,10 +37,12 @@ pub(super) mod state {
     /// The escort is to start a thread for it.
     pub(in crate::readers) const WANTED: u32 = 1;
     pub(in crate::readers) const ASLEEP: u32 = 2;
+    /// Its follower has been woken. It is given nothing until it runs, which shows that there is room for it.
+    pub(in crate::readers) const SUMMONED: u32 = 3;
     /// Its follower is running, or is ready to as soon as the processor has nothing else to do.
-    pub(in crate::readers) const AWAKE: u32 = 3;
+    pub(in crate::readers) const AWAKE: u32 = 4;
     /// Its follower is back in the normal class, and is to finish what it has and go to sleep.
-    pub(in crate::readers) const DISMISSED: u32 = 4;
+    pub(in crate::readers) const DISMISSED: u32 = 5;
 }
 
 pub(super) struct Followers {
@@ -113,7 +115,7 @@ impl Post {
     /// Has a follower ready for the next request from this processor.
     pub(super) fn summon(&self, readers: &'static Readers) {
         let change = |from, to| self.state.load(SeqCst) == from && self.change_state(from, to);
-        if change(state::ASLEEP, state::AWAKE) || change(state::VACANT, state::WANTED) {
+        if change(state::ASLEEP, state::SUMMONED) || change(state::VACANT, state::WANTED) {
             readers.followers.escort.alert(readers);
         }
     }
@@ -136,10 +138,13 @@ impl Post {
                 state::ASLEEP => {
                     _ = futex::wait(&self.state, futex::Flags::PRIVATE, state::ASLEEP, None)
                 }
-                state::AWAKE | state::DISMISSED => {
-                    if self.is_awake() && self.is_restored.swap(false, SeqCst) {
+                state::SUMMONED => {
+                    if self.is_restored.swap(false, SeqCst) {
                         enter_idle_class_on(self.processor);
                     }
+                    self.change_state(state::SUMMONED, state::AWAKE);
+                }
+                state::AWAKE | state::DISMISSED => {
                     // The readers find out for themselves that the connection has ended.
                     let _ = self.serve(readers, &mut buffer);
                     self.lie_down(readers);

@@ -54,3 +54,22 @@ fn set_class(thread: Pid, class: i32) {
     // SAFETY: `parameters` outlives the call.
     unsafe { libc::sched_setscheduler(thread.as_raw_pid(), class, &parameters) };
 }
+
+/// Asks for the shortest time slice. Since Linux 6.12 the calling thread then goes first when it wakes on a
+/// busy processor, though it gets no larger share. That needs no privilege, and older kernels ignore it.
+pub(super) fn hurry_wake_ups() {
+    const SLICE_NANOSECONDS: u64 = 100_000;
+    let Ok(niceness) = getpriority_process(Some(gettid())) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: SLICE_NANOSECONDS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: `attributes` outlives the call.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
