@@ -56,8 +56,10 @@ Before any code, we read [what other systems did](prior-art.md).
 | [And what does it answer without asking?](telling-the-kernel.md) | `sendfile` and mappings, so a close waits until it has been told. |
 | [What if the daemon cannot reach an inode, or start a thread?](reaching-inodes.md) | It goes the way that its caller went, waits, or fails the call. |
 | [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. |
-| [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon lingers a moment after a reply. |
-| [And when twenty threads ask at once?](couriers.md) | Other threads send the replies, since more readers only fight over a lock. |
+| [Should the daemon check permissions, or the kernel cache names?](who-checks-permissions.md) | Neither: both would halve the requests, and both leave holes. |
+| [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
+| [Where does a quick operation's time go?](round-trips.md) | Into waking up. The daemon used to poll after each reply. |
+| [And when twenty threads ask at once?](couriers.md) | Other threads used to send the replies, until followers replaced them. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |
 | [How does the kernel follow a directory that another mount moves?](a-node-for-each-place.md) | It does not: the directory gets a new node. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. |

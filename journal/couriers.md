@@ -1,5 +1,7 @@
 # Couriers for a flood of lookups
 
+[Followers](followers.md) have replaced this design. 4370cc6 still has its code.
+
 **The problem.** Since [the kernel caches nothing](kernel-caching.md), `git status` and `git commit` each
 make about 100,000 requests, 85,000 of them from twenty threads at once. A log of every request showed both
 dispatch threads busy throughout, at 20 µs a request. In a profile, 45% of the daemon's time was the

@@ -1,5 +1,7 @@
 # Round trips through the kernel
 
+[Followers](followers.md) have replaced this design. 4370cc6 still has its code.
+
 **The problem.** Unpacking 30,000 files with `--async-close` took 30 to 40 s against a target of 15,
 and a walk, `mkdir` and `rm -rf` all missed their ratios. None of them waits for the store.
 
