@@ -95,7 +95,7 @@ impl Escort {
                 credit = if credit < 0 {
                     credit
                 } else {
-                    CREDIT_MAX.min(credit + served - stalls * awake * STALL_COST)
+                    CREDIT_MAX.min(credit + served - stalls * awake.max(1) * STALL_COST)
                 };
                 self.is_resting.store(credit < 0, Relaxed);
                 if let Some(mut pool) = readers.pool.try_lock() {
@@ -184,15 +184,15 @@ impl Charge {
         served as i64
     }
 
-    /// Returns whether it has just been found to have stalled.
+    /// Returns whether it has just been found to have stalled, or to have had no room to start.
     fn dismiss_if_stuck(&mut self, must_rest: bool) -> bool {
         let has_stalled = self.needed_ticks >= STALL_TICKS;
         if has_stalled || self.quiet_ticks >= QUIET_TICKS_MAX || (must_rest && self.is_active()) {
             // This is repeated until it sleeps, since it may have been entering the idle class just then.
             let was_awake = self.post.change_state(state::AWAKE, state::DISMISSED);
-            self.post.change_state(state::SUMMONED, state::DISMISSED);
+            let never_ran = self.post.change_state(state::SUMMONED, state::DISMISSED);
             self.restore();
-            return has_stalled && was_awake;
+            return (has_stalled && was_awake) || never_ran;
         }
         false
     }

@@ -85,7 +85,11 @@ impl Followers {
             let position = self.posts.binary_search_by_key(&processor, |post| post.processor);
             position.ok().map(|position| &self.posts[position])
         };
-        let is_followed = |processor| post_on(processor).is_some_and(Post::is_awake);
+        let is_followed = |processor| {
+            post_on(processor).is_some_and(|post| {
+                matches!(post.state.load(SeqCst), state::SUMMONED | state::AWAKE)
+            })
+        };
         post_on(self.whereabouts.note_request(caller, is_followed)?)
     }
 }
