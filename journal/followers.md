@@ -58,7 +58,11 @@ never resting, and a niceness of -10 changed nothing beyond the noise. Short tim
 
 Many callers even lost, since one stall holds up them all. So a stall now counts once for each follower that is awake, and they rest sooner. One run on the shared
 machine then had `rg` level with the old code at 80% (3.04 s against 3.00), and the other three rows 25 to 30% *slower*, where the table has them quicker. We have not
-resolved that difference. On a machine with several times more threads than cores, lone callers were also seen to be slower than before.
+resolved that difference.
+
+On a machine with more busy threads than cores, a lone caller was once measured at twice the old time. Its follower was summoned and never ran, which cost a look at `/proc`
+every four requests and counted as no stall. It now counts as one. With sixteen busy threads on eight cores, 3,000 calls then took 1.2 to 1.5 s and 0.6 to 0.7 s of the daemon's time,
+against 1.3 to 1.7 and 0.8 to 1.2 before that change, and 2.8 to 4.6 and 0.9 to 1.3 for 4370cc6.
 
 **A daemon without `CAP_SYS_NICE` has no followers**, since nothing could bring a starved one back. It has lost the polling too, so on an idle machine
 a lone caller should be slower than before. The toy puts that at 35 µs against 22. We did not time it in Tarn.
