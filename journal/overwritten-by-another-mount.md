@@ -34,6 +34,9 @@ Treating every write at the end as an append would break two mounts that write o
 caller's system call from `/proc`, when a write lands where the kernel has the end and does not continue a plain one. That is once for each
 file that is written in sequence.
 
+At first only the descriptor's own close or fsync ended such a sequence. A review found that an unlock or another descriptor's fsync
+commits the plain write too, and that the appends which followed then overwrote another mount's. Any commit now ends the sequence.
+
 ## Not fixed: zeros from `sendfile`
 
 `filemap_splice_read` takes its pages and reads the size afterwards. A caller that is held up between the two keeps the old last page,

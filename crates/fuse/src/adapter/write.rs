@@ -54,7 +54,7 @@ impl Adapter {
                 .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
         let call = match open_flags & libc::O_APPEND {
-            0 => self.look_at_call(&file, thread, offset, data.len()).await,
+            0 => self.look_at_call((handle, &file), thread, offset, data.len()).await,
             _ => None,
         };
         let appends =
@@ -129,11 +129,15 @@ impl Adapter {
     /// the write, and is spared once the handle has an uncommitted plain write which has claimed that end.
     async fn look_at_call(
         &self,
-        file: &OpenFile,
+        (handle, file): (Handle, &OpenFile),
         thread: Thread,
         offset: u64,
         length: usize,
     ) -> Option<SystemCall> {
+        // An unlock, another handle or a timer may have committed that write.
+        if !self.filesystem.has_staged(handle) {
+            *file.plain_end.lock() = None;
+        }
         let continues = *file.plain_end.lock() == Some(offset);
         let call = match continues {
             true => None,

@@ -395,3 +395,17 @@ fn a_write_with_rwf_append_overwrites_no_other_append() {
     drop(log);
     assert_eq!(there.run("cat log"), "A12b3");
 }
+
+/// A plain write claims the end of the file only until it is committed, whoever does that.
+#[test]
+fn a_write_with_rwf_append_is_recognised_after_a_committed_plain_write() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let log = open(here.join("log"));
+    log.write_all_at(b"header ", 0).unwrap();
+    open(here.join("log")).sync_all().unwrap();
+    pwritev2(&log, &[IoSlice::new(b"ours")], 0, ReadWriteFlags::APPEND).unwrap();
+    append_to(&there, "log", "theirs ");
+    drop(log);
+    assert_eq!(there.run("cat log"), "header theirs ours");
+}
