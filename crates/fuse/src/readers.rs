@@ -187,9 +187,9 @@ impl Readers {
     /// Passes `request` to the follower on its caller's processor, or else answers it. The calling thread is
     /// the follower `here`, or a reader.
     fn route(&'static self, request: &[u8], here: Option<&Post>, before_reply: impl FnOnce()) {
-        let Some(caller) = Request::parse(request).map(|request| request.caller()) else { return };
+        let Some(parsed) = Request::parse(request) else { return };
         let is_elsewhere = |post: &&Post| here.is_none_or(|here| !std::ptr::eq(here, *post));
-        match self.followers.post_for(caller.thread).filter(is_elsewhere) {
+        match self.followers.post_for(&parsed).filter(is_elsewhere) {
             None => self.answer(request, before_reply),
             Some(post) => {
                 if let Some(request) = post.forward(request) {

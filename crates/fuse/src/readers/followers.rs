@@ -25,7 +25,7 @@ use super::escort::Escort;
 use super::scheduling::{enter_idle_class_on, may_leave_idle_class, usable_processors};
 use super::whereabouts::Whereabouts;
 use super::{Ended, Readers};
-use crate::threads::Thread;
+use crate::requests::Request;
 
 /// Copying a longer request would cost more than answering it from afar.
 const FORWARDED_BYTES_MAX: usize = 8 << 10;
@@ -76,8 +76,8 @@ impl Followers {
         Self { posts, escort: Escort::default(), whereabouts: Whereabouts::new() }
     }
 
-    /// Notes a request from `caller`, and gives the post on its processor if it is worth following.
-    pub(super) fn post_for(&self, caller: Thread) -> Option<&Post> {
+    /// Notes `request`, and gives the post on its caller's processor if that caller is worth following.
+    pub(super) fn post_for(&self, request: &Request<'_>) -> Option<&Post> {
         if self.posts.is_empty() || self.escort.is_resting() {
             return None;
         }
@@ -90,7 +90,10 @@ impl Followers {
                 matches!(post.state.load(SeqCst), state::SUMMONED | state::AWAKE)
             })
         };
-        post_on(self.whereabouts.note_request(caller, is_followed)?)
+        // `exec` closes files under a lock that reading a thread's `stat` takes on some kernels. The look
+        // would then wait for the caller, and the caller for us.
+        let may_look = !request.is_close();
+        post_on(self.whereabouts.note_request(request.caller().thread, may_look, is_followed)?)
     }
 }
 

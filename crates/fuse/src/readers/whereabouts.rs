@@ -30,6 +30,7 @@ impl Whereabouts {
     pub(super) fn note_request(
         &self,
         caller: Thread,
+        may_look: bool,
         is_followed: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         if caller.is_anonymous() {
@@ -41,8 +42,9 @@ impl Whereabouts {
         if seen.thread != caller.0 {
             seen = Sighting { thread: caller.0, processor: UNKNOWN, requests_since: 0 };
         }
-        seen.requests_since += 1;
-        if seen.requests_since >= if is_followed(seen.processor.into()) { TRUST } else { BUSY } {
+        seen.requests_since = seen.requests_since.saturating_add(1);
+        let interval = if is_followed(seen.processor.into()) { TRUST } else { BUSY };
+        if may_look && seen.requests_since >= interval {
             seen.processor =
                 caller.processor().and_then(|it| it.try_into().ok()).unwrap_or(UNKNOWN);
             seen.requests_since = 0;
@@ -65,5 +67,18 @@ impl Sighting {
         u64::from(self.thread) << 32
             | u64::from(self.processor) << 16
             | u64::from(self.requests_since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_look_that_is_due_waits_for_a_request_that_allows_it() {
+        let whereabouts = Whereabouts::new();
+        let note = |may_look| whereabouts.note_request(Thread::current(), may_look, |_| false);
+        assert!((0..100_000).all(|_| note(false).is_none()));
+        assert!(note(true).is_some());
     }
 }

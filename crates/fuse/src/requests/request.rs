@@ -30,6 +30,11 @@ impl<'a> Request<'a> {
         Caller { thread: Thread(pid), user: uid, group: gid }
     }
 
+    /// Whether it is for a `close`, which may be one that `exec` makes.
+    pub(crate) fn is_close(&self) -> bool {
+        matches!(self.kind(), Ok(fuse_opcode::FUSE_FLUSH))
+    }
+
     /// The number that its reply must carry.
     pub(super) fn id(&self) -> u64 {
         self.header.unique
