@@ -17,6 +17,7 @@ contradiction. So each lookup of the replaying thread is checked as it arrives: 
 lookup fails with `ENOMEM`, which is an error that leaves a dentry alone, and `MODIFY` or `ATTRIB` is raised on the real inode instead.
 A dentry that is being checked existed before the request was sent, so this check has no race. To keep the fallback rare, each round first
 asks the kernel to evict the inodes concerned, which it does only if nothing is using them. Phantom nodes then stand in for them.
+With that check removed, the tests find a running program shown as `(deleted)` and a bind mount gone.
 
 `CLOSE_WRITE` needs an open for writing, which would give a racing `exec` `ETXTBSY`. Executables are never opened, but a file can
 become one while it is open. The kernel sends an `exec`'s OPEN before it denies writers, so that OPEN waits for our close.
@@ -31,6 +32,7 @@ The plan was to replay in every directory that the kernel holds. On a worker tha
 `node_modules` included. But the `fdinfo` that shows that a process has watches also lists them, with their nodes, so only what is
 watched is replayed. A change that matches no known watch is kept until a look that began after it came, so a new watch loses nothing.
 Looks follow requests, rest for a hundred times the processor time that they took, and so use at most 1% of one core.
+Beside four loops of `find`, they took 27 to 29 ms in six seconds, of the daemon's 3.5 to 4.2 s. The main job was not timed with and without them.
 A mount that nobody watches keeps no table, and one that gets no requests has no timer.
 
 ## Leases: the first version slowed the writers

@@ -30,7 +30,8 @@ fn new_names_that_are_in_use_stay_attached() {
     let mut user = here.spawn(&format!(
         "unshare -m sh -ec 'mount -t tmpfs none covered; echo kept >covered/file
          mount --bind {} bound; cd inhabited; echo ready
-         until test -e ../go; do sleep 0.1; done; basename $(/bin/pwd); cat ../covered/file ../bound'",
+         until test -e ../go; do sleep 0.1; done; basename $(/bin/pwd)
+         test -f ../bound; cat ../covered/file ../bound'",
         outside.display()
     ));
     assert_eq!(user.line().unwrap(), "ready");
