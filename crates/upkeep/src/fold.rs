@@ -86,7 +86,12 @@ impl Upkeep {
             match outcome {
                 Ok(frames) => fetched.extend(frames),
                 Err(error @ ReadError::Store(_)) => return Err(error),
-                Err(error) => tracing::error!(%ino, %error, "part of a file is lost"),
+                // A successor deletes the segments that it has folded, and this fold then comes to nothing.
+                Err(error) => tracing::error!(
+                    %ino,
+                    %error,
+                    "part of a file is lost, unless this steward has just been replaced"
+                ),
             }
         }
         Ok(fetched)
