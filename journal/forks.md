@@ -50,6 +50,10 @@ These are from a debug build on the local store with its default latency, on a m
 | The same, reading 64 segments at once and beside the claim (6 runs, load 110) | 0.83 to 1.13 |
 
 The last two rows were not timed alternately, so part of that gain may be the machine's. The target of one second and a fixed number of requests is missed under full load, because
-the command reads the unfolded lanes itself. The main job has not been timed on a fork.
+the command reads the unfolded lanes itself.
+
+Whether the main job on a fork is within 1.1 times that on its parent is not yet known. With one mount, on a machine with a load average of 250 to 400, a cold round took 35.3, 35.3 and 34.7 s on
+a fork of a snapshot, and 29.1 and 33.2 s on a plain volume, before both attempts ran out of time. To repeat it, give `tarn-bench resume` a `--tarn` script that turns
+`create` into `create`, `snapshot` and `fork`, and the real binary as `--baseline`.
 
 The protocol was reasoned out first, and the model was written beside the code, before either landed. Neither the model nor the simulator found a flaw in it.
