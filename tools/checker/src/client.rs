@@ -151,7 +151,15 @@ impl Client {
     }
 
     /// Does everyday work for a moment, as a member of the session's `batch`th batch.
-    pub(crate) fn work_briefly(&self, nodes: u32, seed: u64, batch: u64) -> Result<()> {
+    /// One that works `apart` only closes files of its own, so that it never waits for the store.
+    pub(crate) fn work_briefly(
+        &self,
+        nodes: u32,
+        seed: u64,
+        batch: u64,
+        apart: bool,
+    ) -> Result<()> {
+        let step = if apart { Workload::closing } else { Workload::everyday };
         let batch = OperationId::of_batch(self.first_id().session(), batch);
         let recorder = Recorder::open(&self.history, OperationId(batch.0 + 1))?;
         if !self.enter_mount()? {
@@ -161,9 +169,9 @@ impl Client {
         thread::scope(|scope| {
             for _ in 0..BATCH_THREADS {
                 let steps = seeds.usize(1..=BATCH_STEPS_MAX);
-                let mut workload = Workload::new(self.node, nodes, false, seeds.fork());
+                let mut workload = Workload::new(self.node, nodes, apart, seeds.fork());
                 let mut caller = Caller::new(Path::new("."), &recorder);
-                scope.spawn(move || (0..steps).for_each(|_| workload.everyday(&mut caller)));
+                scope.spawn(move || (0..steps).for_each(|_| step(&mut workload, &mut caller)));
             }
         });
         Ok(())

@@ -118,6 +118,8 @@ enum Command {
         seed: u64,
         #[arg(long)]
         batch: u64,
+        #[arg(long)]
+        apart: bool,
     },
     #[command(hide = true)]
     Walk(client::Client),
@@ -158,8 +160,8 @@ fn main() -> Result<ExitCode> {
             rig::play(suite::find(&scenario)?, &options, &evidence, &scratch)?;
         }
         Command::Work { client, nodes, seed, load } => client.work(nodes, seed, load)?,
-        Command::WorkBriefly { client, nodes, seed, batch } => {
-            client.work_briefly(nodes, seed, batch)?
+        Command::WorkBriefly { client, nodes, seed, batch, apart } => {
+            client.work_briefly(nodes, seed, batch, apart)?
         }
         Command::Walk(client) => client.walk()?,
     }

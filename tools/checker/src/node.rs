@@ -73,7 +73,9 @@ impl Node {
         }
         let mut client =
             session.spawn_client(&[verb("work"), self.load.flags().collect()].concat())?;
-        let batches = defers.then(|| session.run_batches(verb("work-briefly")));
+        let mut member = verb("work-briefly");
+        member.extend(self.load.apart.then(|| "--apart".into()));
+        let batches = defers.then(|| session.run_batches(member));
         *self.processes.lock() =
             Some(Processes { daemon: session.daemon_id(), client: client.id() });
         // Each watcher follows the whole tree, so only a few mounts have one.

@@ -410,6 +410,14 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
     },
     BATCHES,
     Scenario {
+        name: "batch-blackouts",
+        load: Load { apart: true, ..BATCHES.load },
+        tracks: &[BLACKOUTS],
+        rounds: 3,
+        calm_seconds: 6,
+        ..BATCHES
+    },
+    Scenario {
         name: "lost-batches",
         tracks: &[LONG_PAUSES, ASSORTED, &[Outage("down", 40)], FLAKY_STORE],
         calm_seconds: 20,

@@ -90,6 +90,14 @@ impl Workload {
         thread::sleep(Duration::from_micros((HUDDLE_INTERVAL - now() % HUDDLE_INTERVAL) as u64));
     }
 
+    /// Reads, overwrites and closes a file that no other mount looks at.
+    pub(super) fn closing(&mut self, caller: &mut Caller) {
+        let path = format!("closed{}/file{}", self.node, self.random.u32(..8));
+        caller.call(&path, Action::Read(Manner::Plain));
+        let (commit, closing_dups) = (Commit::Close, false);
+        caller.call(&path, Action::Overwrite { slot: 0, size: 1_008, commit, closing_dups });
+    }
+
     /// Multi-megabyte writes and reads, at about the same total rate for any number of nodes.
     pub(super) fn bulk(&mut self, caller: &mut Caller) {
         let area = if self.is_apart { self.node } else { self.skewed(self.nodes.min(4)) };
