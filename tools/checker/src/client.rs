@@ -13,6 +13,7 @@ mod program;
 mod reading;
 mod steps;
 mod walk;
+mod watching;
 mod workload;
 
 use std::io::{self, Read};
@@ -62,6 +63,9 @@ pub(crate) struct Load {
     /// Adds threads that append with `RWF_APPEND` too, and leave a log open for about a second.
     #[arg(long)]
     pub slow_logs: bool,
+    /// Adds a thread that keeps an inotify watch on every directory.
+    #[arg(long)]
+    pub inotify: bool,
     /// Keeps each mount's changes and locks in its own area, so that none conflicts with another's.
     #[arg(long)]
     pub apart: bool,
@@ -82,6 +86,7 @@ impl Load {
             self.tailing.then_some("--tailing"),
             self.blind.then_some("--blind"),
             self.slow_logs.then_some("--slow-logs"),
+            self.inotify.then_some("--inotify"),
             self.apart.then_some("--apart"),
         ];
         switches.into_iter().flatten().map(String::from).chain([format!("--pace={}", self.pace)])
@@ -141,6 +146,9 @@ impl Client {
             for role in roles(load, is_writer) {
                 let random = seeds.fork();
                 scope.spawn(move || play(role, random));
+            }
+            if load.inotify {
+                scope.spawn(|| watching::watch_everything(&running));
             }
             scope.spawn(|| self.probe(&probed, &recorder, &running));
             let closed = io::stdin().read_to_end(&mut Vec::new());

@@ -86,6 +86,7 @@ const USUAL: Scenario = Scenario {
         tailing: false,
         blind: false,
         slow_logs: false,
+        inotify: false,
         apart: false,
         deferring: false,
         pace: 0,
@@ -425,6 +426,20 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..BATCHES
     },
     RACES,
+    Scenario {
+        name: "watched",
+        readers: 1,
+        load: Load { inotify: true, ..VARIED.load },
+        tracks: &[ASSORTED, SHORT_PAUSES],
+        calm_seconds: 8,
+        ..VARIED
+    },
+    Scenario {
+        name: "watched-crowds",
+        load: Load { inotify: true, crowded: true, tailing: true, ..RACES.load },
+        calm_seconds: 10,
+        ..RACES
+    },
     Scenario { name: "powerless", powerless: true, ..RACES },
     Scenario {
         name: "full-load",

@@ -14,7 +14,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::calls::Caller;
-use crate::history::{Action, Appending, Commit, EntryKind, Lock, Outcome, SECOND, now};
+use crate::history::{Action, Appending, Commit, EntryKind, Lock, Manner, Outcome, SECOND, now};
 pub(super) use pace::Pace;
 
 /// Logs and pools of names start afresh this often. That keeps logs short, and keeps one change
