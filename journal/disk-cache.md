@@ -17,7 +17,8 @@ crash or another process has torn is a miss. Above that, every frame is checked 
 Checksums do not stop forgery, so the file is used only if it is a plain file with one link, owned by
 this user and closed to others.
 
-**What it gives up.** Replacement is by age within a set, not over the whole cache. A small object
+**What it gives up.** Replacement is within a set, not over the whole cache. It went by age alone, until
+[one large reader emptied it for everybody](packed-workers.md#a-neighbour-that-reads-everything). A small object
 takes a whole 32 KiB slot, though only its own blocks on disk. Mounts that share a directory with
 different sizes disagree on the layout and evict each other.
 
