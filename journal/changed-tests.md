@@ -88,31 +88,39 @@ These were read, and tried with their rules removed only where that is said.
 | The test for zeros in a growing last page allowed them at 2 sizes of 100, after it failed once in 300 runs (6382fda) | **Looser, and refused.** The old test was wrong, since it accused a race inside the kernel. But that race can only show beyond the size that the kernel had when the call began, so the test now allows none at all within that size. It passed 797 runs of 797, and failed 12 of 12 with the fix removed. |
 | The checker's rewrite first makes a file that is absent (11735c2) | **Looser by one case that no filesystem promises.** `O_TRUNC` does nothing in the open that makes a file, so a rival's bytes may stay, as on a local disk. No rule of the judge changed, the same open follows, and two mounts still race to create. What is no longer tried there is a creating open that then writes. |
 | The checker's new rule that a log never shrinks on one mount leaves out a `sendfile` with no `fstat` (17fc9c6) | **Looser**, and read by two others. It had accused that call of lacking a record that a `read` had shown but whose close had not returned, which nothing promises. Confirmed records, tears and moved bytes are still judged. At first it dropped more than it had to. The comparison with an earlier `stat`, or with another such call, has since been put back. |
-| `killed_dropping.rs` holds the dropping thread at its exit with `ptrace` | **Awaits a second look.** The test assumed that a thread which is dropping pages cannot be killed. On Linux 7.3 it can (`invalidate_inode_pages2_range_killable`), so the daemon ended by itself, and the test passed only if its poll happened to catch that thread exiting. With the thread held, the test fails when `tarn umount` does not abort the connection. |
-| `an_export_that_starts_again_...` opens the first copy in the staging directory | **Awaits a second look.** A file no longer has its name until the export ends. The assertions are unchanged. |
+| `killed_dropping.rs` holds the dropping thread at its exit with `ptrace` | **Stricter.** On Linux 7.3 a thread that is dropping pages can be killed, so the daemon ended by itself, and the old test passed only if its poll caught that thread exiting. Now a call must stay blocked until the connection ends, and the test fails if its own script had to end it. Its author saw it fail without the abort. |
+| `an_export_that_starts_again_...` opens the first copy in the staging directory | **As strict.** A file has no name until the export ends, which a new test requires. The assertions are unchanged. |
 
 ## When a sealed mount began to be waited for
 
 | Change | Verdict |
 | --- | --- |
-| The simulator's audit waits for a lease before it collects, if the head lists a sealed mount | **Not yet checked.** Orphans are now kept for that long on purpose. What must be left afterwards is unchanged. |
-| `a_half_swept_orphan_never_reads_as_zeros` pauses its reader for longer than the lease | **Not yet checked.** A shorter pause no longer gets the file swept, which a new test on real mounts requires. |
-| The two long tests in `posix/scale.rs` shorten a file of over a million fragments in steps of at most 250,000 | **Awaits a second look.** One commit could cut off two million, which held the mount's lock for seconds. [The limit](limits.md) is now 262,144, so the tests ask for less at once. `EFBIG` must now come from the truncation itself, where it could come from the later `fsync`. |
-| The simulator's reference keeps what other mounts append between a truncation and its commit | **Not yet checked.** It used to demand that those bytes be lost, which was [the bug](overwritten-by-another-mount.md). It still predicts every byte. |
-| `a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append` accepts the two appends in either order | **Awaits a second look.** It had not failed, but an append is now committed after a second, so a stall of the test would rightly put it first. A pinned append overwrites the other, which fails in both orders. |
-| `rejoin.rs` and the test of `status` make their mount lapse by taking its lock, where a seal was enough | **Not yet checked.** A seal alone no longer lapses a mount. Every assertion about a lapsed mount is kept, and `stalls.rs` requires that one which is only sealed carries on. |
-| Four tests of seals that no head records became `a_seal_that_no_head_records_costs_its_writer_nothing` | **Not yet checked.** It tries ten cases for each seed, and allows no lapse and no lost lock where one of the four expected a lapse. It no longer requires that a deposed steward sends no seal: the progress judge accuses a seal that hits an unharmed mount. |
-| `a_silent_reader_is_waited_out_and_starts_afresh` became `…_and_resumes` | **Not yet checked.** The same plan, with the new line of the log as its evidence. |
-| `a_steward_that_is_cut_off_stands_aside_again_after_an_outage` requires that only the old steward is sealed, where it counted one seal | **Not yet checked.** A mount that resumes and then lapses is sealed a second time. Two earlier outages were added, since the takeover now comes before the old ones. |
-| The simulator's judges follow a lost change that is made again, and a lock whose taker was itself suspended | **Not yet checked.** A change that is made again must give its old answer at its new place in the history, and nothing may be acknowledged before it. A lost lock or unlock is left to the judge of locks if its mount resumes. |
-| The simulator expects a lapse after a long pause only of a mount that changed something in the 29 s before | **Not yet checked.** That is the new rule. `stalls.rs` requires both outcomes. |
-| The history checker requires that a mount which never wrote outlives a 40 s pause, where it required the opposite, and excuses nothing after an outage | **Not yet checked.** The second is stricter. Mounts that write are judged as before. |
-| The history checker requires a lapse after a 40 s pause only of a mount whose first change came before that pause | **Not yet checked. Looser**, after `full-load` accused a mount that had started 1 ms before every mount was paused, and made its first call afterwards. It had no write lease. Such a mount must now carry on. |
-| The simulator's reference dates a change that is made again from its first making, for its own mount's truncations | **Not yet checked.** It expected a truncation to spare an append that the same mount had made before it (seed 2234986). It still predicts every byte. |
-| `sabotage.sh` no longer removes the probe for latent seals, or a deposed steward's reluctance to seal | **Not yet checked.** The probe is gone. Removing the reluctance was tried and no test noticed, since a late seal now costs only a suspension. |
-| The fuzzer of messages lets one grow by a byte when it is encoded again | **Not yet checked.** A last field that was left out now gets its default. |
-| A new working set may cost 1 MiB more for the old hint (`chunks/tests/reader/hint.rs`) | **Awaits a second look.** Looser by design: the hint's first megabyte is now [fetched beside its table](cold-reads.md). The bound on waits is unchanged. |
-| The history checker owes an unsynced change to other mounts only from the call that saves it, if its own mount stalls in between | **Not yet checked. Looser**, after `visitors` and `long-stalls` failed. Such a change used to be lost for good, which the judge excused. It is now made again and saved later, and the judge then held that it had been owed all along. Promise 2 speaks only of what follows a close or an fsync, and every confirmed change is judged as before. |
-| `it_fails_if_the_mount_lapses_even_if_that_has_rejoined` makes the mount lapse by losing a lock | **Awaits a second look.** It used a store outage, which no longer makes a mount lapse, so it waited for ever. The assertions are unchanged. |
-| With a fast log, the simulator's `Isolate` cuts its victim off from both stores | **Not yet checked.** It had at first drawn a side, like any outage. A victim that kept the head was then only cut from its peers, without the excuse that `Cut` gives when neither side is plainly wrong, and four seeds in 4,000 accused it. Cuts from the peers and from the log still coincide, as two strikes. |
-| `a_failed_write_has_no_verdict_and_is_not_resent` no longer covers a 409 | **Not yet checked.** A 409 is now an error of its own, and `a_conflict_changes_nothing_and_is_not_resent` makes the same three assertions of it. |
+| The simulator's audit waits for a lease before it collects, if the head lists a sealed mount | **Looser in time, as it must be:** a sealed mount's open files are now kept for its lease. What must be left afterwards is unchanged. It waits whenever the head lists any other mount, which at that point is nearly always a dead one. |
+| `a_half_swept_orphan_never_reads_as_zeros` pauses its reader for longer than the lease | **As strict.** A shorter pause no longer gets the file swept, and the test still requires the `ESTALE` that shows it reached its moment. It fails with the fix removed. |
+| The two long tests in `posix/scale.rs` shorten a file of over a million fragments in steps of at most 250,000 | **Looser, because Tarn does less.** A file of a million fragments could be emptied in one call, and now cannot. That held the mount's lock for seconds, so it became [a limit](limits.md) and a known issue. The test of `EFBIG` is stricter: the truncation itself must fail, and leave the size alone. |
+| The simulator's reference keeps what other mounts append between a truncation and its commit | **As strict.** It used to demand that those bytes be lost, which was [the bug](overwritten-by-another-mount.md). It still predicts every byte, and allows one answer. |
+| `a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append` accepts the two appends in either order | **Looser than it had to be, and narrowed.** An append is now committed after a second, so a stalled test rightly sees it first. But either order would also have let `fallocate` commit it, and then nothing is tested. The second order is now accepted only if a second has passed. |
+| `rejoin.rs` and the test of `status` make their mount lapse by taking its lock, where a seal was enough | **As strict.** A seal alone no longer lapses a mount. Every assertion about a lapsed mount is kept, and `stalls.rs` requires that one which is only sealed carries on. |
+| Four tests of seals that no head records became `a_seal_that_no_head_records_costs_its_writer_nothing` | **Stricter in its outcome, but it had dropped a rule that is still in the code.** No case may lapse or lose its lock. It no longer required that a deposed steward sends no seal, and the progress judge could not stand in, since the test marks its victim as harmed. That assertion is back, for three lengths of stall, and fails with the rule removed. |
+| `a_silent_reader_is_waited_out_and_starts_afresh` became `…_and_resumes` | **As strict.** The same plan, with the new line of the log as its evidence. |
+| `a_steward_that_is_cut_off_stands_aside_again_after_an_outage` requires that only the old steward is sealed, where it counted one seal | **Stricter on who is sealed, and it had lost its bound on how often.** It now allows a further seal only for each time that a mount has resumed. The old outages are kept, two were added, and it fails with the fix removed. |
+| The simulator's judges follow a lost change that is made again, and a lock whose taker was itself suspended | **As strict for changes, looser for locks.** A change that is made again must give its old answer at its new place, and nothing may be acknowledged before it. A lock now ousts its holder only if the taker stores it, or stores something under it. Otherwise the holder cannot know, and only one of the two keeps anything. The judge does accuse a mount that resumes without confirming its locks. `semantics.md` said that any taking lapses the holder, and was corrected. |
+| The simulator expects a lapse after a long pause only of a mount that changed something in the 29 s before | **Looser, as the new rule is, and a little more:** in random plans it expects nothing of an idle mount that holds a lock or a file open for writing. `stalls.rs` required the lapse for the file, and now does for the lock too. It fails with the lease doubled, and with such holdings ignored. |
+| The history checker requires that a mount which never wrote outlives a 40 s pause, where it required the opposite, and excuses nothing after an outage | **Stricter after an outage, and otherwise as strict as the new rule.** A mount that never wrote must succeed where it had to fail, so both are still judged. |
+| The history checker requires a lapse after a 40 s pause only of a mount whose first change came before that pause | **Looser than the rule, and narrowed.** The accused mount had made no call before the pause, so it had no lease. But a writer's probe keeps a file open for writing, which is a lease too, and the judge required such a mount to carry on. The probe now counts as a first change. A first change that overlaps the pause's start may go either way. |
+| The simulator's reference dates a change that is made again from its first making, for its own mount's truncations | **As strict.** It expected a truncation to spare an append that the same mount had made before it (seed 2234986), which no filesystem does. It still predicts every byte. |
+| `sabotage.sh` no longer removes the probe for latent seals, or a deposed steward's reluctance to seal | **Right for the probe, which is gone. Looser for the reluctance, and undone.** No test noticed its removal only because the test for it had been deleted. The script also named a test that no longer notices when a lock holder fails to lapse, and now names one that does. |
+| The fuzzer of messages lets one grow by a byte when it is encoded again | **Looser by one byte**, for a last field that was left out and gets its default. It still shows that a few bytes cannot claim much memory. |
+| A new working set may cost 1 MiB more for the old hint (`chunks/tests/reader/hint.rs`) | **Looser by design:** the hint's first megabyte is now [fetched beside its table](cold-reads.md). That test's whole hint is only 1.2 MB, so little was left for it to catch. A new one holds a hint of 12 MB to the same megabyte. |
+| The history checker owes an unsynced change to other mounts only from the call that saves it, if its own mount stalls in between | **Looser, as strict as promise 2 only since it was narrowed.** It was changed after `visitors` and `long-stalls` failed: such a change used to be lost, and is now saved later. But it waited for the end of the close that *began* first, where any close that has returned answers for the change. It now takes the first to return, and a hand-made history holds it to that. |
+| `it_fails_if_the_mount_lapses_even_if_that_has_rejoined` makes the mount lapse by losing a lock | **As strict.** A store outage no longer makes a mount lapse. The assertions are unchanged. |
+| With a fast log, the simulator's `Isolate` cuts its victim off from both stores | **Looser, and undone.** Four seeds in 4,000 had failed, and the fault was changed so that they could not arise. It draws its side again. A victim that keeps the head gets the excuse that `Cut` gives when neither side is plainly wrong, and no other. Seeds 100000 to 103999 pass. |
+| `a_failed_write_has_no_verdict_and_is_not_resent` no longer covers a 409 | **Stricter.** `a_conflict_changes_nothing_and_is_not_resent` makes the same three assertions of a 409, and pins its error. |
+| The hostile test no longer minded a seal of `tarn gc`, after one had not joined in time (c7d291c) | **Looser, and undone.** The seal was a finding about Tarn, and the bound on unfolded changes was lowered for it afterwards (dc1ffb0). Any seal fails the test again. The case at full size has not been seen to pass since: our one run ended early, at [the bound on memory](../docs/known-issues.md). |
+| The hostile test accepts `ENOMEM` as a refusal | **As strict as `semantics.md`**, which gives it for one limit, though the test takes it from any call of the attacker's. A bystander may still see no error at all. |
+| The simulator does not ask a dead process to show that it has recovered (24fb37b) | **As strict.** The survey beside it had the same exception, and a dead process can answer nothing. |
+| The history checker no longer excuses `ESTALE` among contested names (423ee33) | **Stricter.** |
+| The model lets a sealed mount resume (49f669d) | **The old scenarios are unchanged.** In the three new ones no lock is ever given away, so Fenced cannot fail there. That a resuming mount confirms its locks is left to the simulator. |
+| The history checker records an outage of only the head's store as a cut of every mount | **A new fault, judged more loosely than an outage.** One of over 11 s excuses every later error of those mounts, so `fast-log-lapses` does not show that they carry on. Their answers and data are judged. |
+| The sabotage of a batch's wait is run against `batch-blackouts`, after `batches` missed it (c553bd2) | **Stricter.** `batches` is unchanged. The new scenario's members only close files, so nothing else waits for the store on their behalf. |
+| The tests of couriers, lingering and spare processors went with that code; two tests of a newer format use other numbers | **As strict.** |

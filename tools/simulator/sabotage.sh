@@ -95,7 +95,7 @@ without "an open orphan is spared" an_open_orphan \
     coordination 's/inodes.open.contains_key(ino)/inodes.open.contains_key(ino) \& false/'
 without "a lease runs out" a_long_pause \
     coordination 's/state.now - before > LEASE/state.now - before > 2 * LEASE/'
-without "a sealed lock holder lapses" locks_survive \
+without "a sealed lock holder lapses" only_if_it_holds_a_write_lease \
     coordination 's/ || self.in_use.has_stakes()//'
 without "a directory move reads its new ancestors" random_plans \
     fs 's/while ancestor != Ino::ROOT/while ancestor != Ino::ROOT \&\& depth == 0/'
@@ -173,6 +173,8 @@ without "fix for the wrong successor" wait_at_a_paused_successor \
     coordination 's/&& (!self.is_linked_to(facts, steward) ||/\&\& (self.link.is_none() ||/'
 without "fix for giving up early" has_just_come_back \
     coordination 's/self.revived_at = now;//'
+without "fix for a deposed sealer" a_seal_that_no_head_records \
+    coordination 's/while self.host.now() >= \*self.mandate.0.lock()/while false \&\& self.host.now() >= *self.mandate.0.lock()/'
 without "fix for previews under a carried change" under_another_mounts_change \
     coordination 's/sequence_through(ticket);/sequence_through(0);/'
 without "fix for the locks of strays" a_sealed_mounts_lock \

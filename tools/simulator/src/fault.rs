@@ -188,7 +188,10 @@ impl World {
             }
             Fault::Isolate => {
                 let peers = self.cut(Cut { process, kind: CutKind::Both }, duration);
-                let side = if self.plan.fast_log.is_some() { Side::Both } else { Side::Main };
+                let side = self.draw(self.plan.fast_log.unwrap_or(Side::Main));
+                // A victim that can still swap the head is to the others only cut off from them.
+                let _excuse = (side == Side::Log && !self.cut_has_a_wrong_side(CutKind::Both))
+                    .then(|| Disaster::new(self));
                 let stores = self.outage_on(side, (Some(process), Outage::Silent), duration);
                 futures::join!(peers, stores);
             }
@@ -283,12 +286,18 @@ impl World {
             Side::Main => vec![&self.bucket],
             Side::Log => vec![&self.log_bucket],
             Side::Both => vec![&self.bucket, &self.log_bucket],
-            Side::Any => {
-                let side = self.dice.pick(&[Side::Main, Side::Log, Side::Both]);
-                tracing::info!("the outage is on this side: {side:?}");
-                self.buckets_on(side)
-            }
+            Side::Any => self.buckets_on(self.draw(side)),
         }
+    }
+
+    /// Settles which side [`Side::Any`] means this time.
+    fn draw(&self, side: Side) -> Side {
+        if side != Side::Any {
+            return side;
+        }
+        let side = self.dice.pick(&[Side::Main, Side::Log, Side::Both]);
+        tracing::info!("the outage is on this side: {side:?}");
+        side
     }
 }
 

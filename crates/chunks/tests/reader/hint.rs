@@ -92,6 +92,17 @@ async fn a_glance_at_a_few_files_does_not_age_a_large_working_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_opening_of_a_large_hint_is_fetched_in_vain() {
+    let mut workspace = Workspace::new();
+    let both = scatter(&workspace.chunks, 3300, 1);
+    let (old, new) = both.split_at(3000);
+    let (_, bytes_blind) = workspace.measure("no hint", new).await;
+    workspace.session(old).await;
+    let (_, bytes) = workspace.measure("all new", new).await;
+    assert!(bytes <= bytes_blind + (1 << 20) + (128 << 10), "the hint holds 12 MB");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_working_set_pays_little_for_the_old_and_replaces_it() {
     let mut workspace = Workspace::new();
     let both = scatter(&workspace.chunks, 600, 1);

@@ -14,7 +14,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use serde_json::Value;
 use tarn_testbed::{Mount, Testbed, VOLUME, succeed, wait_until};
 
 use crate::attacker::{Attack, Attacker, Scale, become_user};
@@ -53,7 +52,6 @@ pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
     let siege = Siege {
         testbed: &testbed,
         mounts,
-        writers: &writers,
         harm: OnceLock::new(),
         is_over: false.into(),
         rounds: Default::default(),
@@ -93,8 +91,6 @@ pub(crate) fn withstand(attack: Attack, scale: Scale, watched: Watched) {
 struct Siege<'a> {
     testbed: &'a Testbed,
     mounts: [&'a Mount<'a>; 2],
-    /// Their ids.
-    writers: &'a [Value; 2],
     /// The first thing that went wrong.
     harm: OnceLock<String>,
     is_over: AtomicBool,
@@ -193,13 +189,11 @@ impl Siege<'_> {
         }
     }
 
-    /// It asks the steward, since a mount that is stuck would not say so. `tarn gc` is a mount too,
-    /// but is judged by whether it succeeds.
+    /// It asks the steward, since a mount that is stuck would not say so. `tarn gc` is a mount too.
     fn check_seals(&self) -> Result<(), String> {
         let sealed = self.testbed.status(VOLUME)["sealed"].take();
-        let is_ours = |seal: &&Value| self.writers.contains(&seal["writer"]);
-        let ours = sealed.as_array().unwrap().iter().find(is_ours);
-        ours.map_or(Ok(()), |seal| Err(format!("a mount was sealed: {seal}")))
+        let first = sealed.as_array().unwrap().first();
+        first.map_or(Ok(()), |seal| Err(format!("a mount was sealed: {seal}")))
     }
 
     fn every(&self, pause: Duration, check: impl Fn() -> Result<(), String>) {

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{
     AtFlags, FallocateFlags, MemfdFlags, OFlags, StatxFlags, fallocate, fcntl_setfl, memfd_create,
@@ -151,6 +151,7 @@ fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
     let [here, there] = testbed.mounts();
     here.run("printf old > log");
     let mut log = File::options().append(true).open(here.join("log")).unwrap();
+    let began = Instant::now();
     log.write_all(b" here").unwrap();
     for offset in [0, 100] {
         fallocate(&log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, 2).unwrap();
@@ -159,9 +160,10 @@ fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
     fallocate(&log, FallocateFlags::empty(), 0, 8).unwrap();
     File::options().append(true).open(there.join("log")).unwrap().write_all(b" there").unwrap();
     drop(log);
-    // The first append comes first only if this test has stalled until it was committed as a log.
+    // An append is committed unasked after a second, and then it rightly comes first.
+    let has_stalled = began.elapsed() >= Duration::from_secs(1);
     let log = fs::read_to_string(there.join("log")).unwrap();
-    assert!(["\0\0d there here", "\0\0d here there"].contains(&&*log), "{log:?}");
+    assert!(log == "\0\0d there here" || (has_stalled && log == "\0\0d here there"), "{log:?}");
 }
 
 #[test]

@@ -42,7 +42,7 @@ impl History {
             if !operation.succeeded() {
                 continue;
             }
-            // In falling order of their start.
+            // In falling order of their start, each with the first end of any from then on.
             let answers = answers.entry(operation.id.session()).or_default();
             let later = answers[..answers.partition_point(|it| it.0 > operation.end)].last();
             let covered = later.is_some_and(|(_, end)| !self.may_rejoin(operation, *end))
@@ -55,7 +55,8 @@ impl History {
             let owed_from =
                 answered.filter(|end| self.stalls(operation, *end)).unwrap_or(operation.end);
             if confirmed || operation.action == Action::Unmount {
-                answers.push((operation.start, operation.end));
+                let first_end = answers.last().map_or(Time::MAX, |(_, end)| *end);
+                answers.push((operation.start, operation.end.min(first_end)));
             }
             let operation = &mut self.operations[index];
             (operation.confirmed, operation.saved) = (confirmed, confirmed || covered);

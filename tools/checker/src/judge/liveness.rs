@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Case, Promise, Verdict};
-use crate::history::{Action, Manner, Outcome, SECOND, Subject, Time};
+use crate::history::{Action, Manner, Operation, Outcome, SECOND, Subject, Time};
 
 /// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
 const REJOINING: Time = 20 * SECOND;
@@ -50,7 +50,11 @@ const NEVER: Time = Time::MAX;
 fn check_zombies(case: &Case, verdict: &mut Verdict) {
     // When each mount's first change began, and when one had first succeeded.
     let mut first_changes = HashMap::new();
-    for change in case.history.operations.iter().filter(|it| it.action.is_change()) {
+    // A writer's probe keeps a file open for writing. A reader's has no path, and syncs the root.
+    let takes_lease = |it: &&Operation| {
+        it.action.is_change() || (it.action == Action::Probe && !it.path.is_empty())
+    };
+    for change in case.history.operations.iter().filter(takes_lease) {
         let (began, made) = first_changes.entry(change.id.session()).or_insert((NEVER, NEVER));
         *began = change.start.min(*began);
         *made = if change.succeeded() { change.end.min(*made) } else { *made };

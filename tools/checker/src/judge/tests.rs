@@ -143,6 +143,24 @@ fn a_bare_rename_may_be_lost_only_to_a_fault() {
 }
 
 #[test]
+fn a_stalled_mounts_rename_is_owed_once_any_later_close_has_returned() {
+    assert_breaks(&[Visible], |story, wrong| {
+        let old = story.done(0, "f", REPLACE);
+        story.done(0, "g", OVERWRITE);
+        story.done(0, "f", REPLACE);
+        story.fault(FaultKind::Stall, 0, 5);
+        // The close that began first returns last.
+        story.done(0, "slow", OVERWRITE);
+        let Some(Event::Ended { at, .. }) = story.events.last_mut() else { unreachable!() };
+        *at += 20 * SECOND;
+        if wrong {
+            story.done(0, "quick", OVERWRITE);
+        }
+        story.read(1, "f", &[whole(old)]);
+    });
+}
+
+#[test]
 fn only_a_concurrent_read_may_miss_a_write() {
     assert_breaks(&[Visible], |story, wrong| {
         let (old, _) = (story.done(0, "f", OVERWRITE), story.done(0, "f", OVERWRITE));
@@ -242,7 +260,7 @@ fn an_unsynced_write_vanishes_whole_or_not_at_all() {
 #[test]
 fn a_zombie_cannot_fsync_even_a_clean_file() {
     assert_breaks(&[Fenced], |story, wrong| {
-        story.done(0, "f", OVERWRITE);
+        story.done(0, "probe", Action::Probe);
         story.fault(FaultKind::Pause, 0, if wrong { 40 } else { 5 });
         story.done(0, "probe", Action::Probe);
     });

@@ -70,6 +70,10 @@ fn a_seal_that_no_head_records_costs_its_writer_nothing() {
             let outcome = interrupt_sealer(seed, cue, stall);
             assert!(outcome.lines_of(1, cue) > 0, "{}", outcome.transcript());
             assert_eq!(outcome.lines_of(2, "has lapsed"), 0, "{}", outcome.transcript());
+            // A steward that may have been replaced sends no seal.
+            if cue == DECIDING && stall >= Duration::from_secs(20) {
+                assert_eq!(outcome.lines_of(1, SENDING), 0, "{}", outcome.transcript());
+            }
             was_found |= outcome.lines_of(2, "found a seal") > 0;
             was_deleted |= outcome.mentions("a seal has landed in a deleted slot") > 0;
         }

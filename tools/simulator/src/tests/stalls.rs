@@ -362,7 +362,9 @@ fn an_unlock_outlasts_an_outage() {
 #[test]
 fn a_long_pause_lapses_a_mount_only_if_it_holds_a_write_lease() {
     for (mounts, victim) in [(1, 0), (3, 0), (3, 1)] {
-        for (idle_for, is_open) in [(35, false), (35, true), (25, false)] {
+        for (idle_for, is_open, is_locked) in
+            [(35, false, false), (35, true, false), (35, false, true), (25, false, false)]
+        {
             let outcome = simulate(&Plan::calm(), 0, async |world| {
                 let mut clients = Vec::new();
                 for _ in 0..mounts {
@@ -371,9 +373,12 @@ fn a_long_pause_lapses_a_mount_only_if_it_holds_a_write_lease() {
                 let victim = &clients[victim];
                 let ino = make_file(victim, "file").await;
                 let _file = victim.open(ino, is_open).await.unwrap();
+                if is_locked {
+                    victim.call(Call::Lock(ino, 1)).await.unwrap();
+                }
                 sleep(seconds(idle_for)).await;
                 world.stall(victim, Fault::Pause, seconds(40)).await;
-                let was_writing = is_open || idle_for < 30;
+                let was_writing = is_open || is_locked || idle_for < 30;
                 for _ in 0..2 {
                     assert_eq!(workload::sync(victim).await.is_err(), was_writing);
                     assert_eq!(append(victim, ino, Finish::Sync).await.is_err(), was_writing);

@@ -333,7 +333,10 @@ fn a_steward_that_is_cut_off_stands_aside_again_after_an_outage() {
         // The judge of progress excuses everybody when two faults overlap.
         let transcript = outcome.transcript();
         let mut seals = transcript.lines().filter(|line| line.contains("sealing a mount's lane"));
-        let is_right = seals.clone().count() > 0 && seals.all(|line| line.ends_with("writer=1"));
+        // It is sealed again only if it has resumed in between.
+        let counts = 1..=1 + outcome.mentions("resuming after");
+        let is_right =
+            counts.contains(&seals.clone().count()) && seals.all(|line| line.ends_with("writer=1"));
         assert!(is_right, "{transcript}seed {seed}, {outage_ms} ms");
     }
 }
