@@ -180,9 +180,14 @@ impl Nodes {
         })
     }
 
-    pub(crate) fn release(&self, ino: Ino, access: Access) {
+    /// Undoes the `open` that returned `write_calls`. A release is acknowledged before its work is
+    /// done, so the kernel may have forgotten the node and opened it afresh by now.
+    pub(crate) fn release(&self, ino: Ino, access: Access, write_calls: &Arc<WriteCalls>) {
         self.with(ino, |node| {
             node.open.take_if(|open| {
+                if !Arc::ptr_eq(&open.write_calls, write_calls) {
+                    return false;
+                }
                 let position = open.handles.iter().position(|handle| *handle == access);
                 position.map(|position| open.handles.swap_remove(position));
                 open.handles.is_empty()
@@ -282,5 +287,28 @@ impl Drop for Pinned<'_> {
 impl Open {
     fn reads(&self) -> bool {
         self.handles.iter().any(|handle| handle.reads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_opened_again() {
+        let (nodes, ino) = (Nodes::new(), Ino::default());
+        let access = Access { reads: true, writes: false, is_direct: false };
+        let look_up_and_open = || {
+            nodes.entry(ino.into(), ino).lookups += 1;
+            nodes.open(ino, access).0
+        };
+        let first = look_up_and_open();
+        nodes.forget(ino.into(), 1);
+        let second = look_up_and_open();
+
+        nodes.release(ino, access, &first);
+        assert!(nodes.is_open_to_read(ino));
+        nodes.release(ino, access, &second);
+        assert!(!nodes.is_open_to_read(ino));
     }
 }

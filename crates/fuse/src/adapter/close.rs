@@ -52,7 +52,7 @@ impl Adapter {
             true => self.committing(&file, proof, self.filesystem.release(handle)).await,
             false => self.filesystem.release(handle).await,
         }
-        self.nodes.release(file.ino, file.access);
+        self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 
     /// Lets the calls that are under way finish, and fails all later ones.

@@ -153,7 +153,8 @@ impl Adapter {
         // First, so that an alert is heeded if its commit is not in `stat`.
         let (write_calls, bypass) = self.nodes.open(ino, access);
         let opened = self.open_handle(ino, open, &write_calls, lock).await;
-        let (handle, stat) = opened.inspect_err(|_| self.nodes.release(ino, access))?;
+        let (handle, stat) =
+            opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
         let (lock_owners, plain_end, has_written, is_commit_due) = Default::default();
         let file = OpenFile {
             ino,
