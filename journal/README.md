@@ -94,4 +94,5 @@ Before any code, we read [what other systems did](prior-art.md).
   [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
+- [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [A second look](changed-tests.md) at every test that was changed after it failed.

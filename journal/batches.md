@@ -74,7 +74,7 @@ directory's new time. We chose 100 ms for all three ways of deferring.
 
 With the PUTs gone we expected compression and commits to dominate. They do not: closes take half a second
 of the clone. Nine requests in ten are the kernel's LOOKUP and GETATTR for each part of each path, about 43
-for each file of the clone, and twice as many for each of pip's. [The benchmarks](../docs/benchmarks.md#results-in-a-batch)
+for each file of the clone, and twice as many for each of pip's. [The benchmarks](earlier-figures.md#results-in-a-batch)
 have the figures, and every target for time was missed.
 
 To check that diagnosis we ran the same batches on the prototype in 67efd13, which unsafely lets the kernel

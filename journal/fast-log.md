@@ -62,5 +62,5 @@ a fast log makes 100 commits a second, and would have been moved to a lane slowe
 
 ## Figures
 
-The main job went from 27.8 s to 12.4 on one mount, for a fifteenth of the price ([all the runs](../docs/benchmarks.md#with-a-fast-log)). We had aimed at a third of the
+The main job went from 27.8 s to 12.4 on one mount, for a fifteenth of the price ([all the runs](earlier-figures.md#with-a-fast-log)). We had aimed at a third of the
 time, which is 9.3 s, and missed. The closes did become three times quicker, but they had been only two thirds of the round.

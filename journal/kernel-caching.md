@@ -29,7 +29,7 @@ the last two of them without their checks, so they are the most that those desig
 We kept no flag for the old mode. It needed a registry, timers, receipts, and a wait for the kernel in
 every release of a lease and every join. All that is gone, and with it the stalls behind a stuck kernel.
 
-**The price** is in [benchmarks.md](../docs/benchmarks.md#the-price-of-asking-every-time). It falls on
+**The price** is in [the earlier figures](earlier-figures.md#the-price-of-asking-every-time). It falls on
 programs that give long paths for many files, which in the main job is git: 3.8 s more in a cold round.
 Getting an editor ready and walking the tree take a little over twice as long. Changing names and large
 reads and writes hardly moved. A `read` is now always a round trip, so programs that read a few bytes at a

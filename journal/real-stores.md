@@ -42,7 +42,7 @@ between the figures of these two stores, one of which is a model.
 The running mean now covers 128 losers instead of 32. By our arithmetic the shorter one would often dip below the price on S3, and then stay there, since only one write in sixteen is raced to find out.
 
 On the uniform store the cold round on one mount took 28.3 s (27.9 to 28.4) and 4,548 PUTs, where the old rule beside it took 28.2 (27.7 to 28.5) and 4,615.
-On `s3` it makes [1,400 to 1,900](../docs/benchmarks.md#on-a-store-like-s3), and the most that we saw was 1,963. A starved machine adds to the losers' times, and can make a third copy look worthwhile.
+On `s3` it makes [1,400 to 1,900](earlier-figures.md#on-a-store-like-s3), and the most that we saw was 1,963. A starved machine adds to the losers' times, and can make a third copy look worthwhile.
 
 ## What a close costs beyond the store
 

@@ -40,7 +40,7 @@ six because a bucket's rate of writes is what limits a fleet. We left the compil
 same rule covers an installer's sixteen threads, which do nothing but wait. The gain still rests on a store whose
 requests are slow independently, and the copies still stop where they do not help, or under `--frugal`.
 
-Measured [beside the old code](../docs/benchmarks.md#the-present-code), the unpack went from about 18.8 s to about 17.1,
+Measured [beside the old code](earlier-figures.md#with-six-copies-and-couriers), the unpack went from about 18.8 s to about 17.1,
 for 1,000 more PUTs.
 
 ## A slowdown that was not growth
