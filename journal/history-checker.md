@@ -119,7 +119,7 @@ every call blocks before it gets as far as a close.
 17. **A `stat` gave `ESTALE` on a directory that had been moved only once**, one time, in the check of 9962eec. Its mount
     was inside an `fsync` of the old parent, for which the kernel holds that directory's lock. So the old name could not be dropped
     within the 50 ms that each of two lookups waits. With a store that takes 300 ms it happens 5 times in 5, on ee1e07f too.
-    Not fixed. The lookup could wait for as long as such an `fsync` is being answered, since that never waits for a lookup.
+    It was not fixed then, and has been since. The thought at the time was that the lookup could wait for as long as such an `fsync` is being answered, since that never waits for a lookup.
 
 After 12, a page of two-mount cases asked what else a mount's uncommitted writes can race. They found a commit
 dated before what another mount had built from the old bytes, and a mapped last page whose zeros replaced a
