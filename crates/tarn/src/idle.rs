@@ -18,6 +18,7 @@ pub(crate) async fn give_back_memory(
     observer: Observer,
     shed_inodes: impl Fn() -> BoxFuture<'static, usize>,
 ) {
+    map_large_buffers_apart();
     let (mut seen, mut quiet_checks) = (0, 0_u32);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -47,18 +48,31 @@ fn work_done(Sample { vitals, timings, .. }: &Sample) -> u64 {
 /// thread's heap only as something there is freed, and only beyond a threshold.
 #[cfg(target_env = "gnu")]
 fn return_freed_pages(free: impl FnOnce()) {
-    /// Where glibc's own tuning of its thresholds ends, which setting one turns off.
-    const MAPPED_BYTES_MIN: libc::c_int = 32 << 20;
     // SAFETY: these take no pointer, and lock what they change.
     unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 0) };
     free();
     // SAFETY: as above.
+    unsafe { libc::malloc_trim(0) };
+    map_large_buffers_apart();
+}
+
+/// Keeps the buffers of folds and sweeps out of the threads' heaps.
+///
+/// Left to itself, glibc comes to serve up to 32 MiB from the heap of whichever thread asks, and keeps
+/// it there once it is freed. A busy steward then holds a fold's worth for each of its threads.
+#[cfg(target_env = "gnu")]
+fn map_large_buffers_apart() {
+    /// Well above a chunk, so that reads and writes reuse their memory.
+    const MAPPED_BYTES_MIN: libc::c_int = 4 << 20;
+    // SAFETY: these take no pointer, and lock what they change.
     unsafe {
-        libc::malloc_trim(0);
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES_MIN);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * MAPPED_BYTES_MIN);
     }
 }
+
+#[cfg(not(target_env = "gnu"))]
+fn map_large_buffers_apart() {}
 
 #[cfg(not(target_env = "gnu"))]
 fn return_freed_pages(free: impl FnOnce()) {
