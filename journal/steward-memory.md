@@ -27,7 +27,25 @@ pass tens of megabytes through whichever thread runs them, so each of the three 
 | `malloc_trim` every ten seconds | 330, 378 | each took 12 to 30 ms |
 | one heap for all threads | **223, 225** | the steward used 1.13 cores, against 0.96 and 1.00 |
 
-**Choice.** Leave it. Only one heap cures it, which confirms the cause, but then every thread of every mount allocates
+**First choice.** Leave it. Only one heap cures it, which confirms the cause, but then every thread of every mount allocates
 under one lock, and that run was also the only one to fall seconds behind, though on a machine that other work was
 using. A mount already [trims its heaps](idle-memory.md) after five quiet seconds. Where memory matters more than speed,
 `MALLOC_ARENA_MAX=1` in a mount's environment does the same with no change to Tarn.
+
+## A flood of extended attributes
+
+That choice did not survive the hostile test. `full::tiny_and_huge_xattrs` took the steward past its bound of 1 GiB twice
+(1,045 and 1,027 MiB), while the other mount stayed near 220. A fold or a merge passes buffers of up to 32 MiB through
+whichever thread runs it, and glibc raises its threshold until such buffers come from that thread's heap and stay there.
+
+| One run each, of a debug build on a busy machine | the steward's resident memory, highest sample in MiB |
+| --- | --- |
+| as it was | over 1,024 within about a minute |
+| one heap for all threads | 376 |
+| buffers of 1 MiB or more are mapped apart | 422 |
+| **buffers of 4 MiB or more are mapped apart** | 528 |
+
+The samples were sparse, so the last three are not peaks, but the test looks at the peak every 25 ms and those runs
+outlasted the attack. We chose 4 MiB, because chunks then still reuse their memory and no lock is shared. It cost nothing that three
+alternating runs could show: a sequential write ran at 488 to 653 MB/s against 502 to 504, a cold read at 462 to 640 against
+532 to 632, and the small main job on five mounts took 0.65 to 0.67 s against 0.59 to 0.67. The large read's peak was about 200 MB against 173 to 191.
