@@ -11,7 +11,7 @@ step "Tools"
 require cc:build-essential make:make fusermount3:fuse3 unshare:util-linux \
     git:git npm:npm rsync:rsync sqlite3:sqlite3 /usr/share/doc/python3-venv:python3-venv \
     /usr/sbin/ip:iproute2 /usr/sbin/nft:nftables curl:curl /usr/share/doc/libfaketime:libfaketime \
-    inotifywait:inotify-tools watchman:watchman
+    inotifywait:inotify-tools watchman:watchman python3:python3 /usr/include/lmdb.h:liblmdb-dev
 require_crate cargo-nextest@0.9.143
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
@@ -23,9 +23,14 @@ RUSTDOCFLAGS="-D warnings" cargo doc --locked --workspace --no-deps --document-p
 
 step "Build"
 cargo build --locked --workspace --all-targets
+cargo build --locked --release
 
 step "Tests"
 isolate 45m cargo nextest run --locked --workspace
+
+step "Reproducers"
+# Many are races, and were tuned on a release build.
+isolate 60m tests/reproducers/run target/release/tarn
 
 step "Promises, under load and faults"
 checker=(target/debug/tarn-checker run --tarn target/debug/tarn)
