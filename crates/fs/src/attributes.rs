@@ -11,7 +11,7 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::handles::Handles;
 use crate::write::Writes;
-use crate::{Errno, Handle, OpenMode, Result, Stat, inode};
+use crate::{Errno, Handle, OpenMode, Permissions, Result, Stat, inode};
 
 /// The attributes to change.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,6 +83,7 @@ impl Inodes {
     /// Changes attributes. A change of size through a `handle` is staged with its writes.
     pub async fn set_attributes(
         &self,
+        caller: &dyn Permissions,
         ino: Ino,
         handle: Option<Handle>,
         mut changes: AttributeChanges,
@@ -100,6 +101,8 @@ impl Inodes {
         self.context
             .change(|transaction, now| {
                 let old = inode::load(transaction, ino)?;
+                let changes =
+                    caller.set_attributes(&Stat { ino, attributes: old.clone() }, changes)?;
                 let mut new = changed(&old, &changes, now);
                 if sets_nothing && changes.size.is_some() && new.mode == old.mode {
                     return self.context.stat_in(transaction, ino);

@@ -1,7 +1,7 @@
 //! POSIX operations and open files, on top of leased transactions.
 //!
-//! Permissions are the kernel's business. Every future here must be run to its end, unless its
-//! documentation says that it may be dropped. Most finish on their first poll.
+//! Each change of a name or an attribute asks its caller's [`Permissions`]. Every future here must be run
+//! to its end, unless its documentation says that it may be dropped. Most finish on their first poll.
 //!
 //! A [`Filesystem`] has one part for each kind of operation, and all of them share a `context`.
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
@@ -26,6 +26,7 @@ mod locks;
 mod names;
 mod open;
 mod orphans;
+mod permissions;
 mod pieces;
 mod quota;
 mod read;
@@ -59,6 +60,7 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
+pub use permissions::{Permissions, Place, Trusted};
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;

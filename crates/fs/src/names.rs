@@ -13,7 +13,7 @@ use crate::errno::require;
 use crate::limits::require_room_in_index;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
-use crate::{Errno, Result, Stat, Tenure, inode, usage};
+use crate::{Errno, Permissions, Place, Result, Stat, Tenure, inode, usage};
 
 /// What a directory claims as its size. Some programs distrust zero.
 const DIRECTORY_SIZE: u64 = 4096;
@@ -116,12 +116,20 @@ impl Names {
     }
 
     /// Creates any kind of inode; EEXIST if the name is taken.
-    pub async fn make(&self, parent: Ino, name: &[u8], node: &NewNode) -> Result<Stat> {
+    pub async fn make(
+        &self,
+        caller: &dyn Permissions,
+        parent: Ino,
+        name: &[u8],
+        node: &NewNode,
+    ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
         self.context
             .change(|transaction, now| {
                 let directory = inode::load_directory(transaction, parent)?;
                 require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
+                let mode =
+                    caller.make(&Stat { ino: parent, attributes: directory.clone() }, node)?;
                 require_room_in_index(transaction)?;
                 self.quotas.admit_inode(transaction)?;
                 let ino = transaction.new_ino().ok_or(Errno(libc::ENOSPC))?;
@@ -129,7 +137,7 @@ impl Names {
                 let set_gid = directory.mode & libc::S_ISGID as u16;
                 let attributes = Attributes {
                     kind: node.kind,
-                    mode: node.mode & 0o7777 | if is_directory { set_gid } else { 0 },
+                    mode: mode & 0o7777 | if is_directory { set_gid } else { 0 },
                     uid: node.uid,
                     gid: if set_gid != 0 { directory.gid } else { node.gid },
                     links: if is_directory { 2 } else { 1 },
@@ -159,7 +167,13 @@ impl Names {
     }
 
     /// Gives `ino` another name. As with a rename, its staged writes are committed first.
-    pub async fn link(&self, ino: Ino, parent: Ino, name: &[u8]) -> Result<Stat> {
+    pub async fn link(
+        &self,
+        caller: &dyn Permissions,
+        ino: Ino,
+        parent: Ino,
+        name: &[u8],
+    ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
         self.commits.commit_inode(ino).await?;
         self.context
@@ -168,6 +182,8 @@ impl Names {
                 require(transaction.get_bytes(&key)?.is_none(), libc::EEXIST)?;
                 require(attributes.kind != Kind::Directory, libc::EPERM)?;
                 require(attributes.links > 0, libc::ENOENT)?;
+                let Place { directory, .. } = Place::load(transaction, &key, None)?;
+                caller.link(&Stat { ino, attributes: attributes.clone() }, &directory)?;
                 require_room_in_index(transaction)?;
                 attributes.links = attributes.links.checked_add(1).ok_or(Errno(libc::EMLINK))?;
                 attributes.changed = now;
@@ -185,19 +201,33 @@ impl Names {
     }
 
     /// Removes a name that is not a directory's.
-    pub async fn unlink(&self, parent: Ino, name: &[u8]) -> Result<()> {
-        self.remove(parent, name, |kind| require(kind != Kind::Directory, libc::EISDIR)).await
+    pub async fn unlink(&self, caller: &dyn Permissions, parent: Ino, name: &[u8]) -> Result<()> {
+        self.remove(caller, parent, name, |kind| require(kind != Kind::Directory, libc::EISDIR))
+            .await
     }
 
     /// Removes an empty directory.
-    pub async fn remove_directory(&self, parent: Ino, name: &[u8]) -> Result<()> {
-        self.remove(parent, name, |kind| require(kind == Kind::Directory, libc::ENOTDIR)).await
+    pub async fn remove_directory(
+        &self,
+        caller: &dyn Permissions,
+        parent: Ino,
+        name: &[u8],
+    ) -> Result<()> {
+        self.remove(caller, parent, name, |kind| require(kind == Kind::Directory, libc::ENOTDIR))
+            .await
     }
 
-    async fn remove(&self, parent: Ino, name: &[u8], check: fn(Kind) -> Result<()>) -> Result<()> {
+    async fn remove(
+        &self,
+        caller: &dyn Permissions,
+        parent: Ino,
+        name: &[u8],
+        check: fn(Kind) -> Result<()>,
+    ) -> Result<()> {
         let key = inode::entry_key(parent, name)?;
         let removed = self.context.change(|transaction, now| {
             let entry: Entry = transaction.get(&key)?.ok_or(Errno(libc::ENOENT))?;
+            caller.remove(&Place::load(transaction, &key, Some(entry))?)?;
             check(entry.kind)?;
             inode::drop_link(transaction, entry, now)?;
             inode::set_entry(transaction, &key, Some(entry), None, now).map(|()| entry.ino)

@@ -11,7 +11,7 @@ use crate::errno::require;
 use crate::limits::{
     MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };
-use crate::{Errno, Result, inode};
+use crate::{Errno, Permissions, Result, Stat, inode};
 
 /// An import may have brought more than `XATTRS_MAX`, but no list that the kernel takes has this many.
 const LISTED_MAX: usize = XATTR_LIST_BYTES_MAX / b"user.x\0".len() + 1;
@@ -53,17 +53,25 @@ impl Xattrs {
     }
 
     /// Sets an extended attribute.
-    pub async fn set(&self, ino: Ino, name: &[u8], value: &[u8], mode: XattrMode) -> Result<()> {
-        self.change_xattr(ino, name, Some(Bytes::copy_from_slice(value)), mode).await
+    pub async fn set(
+        &self,
+        caller: &dyn Permissions,
+        ino: Ino,
+        name: &[u8],
+        value: &[u8],
+        mode: XattrMode,
+    ) -> Result<()> {
+        self.change_xattr(caller, ino, name, Some(Bytes::copy_from_slice(value)), mode).await
     }
 
     /// Removes an extended attribute.
-    pub async fn remove(&self, ino: Ino, name: &[u8]) -> Result<()> {
-        self.change_xattr(ino, name, None, XattrMode::Replace).await
+    pub async fn remove(&self, caller: &dyn Permissions, ino: Ino, name: &[u8]) -> Result<()> {
+        self.change_xattr(caller, ino, name, None, XattrMode::Replace).await
     }
 
     async fn change_xattr(
         &self,
+        caller: &dyn Permissions,
         ino: Ino,
         name: &[u8],
         value: Option<Bytes>,
@@ -73,6 +81,8 @@ impl Xattrs {
         self.context
             .change(|transaction, now| {
                 let mut attributes = inode::load(transaction, ino)?;
+                let inode = Stat { ino, attributes: attributes.clone() };
+                caller.change_xattr(&inode, name, value.is_none())?;
                 let exists = transaction.get_bytes(&key)?.is_some();
                 require(mode != XattrMode::Create || !exists, libc::EEXIST)?;
                 require(mode != XattrMode::Replace || exists, libc::ENODATA)?;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
     AttributeChanges, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position, Result,
-    Stat, Timing,
+    Stat, Timing, Trusted,
 };
 
 use crate::chronicle;
@@ -243,23 +243,29 @@ impl Client {
             Call::Make((parent, name), kind) => {
                 let node =
                     NewNode { kind: *kind, mode: MODE, uid: 0, gid: 0, device: 0, target: vec![] };
-                Ok(Answer::Inode(filesystem.names.make(*parent, name.as_bytes(), &node).await?.ino))
+                Ok(Answer::Inode(
+                    filesystem.names.make(&Trusted, *parent, name.as_bytes(), &node).await?.ino,
+                ))
             }
             Call::Link(ino, to) => {
-                filesystem.names.link(*ino, to.0, to.1.as_bytes()).await.map(done)
+                filesystem.names.link(&Trusted, *ino, to.0, to.1.as_bytes()).await.map(done)
             }
             Call::Unlink(name) => {
-                filesystem.names.unlink(name.0, name.1.as_bytes()).await.map(done)
+                filesystem.names.unlink(&Trusted, name.0, name.1.as_bytes()).await.map(done)
             }
-            Call::RemoveDirectory((parent, name)) => {
-                filesystem.names.remove_directory(*parent, name.as_bytes()).await.map(done)
-            }
-            Call::Rename(from, to, mode) => {
-                filesystem.names.rename(borrow(from), borrow(to), *mode, |_| true).await.map(done)
-            }
+            Call::RemoveDirectory((parent, name)) => filesystem
+                .names
+                .remove_directory(&Trusted, *parent, name.as_bytes())
+                .await
+                .map(done),
+            Call::Rename(from, to, mode) => filesystem
+                .names
+                .rename(&Trusted, borrow(from), borrow(to), *mode, |_| true)
+                .await
+                .map(done),
             Call::SetMode(ino, mode) => {
                 let changes = AttributeChanges { mode: Some(*mode), ..Default::default() };
-                filesystem.inodes.set_attributes(*ino, None, changes).await.map(done)
+                filesystem.inodes.set_attributes(&Trusted, *ino, None, changes).await.map(done)
             }
             Call::Lookup((parent, name)) => {
                 let began = chronicle::position();

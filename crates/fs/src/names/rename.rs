@@ -6,7 +6,7 @@ use tarn_format::{Entry, Ino, Key, Kind, Time};
 use super::Names;
 use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
-use crate::{Errno, Result, inode};
+use crate::{Errno, Permissions, Place, Result, inode};
 
 /// What a rename does about a name that is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,12 +33,13 @@ impl Names {
     /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
     pub async fn rename(
         &self,
+        caller: &dyn Permissions,
         from: (Ino, &[u8]),
         to: (Ino, &[u8]),
         mode: RenameMode,
         is_between_writes: impl Fn(Ino) -> bool,
     ) -> Result<()> {
-        self.rename_if(from, to, mode, is_between_writes, |_, _| true).await.map(drop)
+        self.rename_if(caller, from, to, mode, is_between_writes, |_, _| true).await.map(drop)
     }
 
     /// Like [`Self::rename`], but returns false and moves nothing unless `may_move` agrees.
@@ -46,6 +47,7 @@ impl Names {
     /// `may_move` is shown the source, and in an exchange the target. It runs within the transaction.
     pub async fn rename_if(
         &self,
+        caller: &dyn Permissions,
         from: (Ino, &[u8]),
         to: (Ino, &[u8]),
         mode: RenameMode,
@@ -69,7 +71,7 @@ impl Names {
                     !committed.contains(&entry.ino) && self.context.open.has_staged(entry.ino)
                 }) {
                     Some(entry) => Ok(Attempt::NeedsCommit(entry.ino)),
-                    None => rename(transaction, (&from, source), (&to, target), mode, now)
+                    None => rename(transaction, caller, (&from, source), (&to, target), mode, now)
                         .map(|()| Attempt::Done),
                 }
             });
@@ -91,6 +93,7 @@ impl Names {
 
 fn rename(
     transaction: &mut Transaction<'_>,
+    caller: &dyn Permissions,
     (from, source): (&Key, Entry),
     (to, target): (&Key, Option<Entry>),
     mode: RenameMode,
@@ -102,6 +105,8 @@ fn rename(
         (_, Some(target)) if target.ino == source.ino => return Ok(()),
         _ => {}
     }
+    let origin = Place::load(transaction, from, Some(source))?;
+    caller.rename(&origin, &Place::load(transaction, to, target)?, mode)?;
     relocate(transaction, source, to.ino(), now)?;
     let mut left_behind = None;
     match target {

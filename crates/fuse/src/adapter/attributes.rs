@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, Trusted};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
@@ -95,7 +95,7 @@ impl InodeAttributes {
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let stat = match is_own {
             true => self.filesystem.inodes.stat(ino).await?,
-            false => self.filesystem.inodes.set_attributes(ino, handle, changes).await?,
+            false => self.filesystem.inodes.set_attributes(&Trusted, ino, handle, changes).await?,
         };
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.

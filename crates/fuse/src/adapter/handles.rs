@@ -5,7 +5,7 @@ mod close;
 use std::future::ready;
 
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
+use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat, Trusted};
 
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
@@ -111,7 +111,7 @@ impl Handles {
     ) -> Result<(Stat, Open)> {
         let directory = self.nodes.ino(*directory);
         loop {
-            match self.filesystem.names.make(directory, name, node).await {
+            match self.filesystem.names.make(&Trusted, directory, name, node).await {
                 Ok(made) => {
                     return Ok((made, Open { flags: open.flags & !libc::O_TRUNC, ..open }));
                 }

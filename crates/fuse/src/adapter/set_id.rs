@@ -2,7 +2,7 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Result};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Result, Trusted};
 
 use super::open_files::OpenFiles;
 use crate::caller::Caller;
@@ -44,7 +44,7 @@ impl SetId {
             let changes = AttributeChanges { cleared_mode, ..AttributeChanges::default() };
             self.nodes.tell(
                 ino.into(),
-                &self.filesystem.inodes.set_attributes(ino, None, changes).await?,
+                &self.filesystem.inodes.set_attributes(&Trusted, ino, None, changes).await?,
             );
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Result, XattrMode};
+use tarn_fs::{Errno, Filesystem, Result, Trusted, XattrMode};
 
 use crate::caller::Caller;
 use crate::dentry::NodeId;
@@ -48,12 +48,15 @@ impl Xattrs {
         mode: XattrMode,
     ) -> Result<()> {
         let _holding = self.notifier.holding(node);
-        self.filesystem.xattrs.set(self.nodes.ino(node), supported(&name)?, &value, mode).await
+        self.filesystem
+            .xattrs
+            .set(&Trusted, self.nodes.ino(node), supported(&name)?, &value, mode)
+            .await
     }
 
     pub(crate) async fn remove_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<()> {
         let _holding = self.notifier.holding(node);
-        self.filesystem.xattrs.remove(self.nodes.ino(node), supported(&name)?).await
+        self.filesystem.xattrs.remove(&Trusted, self.nodes.ino(node), supported(&name)?).await
     }
 
     /// Removes a program's file capabilities, as any write to it must. The kernel does that itself,
@@ -62,7 +65,7 @@ impl Xattrs {
         const NAME: &[u8] = b"security.capability";
         let dropped = async {
             self.filesystem.xattrs.get(ino, NAME).await?;
-            self.filesystem.xattrs.remove(ino, NAME).await
+            self.filesystem.xattrs.remove(&Trusted, ino, NAME).await
         };
         dropped.await.or_else(|error| if error.0 == libc::ENODATA { Ok(()) } else { Err(error) })
     }

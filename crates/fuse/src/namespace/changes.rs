@@ -1,7 +1,7 @@
 //! Making, moving and removing names.
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{NewNode, RenameMode, Result, Stat};
+use tarn_fs::{NewNode, RenameMode, Result, Stat, Trusted};
 
 use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
@@ -20,7 +20,7 @@ impl Namespace {
         let made = self
             .filesystem
             .names
-            .make(self.nodes.ino(dentry.directory), &dentry.name, &node)
+            .make(&Trusted, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
         let (node, unsent) = self.begin_naming(thread, &dentry, &made);
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
@@ -37,8 +37,11 @@ impl Namespace {
         let _changing = self.changing(dentry.directory);
         let node = NodeId::from(ino);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let stat =
-            self.filesystem.names.link(ino, self.nodes.ino(dentry.directory), &dentry.name).await?;
+        let stat = self
+            .filesystem
+            .names
+            .link(&Trusted, ino, self.nodes.ino(dentry.directory), &dentry.name)
+            .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
@@ -46,7 +49,10 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.filesystem.names.unlink(self.nodes.ino(dentry.directory), &dentry.name).await?;
+        self.filesystem
+            .names
+            .unlink(&Trusted, self.nodes.ino(dentry.directory), &dentry.name)
+            .await?;
         self.sightings.note_removed(&dentry);
         Ok(())
     }
@@ -59,7 +65,7 @@ impl Namespace {
         let _changing = self.changing(dentry.directory);
         self.filesystem
             .names
-            .remove_directory(self.nodes.ino(dentry.directory), &dentry.name)
+            .remove_directory(&Trusted, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
         Ok(self.cached_names.note_moves(thread, &[(&dentry, None)]).await)
     }
@@ -81,7 +87,12 @@ impl Namespace {
             self.cached_names.may_move(&from, at_source)
                 & at_target.is_none_or(|ino| self.cached_names.may_move(&to, ino))
         };
-        while !self.filesystem.names.rename_if(source, target, mode, is_locked, may_move).await? {
+        while !self
+            .filesystem
+            .names
+            .rename_if(&Trusted, source, target, mode, is_locked, may_move)
+            .await?
+        {
             self.cached_names.await_receipts([&from, &to]).await?;
         }
         [&from, &to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
