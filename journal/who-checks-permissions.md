@@ -39,6 +39,8 @@ calls then send no request at which they could be refused. We found them in the 
 Keeping the kernel's checks for the last case means keeping all that refreshes its copy of a mode. So the change would have deleted
 nothing, added about 500 lines, and made a mount that all users share less safe than a local disk.
 
+The daemon has since come to check each change *as well*, [within its transaction](bugs/sticky-directory-race-across-mounts.md).
+
 ## Why names were not cached
 
 This is how we saw it then. The design in the second paragraph [was built later](cached-names.md), in a simpler form.

@@ -96,6 +96,10 @@ impl Inodes {
             // The truncation brings its own time, which must not be published ahead of it.
             changes.modified.take_if(|time| matches!(time, SetTime::Now));
         }
+        if changes.mode.is_some_and(|mode| mode & 0o6000 != 0) {
+            // Their commit would clear the bits, though the writes came first.
+            self.commits.commit_inode(ino).await?;
+        }
         let modified = changes.modified;
         let sets_nothing = AttributeChanges { size: None, ..changes }.is_empty();
         self.context

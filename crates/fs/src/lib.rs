@@ -28,6 +28,7 @@ mod open;
 mod orphans;
 mod permissions;
 mod pieces;
+mod privileges;
 mod quota;
 mod read;
 mod rebuildable;
@@ -61,6 +62,7 @@ pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
+pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
@@ -134,7 +136,7 @@ impl Filesystem {
             writes.clone(),
             handles.clone(),
         ));
-        let xattrs = Arc::new(Xattrs::new(context.clone()));
+        let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
         Ok(Arc::new(Self {
             context,

@@ -12,6 +12,7 @@ use tarn_format::{Attributes, Time};
 
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
+use crate::privileges::LostPrivileges;
 use crate::spilled::{MemoryShare, Upload};
 
 #[derive(Default)]
@@ -33,6 +34,7 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,
 }
 
@@ -192,6 +194,11 @@ impl Staged {
         }
     }
 
+    /// Whether its commit will remove the file's capabilities.
+    pub(crate) fn drops_capabilities(&self) -> bool {
+        self.lost_privileges.capabilities && !self.is_empty()
+    }
+
     /// How many of the committed bytes survive.
     pub(crate) fn kept(&self, committed_size: u64) -> u64 {
         self.cut.map_or(committed_size, |cut| cut.min(committed_size))
@@ -222,6 +229,7 @@ impl Staged {
     /// Makes committed attributes look as they will after the commit.
     pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
         if let Some(Times { written, set }) = self.times {
+            self.lost_privileges.show_in(attributes);
             attributes.size = self.size(attributes.size);
             // Claiming no holes is safe. Claiming too many makes tar and cp skip real bytes.
             attributes.allocated = attributes.size;

@@ -54,6 +54,15 @@ impl Writes {
         }
     }
 
+    /// Has the commit of the next edit take the file's capabilities, and these set-id bits. The caller
+    /// sees to it that no commit comes before that edit.
+    pub fn drop_privileges(&self, handle: Handle, set_id_bits: u16) -> Result<()> {
+        let open = self.context.open.writable(handle)?;
+        let lost = &mut open.file.staged.lock().lost_privileges;
+        (lost.set_id_bits, lost.capabilities) = (lost.set_id_bits | set_id_bits, true);
+        Ok(())
+    }
+
     /// Makes a stretch read as zeros and take no space. The size stays.
     pub async fn punch_hole(&self, handle: Handle, offset: u64, length: u64) -> Result<()> {
         require_fits(offset, length)?;

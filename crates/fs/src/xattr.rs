@@ -6,12 +6,13 @@ use bytes::Bytes;
 use tarn_coordination::Transaction;
 use tarn_format::{Ino, Key, Part, RebuildableMark};
 
+use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::{
     MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };
-use crate::{Errno, Permissions, Result, Stat, inode};
+use crate::{CAPABILITIES, Errno, Permissions, Result, Stat, inode};
 
 /// An import may have brought more than `XATTRS_MAX`, but no list that the kernel takes has this many.
 const LISTED_MAX: usize = XATTR_LIST_BYTES_MAX / b"user.x\0".len() + 1;
@@ -30,29 +31,39 @@ pub enum XattrMode {
 /// Extended attributes.
 pub struct Xattrs {
     context: Arc<Context>,
+    commits: Arc<Commits>,
 }
 
 impl Xattrs {
-    pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context }
+    pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>) -> Self {
+        Self { context, commits }
     }
 
     /// The value of one extended attribute.
     pub async fn get(&self, ino: Ino, name: &[u8]) -> Result<Bytes> {
         let key = Key::new(ino, Part::Xattr(name));
         self.context
-            .inspect(|transaction| transaction.get_bytes(&key)?.ok_or(Errno(libc::ENODATA)))
+            .inspect(|transaction| {
+                let value =
+                    transaction.get_bytes(&key)?.filter(|_| !self.is_dropped(transaction, &key));
+                value.ok_or(Errno(libc::ENODATA))
+            })
             .await
     }
 
     /// The names of all of an inode's extended attributes.
     pub async fn list(&self, ino: Ino) -> Result<Vec<Vec<u8>>> {
-        let found = self.context.inspect(|transaction| scan(transaction, ino, LISTED_MAX)).await?;
-        require(found.len() < LISTED_MAX, libc::E2BIG)?;
-        Ok(found.iter().map(|(key, _)| name_in(key).to_vec()).collect())
+        let found = self.context.inspect(|transaction| {
+            let mut found = scan(transaction, ino, LISTED_MAX)?;
+            require(found.len() < LISTED_MAX, libc::E2BIG)?;
+            found.retain(|(key, _)| !self.is_dropped(transaction, key));
+            Ok(found)
+        });
+        Ok(found.await?.iter().map(|(key, _)| name_in(key).to_vec()).collect())
     }
 
-    /// Sets an extended attribute.
+    /// Sets an extended attribute. For [`CAPABILITIES`], the caller sees to it that no `write()` call
+    /// is half-way through.
     pub async fn set(
         &self,
         caller: &dyn Permissions,
@@ -61,12 +72,25 @@ impl Xattrs {
         value: &[u8],
         mode: XattrMode,
     ) -> Result<()> {
+        if name == CAPABILITIES {
+            // Their commit would remove it, though the writes came first.
+            self.commits.commit_inode(ino).await?;
+        }
         self.change_xattr(caller, ino, name, Some(Bytes::copy_from_slice(value)), mode).await
     }
 
     /// Removes an extended attribute.
     pub async fn remove(&self, caller: &dyn Permissions, ino: Ino, name: &[u8]) -> Result<()> {
         self.change_xattr(caller, ino, name, None, XattrMode::Replace).await
+    }
+
+    /// Whether `key` holds capabilities that this mount's staged writes have taken away.
+    fn is_dropped(&self, transaction: &Transaction<'_>, key: &Key) -> bool {
+        name_in(key) == CAPABILITIES
+            && self.context.open.file(key.ino()).is_some_and(|file| {
+                let staged = file.staged.lock();
+                staged.drops_capabilities() && !transaction.has_lapsed_since(staged.life)
+            })
     }
 
     async fn change_xattr(

@@ -36,6 +36,7 @@ use self::open_files::OpenFiles;
 pub(crate) use self::read::Read;
 use self::read::Reads;
 use self::set_id::SetId;
+pub(crate) use self::set_id::bits_lost;
 pub(crate) use self::write::Write;
 use self::write::Writes;
 use self::xattrs::Xattrs;
@@ -44,11 +45,13 @@ use crate::namespace::Namespace;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
+use crate::permissions::Checks;
 use crate::replay::Replay;
 
 /// The parts that answer requests. Each depends only on those above it.
 pub(crate) struct Adapter {
     pub(crate) cache: &'static KernelCache,
+    pub(crate) checks: Checks,
     pub(crate) namespace: &'static Namespace,
     pub(crate) replay: &'static Replay,
     files: &'static OpenFiles,
@@ -80,6 +83,7 @@ impl Adapter {
         let reads = leak(Reads::new(cache, files));
         Self {
             cache,
+            checks: Checks::new(cache),
             namespace,
             replay,
             files,
@@ -87,7 +91,7 @@ impl Adapter {
             locks,
             xattrs,
             reads,
-            writes: Writes::new(cache, files, reads, logs, set_id, xattrs),
+            writes: Writes::new(cache, files, reads, logs, set_id),
             handles: Handles::new(cache, namespace, replay, files, locks, set_id),
             attributes: InodeAttributes::new(cache, namespace, replay, files, set_id),
             listings: Listings::new(cache),

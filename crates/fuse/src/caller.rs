@@ -12,6 +12,10 @@ use tarn_format::Attributes;
 
 use crate::threads::{Thread, field};
 
+pub(crate) const READ: u16 = 4;
+pub(crate) const WRITE: u16 = 2;
+pub(crate) const SEARCH: u16 = 1;
+
 /// The identity that comes with a request.
 #[derive(Clone, Copy)]
 pub(crate) struct Caller {
@@ -27,6 +31,30 @@ impl Caller {
             Some(field(&status, "Groups:")?.split(' ').any(|listed| listed == group))
         };
         self.group == group || is_listed() == Some(true)
+    }
+
+    /// Whether `/proc` shows all the rights with which the request was made. The kernel lends other
+    /// credentials to the workers of io_uring, and to the callers of a filesystem that is stacked on ours.
+    pub(crate) fn is_fully_seen(self) -> bool {
+        let Some(status) = self.thread.read("status") else { return false };
+        let filesystem_id = |name| field(&status, name)?.split_whitespace().nth(3)?.parse().ok();
+        filesystem_id("Uid:") == Some(self.user)
+            && filesystem_id("Gid:") == Some(self.group)
+            && self.thread.is_kernel_worker() == Some(false)
+    }
+
+    /// Whether the caller surely has `access` to `inode`. Only a directory may be asked about `SEARCH`.
+    pub(crate) fn may_access(self, inode: &Attributes, access: u16) -> bool {
+        let [owner, group, others] = [6, 3, 0].map(|shift| inode.mode >> shift & access == access);
+        let mode_allows = match self.user == inode.uid {
+            true => owner,
+            false if group == others => others,
+            false if self.is_in_group(inode.gid) => group,
+            false => others && self.is_fully_seen(),
+        };
+        mode_allows
+            || access & WRITE == 0 && self.has_over(CapabilitySet::DAC_READ_SEARCH, inode)
+            || self.has_over(CapabilitySet::DAC_OVERRIDE, inode)
     }
 
     /// Whether the caller may do what only the owner of `inode` may.
@@ -47,6 +75,9 @@ impl Caller {
 
     fn has(self, capability: CapabilitySet, ids: &[(&str, u32)]) -> bool {
         let Some(held) = self.thread.capabilities() else { return self.user == 0 };
+        if !self.thread.is_visible() {
+            return self.user == 0 && held.effective.contains(capability);
+        }
         held.effective.contains(capability)
             && (self.thread.shares_user_namespace() == Some(true)
                 || ids.iter().all(|(map, id)| self.is_mapped(map, *id)))

@@ -9,6 +9,7 @@
 //! | module | what the kernel would do without it |
 //! | --- | --- |
 //! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, map its old pages, or lose a moved directory. |
+//! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
@@ -33,6 +34,7 @@ mod namespace;
 mod nodes;
 mod notifier;
 mod own_calls;
+mod permissions;
 mod readers;
 mod rename_race;
 mod replay;

@@ -3,6 +3,7 @@
 mod copy;
 mod directories;
 mod family;
+mod former;
 mod padding;
 mod receipts;
 
@@ -19,6 +20,7 @@ use tarn_fs::{Stat, Tenure};
 pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
+pub(crate) use self::former::Protection;
 use self::padding::Padding;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use crate::bypass::Bypass;

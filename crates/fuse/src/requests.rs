@@ -18,6 +18,7 @@ pub(crate) use self::dispatcher::Dispatcher;
 use self::replies::{Page, Reply};
 pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};
 use crate::adapter::{Locking, Read, Write};
+use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
 
@@ -59,14 +60,17 @@ impl Dispatcher {
                 let handle = (set.valid & FATTR_FH != 0).then_some(Handle(set.fh));
                 let (changes, drops_privileges) =
                     (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
-                let work = adapter.attributes.set_attributes(
-                    caller,
-                    node,
-                    handle,
-                    changes,
-                    drops_privileges,
-                );
-                self.answer(id, Operation::SetAttr, work)
+                let check = adapter.checks.begin(caller, [node; 2]);
+                self.answer(id, Operation::SetAttr, async move {
+                    let work = adapter.attributes.set_attributes(
+                        &check,
+                        node,
+                        handle,
+                        changes,
+                        drops_privileges,
+                    );
+                    check.end(work.await).await
+                })
             }
             FUSE_READLINK => {
                 self.answer(id, Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
@@ -80,54 +84,52 @@ impl Dispatcher {
             FUSE_MKNOD => {
                 let fuse_mknod_in { mode, rdev, .. } = request.take()?;
                 let new = NewNode { device: rdev, ..new_node(caller, mode)? };
-                self.answer(
-                    id,
-                    Operation::Create,
-                    adapter.namespace.make(thread, request.take_dentry()?, new),
-                )
+                self.make(id, caller, request.take_dentry()?, new)
             }
             FUSE_MKDIR => {
                 let new = new_node(
                     caller,
                     request.take::<fuse_mkdir_in>()?.mode & 0o7777 | libc::S_IFDIR,
                 )?;
-                self.answer(
-                    id,
-                    Operation::Create,
-                    adapter.namespace.make(thread, request.take_dentry()?, new),
-                )
+                self.make(id, caller, request.take_dentry()?, new)
             }
             FUSE_SYMLINK => {
                 let (dentry, target) = (request.take_dentry()?, request.take_name()?);
                 let new = NewNode { target, ..new_node(caller, libc::S_IFLNK | 0o777)? };
-                self.answer(id, Operation::Create, adapter.namespace.make(thread, dentry, new))
+                self.make(id, caller, dentry, new)
             }
             FUSE_LINK => {
                 let linked = Ino(request.take::<fuse_link_in>()?.oldnodeid);
-                self.answer(
-                    id,
-                    Operation::Create,
-                    adapter.namespace.link(thread, linked, request.take_dentry()?),
-                )
+                let (dentry, check) =
+                    (request.take_dentry()?, adapter.checks.begin(caller, [node, linked.into()]));
+                self.answer(id, Operation::Create, async move {
+                    check.end(adapter.namespace.link(&check, linked, dentry).await).await
+                })
             }
             FUSE_UNLINK => {
-                self.answer(id, Operation::Remove, adapter.namespace.unlink(request.take_dentry()?))
+                let (dentry, check) =
+                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
+                self.answer(id, Operation::Remove, async move {
+                    check.end(adapter.namespace.unlink(&check, dentry).await).await
+                })
             }
-            FUSE_RMDIR => self.answer(
-                id,
-                Operation::Remove,
-                adapter.namespace.remove_directory(thread, request.take_dentry()?),
-            ),
+            FUSE_RMDIR => {
+                let (dentry, check) =
+                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
+                self.answer(id, Operation::Remove, async move {
+                    check.end(adapter.namespace.remove_directory(&check, dentry).await).await
+                })
+            }
             kind @ (FUSE_RENAME | FUSE_RENAME2) => {
                 let directory = NodeId(request.take()?);
                 let [flags, _padding] = if kind == FUSE_RENAME2 { request.take()? } else { [0; 2] };
                 let (from, to) =
                     (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
-                self.answer(
-                    id,
-                    Operation::Rename,
-                    adapter.namespace.rename(thread, from, to, rename_mode(flags)?),
-                )
+                let (mode, check) =
+                    (rename_mode(flags)?, adapter.checks.begin(caller, [node, directory]));
+                self.answer(id, Operation::Rename, async move {
+                    check.end(adapter.namespace.rename(&check, from, to, mode).await).await
+                })
             }
 
             // Open files.
@@ -142,7 +144,11 @@ impl Dispatcher {
             FUSE_CREATE => {
                 let fuse_create_in { flags, mode, open_flags, .. } = request.take()?;
                 let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
-                let work = adapter.handles.create(request.take_dentry()?, new, how);
+                let (dentry, check) =
+                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
+                let work = async move {
+                    check.end(adapter.handles.create(&check, dentry, new, how).await).await
+                };
                 self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
@@ -176,7 +182,7 @@ impl Dispatcher {
                 self.answer(
                     id,
                     Operation::Write,
-                    adapter.writes.allocate(thread, Handle(fh), offset, length, mode as i32),
+                    adapter.writes.allocate(caller, Handle(fh), offset, length, mode as i32),
                 )
             }
             FUSE_COPY_FILE_RANGE => {
@@ -256,13 +262,17 @@ impl Dispatcher {
                 // This is the short form of the structure, since we do not ask for the long one.
                 let ([size, flags], name) = (request.take()?, request.take_name()?);
                 let (value, mode) = (request.take_bytes(size)?.to_vec(), xattr_mode(flags)?);
-                self.answer(id, Operation::Xattr, adapter.xattrs.set_xattr(node, name, value, mode))
+                let check = adapter.checks.begin(caller, [node; 2]);
+                self.answer(id, Operation::Xattr, async move {
+                    check.end(adapter.xattrs.set_xattr(&check, node, name, value, mode).await).await
+                })
             }
-            FUSE_REMOVEXATTR => self.answer(
-                id,
-                Operation::Xattr,
-                adapter.xattrs.remove_xattr(node, request.take_name()?),
-            ),
+            FUSE_REMOVEXATTR => {
+                let (name, check) = (request.take_name()?, adapter.checks.begin(caller, [node; 2]));
+                self.answer(id, Operation::Xattr, async move {
+                    check.end(adapter.xattrs.remove_xattr(&check, node, name).await).await
+                })
+            }
 
             // Locks.
             FUSE_GETLK => self.answer(
@@ -292,5 +302,18 @@ impl Dispatcher {
             // GETATTR in place of each STATX.
             _ => Err(Errno(libc::ENOSYS)),
         }
+    }
+
+    fn make(
+        &'static self,
+        id: u64,
+        caller: Caller,
+        dentry: Dentry,
+        new: NewNode,
+    ) -> Result<Option<Reply>> {
+        let check = self.adapter.checks.begin(caller, [dentry.directory; 2]);
+        self.answer(id, Operation::Create, async move {
+            check.end(self.adapter.namespace.make(&check, dentry, new).await).await
+        })
     }
 }

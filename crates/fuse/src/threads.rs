@@ -93,6 +93,13 @@ impl Thread {
         self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
     }
 
+    /// Whether it is one of the kernel's own threads, or works for a process's io_uring.
+    pub(crate) fn is_kernel_worker(self) -> Option<bool> {
+        let stat = self.read("stat")?;
+        let flags: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse().ok()?;
+        Some(flags & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u32 != 0)
+    }
+
     /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
     fn state(self) -> Option<char> {
         field(&self.read("status")?, "State:")?.chars().next()

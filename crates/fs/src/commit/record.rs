@@ -12,7 +12,7 @@ use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
 use crate::pieces::Piece;
 use crate::staged::Staged;
-use crate::{Result, inode, lineage, usage};
+use crate::{Result, inode, lineage, privileges, usage};
 
 /// The parts of a commit that can be made ready without a lease.
 pub(super) struct Prepared {
@@ -79,6 +79,9 @@ pub(super) fn write_record(
     let unreachable = if attributes.links == 0 { added } else { 0 };
     transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
 
+    if staged.drops_capabilities() {
+        privileges::drop_capabilities(transaction, ino)?;
+    }
     let allocated = attributes.allocated.saturating_sub(cleared) + added;
     staged.show_in(&mut attributes, now);
     // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, Trusted};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, Stat};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
-use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::nodes::{Nodes, Unconditional};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
+use crate::permissions::{Check, SET_GROUP, SET_USER};
 use crate::replay::Replay;
 use crate::threads::Thread;
 
@@ -72,30 +72,34 @@ impl InodeAttributes {
 
     pub(crate) async fn set_attributes(
         &'static self,
-        caller: Caller,
+        check: &Check,
         node: NodeId,
         handle: Option<Handle>,
         mut changes: AttributeChanges,
         drops_privileges: bool,
     ) -> Result<Unconditional<Stat>> {
-        let Caller { thread, user, .. } = caller;
+        let thread = check.caller.thread;
         let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
         if is_own && self.own_calls.lend_lock(thread).await {
             return Err(Errno(libc::ECANCELED));
         }
-        if !is_own {
-            self.refuse_former_owner(user, node, &changes).await?;
-            // Before `fallocate` or `copy_file_range`, the kernel asks for the set-id bits to be
-            // cleared by sending a SETATTR that changes nothing.
-            if drops_privileges || changes.is_empty() {
-                changes.cleared_mode = self.set_id.bits_cleared_by(caller, ino, &changes).await?;
-            }
+        // For `chown(-1, -1)`, and before `fallocate` or `copy_file_range`, the kernel asks for the
+        // set-id bits to be cleared by sending a SETATTR that changes nothing.
+        if !is_own && changes.is_empty() {
+            self.set_id.refuse_strangers_chown(check.caller, ino).await?;
+        }
+        if drops_privileges || changes.is_empty() {
+            changes.cleared_mode = SET_USER | SET_GROUP;
+        }
+        if let (Some(handle), Some(_)) = (handle, changes.size) {
+            let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
+            self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let stat = match is_own {
             true => self.filesystem.inodes.stat(ino).await?,
-            false => self.filesystem.inodes.set_attributes(&Trusted, ino, handle, changes).await?,
+            false => self.filesystem.inodes.set_attributes(check, ino, handle, changes).await?,
         };
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.
@@ -104,6 +108,7 @@ impl InodeAttributes {
             self.filesystem.handles.settle_inode(ino).await?;
         }
         self.nodes.tell_by(node, &unsent, &stat);
+        self.nodes.copy(node, |copy| copy.note_set());
         // The kernel writes no page back during a truncation, so an attempt to drop a dirty page
         // would wait for ever.
         if changes.size.is_none() {
@@ -112,28 +117,5 @@ impl InodeAttributes {
             self.cache.raise_size_first(node, (!is_own).then_some(thread)).await;
         }
         Ok(Unconditional(stat, unsent))
-    }
-
-    /// Refuses a change that only the owner may make, if `user` has lost the file to another. For a
-    /// call through a descriptor, the kernel goes by the owner that it last saw.
-    async fn refuse_former_owner(
-        &self,
-        user: u32,
-        node: NodeId,
-        changes: &AttributeChanges,
-    ) -> Result<()> {
-        let ino = self.nodes.ino(node);
-        let AttributeChanges { mode, uid, gid, accessed, modified, .. } = *changes;
-        let needs_owner = mode.is_some()
-            || uid.or(gid).is_some()
-            || [accessed, modified].iter().any(|time| matches!(time, Some(SetTime::To(_))));
-        let was_owner = user != 0 && self.nodes.copy(node, |copy| copy.is_owned_by(user));
-        if needs_owner
-            && was_owner
-            && self.filesystem.inodes.stat(ino).await?.attributes.uid != user
-        {
-            return Err(Errno(libc::EPERM));
-        }
-        Ok(())
     }
 }

@@ -5,17 +5,18 @@ mod close;
 use std::future::ready;
 
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat, Trusted};
+use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
 
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
 use super::set_id::SetId;
-use crate::caller::Caller;
+use crate::caller::{Caller, READ, WRITE};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::nodes::{Access, Nodes, Unconditional};
 use crate::own_calls::{FileLock, OwnCalls};
+use crate::permissions::{Check, STICKY, protection};
 use crate::replay::Replay;
 use crate::threads::Thread;
 use crate::write_calls::{Proof, WriteCalls};
@@ -87,13 +88,17 @@ impl Handles {
 
     pub(crate) async fn create(
         &self,
+        check: &Check,
         dentry: Dentry,
         node: NewNode,
         open: Open,
     ) -> Result<Unconditional<Opened>> {
         let _changing = self.namespace.changing(dentry.directory);
-        let (found, open) = self.make_or_find(&dentry, &node, open).await?;
+        let (found, open, is_new) = self.make_or_find(check, &dentry, &node, open).await?;
         let (node, unsent) = self.namespace.begin_naming(open.caller.thread, &dentry, &found);
+        if is_new {
+            self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
+        }
         // This cannot take the file's lock by a call of our own: that call could need the
         // directory's lock, which this request's caller holds.
         let opened = self.open_file(found.ino, open, |_| ready(None)).await;
@@ -102,18 +107,19 @@ impl Handles {
         Ok(Unconditional(opened, unsent))
     }
 
-    /// Returns the file for a CREATE, and how to open it.
+    /// Returns the file for a CREATE, how to open it, and whether it is new.
     async fn make_or_find(
         &self,
+        check: &Check,
         Dentry { directory, name }: &Dentry,
         node: &NewNode,
         open: Open,
-    ) -> Result<(Stat, Open)> {
+    ) -> Result<(Stat, Open, bool)> {
         let directory = self.nodes.ino(*directory);
         loop {
-            match self.filesystem.names.make(&Trusted, directory, name, node).await {
+            match self.filesystem.names.make(check, directory, name, node).await {
                 Ok(made) => {
-                    return Ok((made, Open { flags: open.flags & !libc::O_TRUNC, ..open }));
+                    return Ok((made, Open { flags: open.flags & !libc::O_TRUNC, ..open }, true));
                 }
                 Err(Errno(libc::EEXIST)) if open.flags & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -121,10 +127,11 @@ impl Handles {
             // Another mount took the name after the kernel looked. The kernel checks no permission
             // on what it thinks it created, so in doubt ESTALE makes it start again.
             match self.filesystem.names.lookup(directory, name).await {
-                Ok(found) if open.is_surely_allowed(&found.attributes, node.uid) => {
-                    return Ok((found, open));
+                Ok(found) => {
+                    let parent = self.filesystem.inodes.stat(directory).await?;
+                    open.require_allowed(&found.attributes, &parent.attributes)?;
+                    return Ok((found, open, false));
                 }
-                Ok(_) => return Err(Errno(libc::ESTALE)),
                 Err(Errno(libc::ENOENT)) => {}
                 Err(error) => return Err(error),
             }
@@ -142,11 +149,10 @@ impl Handles {
         if !mode.truncate {
             return self.filesystem.handles.open(ino, mode).await;
         }
-        if open.drop_privileges {
-            self.set_id.drop_privileges(open.caller, ino).await?;
-        }
+        let lost = self.set_id.drop_known_bits(open.caller, ino, open.drop_privileges).await?;
         let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
         let opened = self.filesystem.handles.open(ino, mode).await?;
+        self.filesystem.writes.drop_privileges(opened.0, lost)?;
         self.nodes.copy(ino, |copy| copy.resize(|_| 0));
         Ok(opened)
     }
@@ -165,14 +171,13 @@ impl Handles {
         let opened = self.open_handle(ino, open, &write_calls, lock).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
-        let (lock_owners, plain_end, has_written, is_commit_due) = Default::default();
+        let (lock_owners, plain_end, is_commit_due) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             plain_end,
-            has_written,
             is_commit_due,
             write_calls,
             bypass,
@@ -212,10 +217,23 @@ impl Open {
         self.flags & libc::O_TRUNC != 0
     }
 
-    /// Whether `user` may open this as a regular file, whichever groups they are in.
-    fn is_surely_allowed(self, attributes: &Attributes, user: u32) -> bool {
-        let access = u16::from(self.reads()) << 2 | u16::from(self.writes()) << 1;
-        let needed = if user == attributes.uid { access << 6 } else { access << 3 | access };
-        attributes.kind == Kind::File && (user == 0 || attributes.mode & needed == needed)
+    /// Fails unless this open, which has `O_CREAT`, may use the `file` that it found in `directory`.
+    fn require_allowed(self, file: &Attributes, directory: &Attributes) -> Result<()> {
+        let caller = self.caller;
+        if file.kind != Kind::File || self.flags & libc::O_NOATIME != 0 && !caller.owns(file) {
+            return Err(Errno(libc::ESTALE));
+        }
+        // Somebody may have put the file in a shared directory to be written to unawares.
+        if directory.mode & STICKY != 0 && ![caller.user, directory.uid].contains(&file.uid) {
+            let shared_by = [0, 0o002, 0o022][usize::from(protection("regular").min(2))];
+            if directory.mode & shared_by != 0 {
+                return Err(Errno(libc::EACCES));
+            }
+        }
+        let access = if self.reads() { READ } else { 0 } | if self.writes() { WRITE } else { 0 };
+        match caller.may_access(file, access) {
+            true => Ok(()),
+            false => Err(Errno(if caller.is_fully_seen() { libc::EACCES } else { libc::ESTALE })),
+        }
     }
 }

@@ -23,7 +23,6 @@ pub(super) struct OpenFile {
     pub(super) is_synchronous: bool,
     /// Where the handle's last write ended, if that write is known not to have been an append.
     pub(super) plain_end: Mutex<Option<u64>>,
-    pub(super) has_written: AtomicBool,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,

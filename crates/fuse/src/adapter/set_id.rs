@@ -8,10 +8,7 @@ use super::open_files::OpenFiles;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
-
-const SET_USER: u16 = libc::S_ISUID as u16;
-const SET_GROUP: u16 = libc::S_ISGID as u16;
-const GROUP_EXECUTES: u16 = libc::S_IXGRP as u16;
+use crate::permissions::{GROUP_EXECUTES, SET_GROUP, SET_USER};
 
 /// The calls after which the kernel asks for set-id bits to be cleared, and for nothing else.
 const CHOWN_CALLS: &[libc::c_long] = &[
@@ -36,46 +33,54 @@ impl SetId {
         Self { filesystem, nodes, files }
     }
 
-    /// Clears the set-id bits of a file that `caller` is writing to, if it has any.
-    pub(super) async fn drop_privileges(&self, caller: Caller, ino: Ino) -> Result<()> {
-        if self.nodes.copy(ino, |copy| copy.is_set_id()) {
-            let cleared_mode =
-                bits_lost(caller, &self.filesystem.inodes.stat(ino).await?.attributes);
-            let changes = AttributeChanges { cleared_mode, ..AttributeChanges::default() };
-            self.nodes.tell(
-                ino.into(),
-                &self.filesystem.inodes.set_attributes(&Trusted, ino, None, changes).await?,
-            );
-        }
-        Ok(())
-    }
-
-    /// The set-id bits that `changes` clears. A `chown` that would clear any fails with EPERM
-    /// unless its caller may change the mode.
-    pub(super) async fn bits_cleared_by(
+    /// If a change of `ino`'s bytes `must_drop` its set-id bits, clears those that the kernel knows of,
+    /// and returns those that the change's commit must clear. Only the commit is sure to see them all.
+    pub(super) async fn drop_known_bits(
         &self,
         caller: Caller,
         ino: Ino,
-        changes: &AttributeChanges,
+        must_drop: bool,
     ) -> Result<u16> {
-        let file = self.filesystem.inodes.stat(ino).await?.attributes;
-        let lost = bits_lost(caller, &file);
-        if lost == 0 || changes.size.is_some() || caller.owns(&file) {
-            return Ok(lost);
+        if !must_drop {
+            return Ok(0);
         }
-        // `chown(-1, -1)` looks just like what the kernel sends ahead of a write or an `fallocate`.
-        let is_chown = changes.uid.or(changes.gid).is_some()
-            || match caller.thread.waiting_call().await {
-                Some(call) => CHOWN_CALLS.contains(&call.number),
-                None => self.files.find(|it| it.ino == ino && it.access.writes).is_none(),
-            };
-        if is_chown { Err(Errno(libc::EPERM)) } else { Ok(lost) }
+        if !self.nodes.copy(ino, |copy| copy.is_set_id()) {
+            return Ok(SET_USER | SET_GROUP);
+        }
+        let mut stat = self.filesystem.inodes.stat(ino).await?;
+        let cleared_mode = bits_lost(caller, &stat.attributes);
+        let kept = stat.attributes.mode & !cleared_mode;
+        if cleared_mode != 0 {
+            let changes = AttributeChanges { cleared_mode, ..AttributeChanges::default() };
+            stat = self.filesystem.inodes.set_attributes(&Trusted, ino, None, changes).await?;
+        }
+        self.nodes.tell(ino.into(), &stat);
+        Ok((SET_USER | SET_GROUP) & !kept)
+    }
+
+    /// Fails if a SETATTR that changes nothing is a `chown(-1, -1)` that would clear set-id bits, by a
+    /// caller who may not change the mode.
+    ///
+    /// It looks just like what the kernel sends ahead of a write or an `fallocate`. But this decides
+    /// only the error: for such a caller, nothing short of the write itself clears a bit.
+    pub(super) async fn refuse_strangers_chown(&self, caller: Caller, ino: Ino) -> Result<()> {
+        let file = self.filesystem.inodes.stat(ino).await?.attributes;
+        if bits_lost(caller, &file) == 0 || caller.owns(&file) {
+            return Ok(());
+        }
+        let is_chown = self.files.find(|it| it.ino == ino && it.access.writes).is_none()
+            || caller
+                .thread
+                .waiting_call()
+                .await
+                .is_some_and(|it| CHOWN_CALLS.contains(&it.number));
+        if is_chown { Err(Errno(libc::EPERM)) } else { Ok(()) }
     }
 }
 
 /// The set-id bits that `file` loses when `caller` changes it. If its group may not execute it,
 /// set-group-id grants nothing, and a change by a member of that group leaves the bit set.
-fn bits_lost(caller: Caller, file: &Attributes) -> u16 {
+pub(crate) fn bits_lost(caller: Caller, file: &Attributes) -> u16 {
     if file.kind == Kind::Directory || file.mode & (SET_USER | SET_GROUP) == 0 {
         return 0;
     }

@@ -3,9 +3,9 @@
 mod copy;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
 
@@ -13,7 +13,6 @@ use super::logs::Logs;
 use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
 use super::set_id::SetId;
-use super::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
@@ -43,7 +42,6 @@ pub(crate) struct Writes {
     reads: &'static Reads,
     logs: &'static Logs,
     set_id: &'static SetId,
-    xattrs: &'static Xattrs,
 }
 
 impl Writes {
@@ -53,10 +51,9 @@ impl Writes {
         reads: &'static Reads,
         logs: &'static Logs,
         set_id: &'static SetId,
-        xattrs: &'static Xattrs,
     ) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
+        Self { filesystem, nodes, notifier, files, reads, logs, set_id }
     }
 
     /// Returns how much was written.
@@ -109,12 +106,8 @@ impl Writes {
             is_whole_call,
         };
         let turn = file.write_calls.admit(piece, make_room).await?;
-        if drops_privileges {
-            self.set_id.drop_privileges(caller, ino).await?;
-        }
-        if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
-            self.xattrs.drop_capabilities(ino).await?;
-        }
+        let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
         if file.access.is_direct && !appends {
             self.write_around_pages(&file, handle, (offset, data), turn).await?;
         } else {
@@ -142,7 +135,7 @@ impl Writes {
 
     pub(crate) async fn allocate(
         &self,
-        thread: Thread,
+        caller: Caller,
         handle: Handle,
         offset: u64,
         length: u64,
@@ -157,11 +150,16 @@ impl Writes {
         let _turn = file.write_calls.while_locked().await;
         if mode & zeroing != 0 {
             self.filesystem.writes.commit_if_crowded(handle).await?;
+        }
+        let must_drop = !caller.has_everywhere(CapabilitySet::FSETID);
+        let lost = self.set_id.drop_known_bits(caller, file.ino, must_drop).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        if mode & zeroing != 0 {
             self.filesystem.writes.punch_hole(handle, offset, length).await?;
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.filesystem.writes.grow(handle, offset + length).await?;
-            self.note_written_to(thread, file.ino, offset + length);
+            self.note_written_to(caller.thread, file.ino, offset + length);
         }
         Ok(())
     }

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
-use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Result, Trusted, XattrMode};
+use tarn_fs::{Errno, Filesystem, Result, XattrMode};
 
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
+use crate::permissions::Check;
+
+const GUARDED_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 /// Answers the requests about extended attributes.
 pub(crate) struct Xattrs {
@@ -42,6 +44,7 @@ impl Xattrs {
 
     pub(crate) async fn set_xattr(
         &self,
+        check: &Check,
         node: NodeId,
         name: Vec<u8>,
         value: Vec<u8>,
@@ -50,25 +53,26 @@ impl Xattrs {
         let _holding = self.notifier.holding(node);
         self.filesystem
             .xattrs
-            .set(&Trusted, self.nodes.ino(node), supported(&name)?, &value, mode)
+            .set(check, self.nodes.ino(node), settable(&name)?, &value, mode)
             .await
     }
 
-    pub(crate) async fn remove_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<()> {
+    pub(crate) async fn remove_xattr(
+        &self,
+        check: &Check,
+        node: NodeId,
+        name: Vec<u8>,
+    ) -> Result<()> {
         let _holding = self.notifier.holding(node);
-        self.filesystem.xattrs.remove(&Trusted, self.nodes.ino(node), supported(&name)?).await
+        self.filesystem.xattrs.remove(check, self.nodes.ino(node), supported(&name)?).await
     }
+}
 
-    /// Removes a program's file capabilities, as any write to it must. The kernel does that itself,
-    /// except for a direct write.
-    pub(super) async fn drop_capabilities(&self, ino: Ino) -> Result<()> {
-        const NAME: &[u8] = b"security.capability";
-        let dropped = async {
-            self.filesystem.xattrs.get(ino, NAME).await?;
-            self.filesystem.xattrs.remove(&Trusted, ino, NAME).await
-        };
-        dropped.await.or_else(|error| if error.0 == libc::ENODATA { Ok(()) } else { Err(error) })
-    }
+/// Only a name that the kernel guards may be set. For any other it checks no more than the inode's
+/// write bits, which a symbolic link always has.
+fn settable(name: &[u8]) -> Result<&[u8]> {
+    let is_guarded = GUARDED_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+    if is_guarded { Ok(name) } else { Err(Errno(libc::EOPNOTSUPP)) }
 }
 
 /// Refuses access control lists. Nothing would enforce one, and `cp` skips its `chmod` if it can

@@ -1,18 +1,19 @@
 //! Making, moving and removing names.
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{NewNode, RenameMode, Result, Stat, Trusted};
+use tarn_fs::{NewNode, RenameMode, Result, Stat};
 
 use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{Unconditional, Unsent};
 use crate::notifier::Holding;
+use crate::permissions::Check;
 use crate::threads::Thread;
 
 impl Namespace {
     pub(crate) async fn make(
         &self,
-        thread: Thread,
+        check: &Check,
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
@@ -20,9 +21,10 @@ impl Namespace {
         let made = self
             .filesystem
             .names
-            .make(&Trusted, self.nodes.ino(dentry.directory), &dentry.name, &node)
+            .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
-        let (node, unsent) = self.begin_naming(thread, &dentry, &made);
+        let (node, unsent) = self.begin_naming(check.caller.thread, &dentry, &made);
+        self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
@@ -30,53 +32,52 @@ impl Namespace {
 
     pub(crate) async fn link(
         &self,
-        thread: Thread,
+        check: &Check,
         ino: Ino,
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
         let node = NodeId::from(ino);
-        let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
+        let unsent =
+            self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
         let stat = self
             .filesystem
             .names
-            .link(&Trusted, ino, self.nodes.ino(dentry.directory), &dentry.name)
+            .link(check, ino, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
     }
 
-    pub(crate) async fn unlink(&self, dentry: Dentry) -> Result<()> {
+    pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.filesystem
-            .names
-            .unlink(&Trusted, self.nodes.ino(dentry.directory), &dentry.name)
-            .await?;
+        self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
         Ok(())
     }
 
     pub(crate) async fn remove_directory(
         &self,
-        thread: Thread,
+        check: &Check,
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         self.filesystem
             .names
-            .remove_directory(&Trusted, self.nodes.ino(dentry.directory), &dentry.name)
+            .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
-        Ok(self.cached_names.note_moves(thread, &[(&dentry, None)]).await)
+        Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
     pub(crate) async fn rename(
         &self,
-        thread: Thread,
+        check: &Check,
         from: Dentry,
         to: Dentry,
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
+        let thread = check.caller.thread;
         let locked = self.sightings.note_rename(thread, [&from, &to]);
         let _changing = [&from, &to].map(|dentry| self.changing(dentry.directory));
         let [source, target] =
@@ -90,7 +91,7 @@ impl Namespace {
         while !self
             .filesystem
             .names
-            .rename_if(&Trusted, source, target, mode, is_locked, may_move)
+            .rename_if(check, source, target, mode, is_locked, may_move)
             .await?
         {
             self.cached_names.await_receipts([&from, &to]).await?;

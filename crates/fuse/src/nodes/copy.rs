@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 
 use tarn_format::Attributes;
 
+use super::former::{Former, Protection};
 use crate::dentry::NodeId;
 use crate::threads::Thread;
 
@@ -22,9 +23,7 @@ const SET_ID_BITS: u16 = 0o6000;
 /// The attributes that the kernel acts on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Facts {
-    mode: u16,
-    uid: u32,
-    gid: u32,
+    protection: Protection,
     size: u64,
 }
 
@@ -32,6 +31,8 @@ pub(super) struct Facts {
 pub(crate) struct KernelCopy {
     /// What the copy will hold once it has the latest change.
     told: Option<Facts>,
+    /// What else the kernel may have gone by, in checking a call that holds the inode's lock.
+    former: Former,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -51,6 +52,7 @@ pub(crate) struct UnconditionalReply {
     change: Option<u64>,
     /// Whether another unconditional reply was on its way too. The kernel may take either one last.
     has_rival: bool,
+    makes_inode: bool,
     unsent: Weak<()>,
 }
 
@@ -82,7 +84,12 @@ impl KernelCopy {
     }
 
     pub(super) fn tell(&mut self, facts: Facts) -> u64 {
-        self.changes += u64::from(self.told.replace(facts).is_some_and(|told| told != facts));
+        if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
+            self.changes += 1;
+            if old.protection != facts.protection {
+                self.former.add(old.protection, self.changes);
+            }
+        }
         self.changes
     }
 
@@ -119,11 +126,41 @@ impl KernelCopy {
     }
 
     pub(crate) fn is_owned_by(&self, user: u32) -> bool {
-        self.told.is_some_and(|told| told.uid == user)
+        self.told.is_some_and(|told| told.protection.uid == user)
+    }
+
+    /// Whether `holds` is true of all that the kernel may have gone by, in checking the call that
+    /// now holds the inode's lock.
+    pub(crate) fn all_checked(&self, holds: impl Fn(Protection) -> bool) -> bool {
+        self.told.is_some_and(|told| holds(told.protection)) && self.former.all(holds)
+    }
+
+    /// Records that the call which holds the inode's lock is about to be answered. The next one
+    /// will be checked against what the copy has now, or something later.
+    pub(crate) fn note_check_ended(&mut self) {
+        let mut former = std::mem::take(&mut self.former);
+        former.forget(|change| self.has(change));
+        self.former = former;
+    }
+
+    /// Records that the reply to a SETATTR has been computed. The kernel takes it before it checks
+    /// another call, and only a rival could undo that. The reply that made the inode is none, since
+    /// nobody could name the inode before that was taken.
+    pub(crate) fn note_set(&mut self) {
+        if self.unconditional_replies.iter().filter(|it| !it.makes_inode).count() == 1 {
+            self.former = Former::default();
+        }
+    }
+
+    /// Records that the reply which holds `unsent` is the one that makes the inode.
+    pub(crate) fn note_made_by(&mut self, Unsent(unsent): &Unsent) {
+        for reply in &mut self.unconditional_replies {
+            reply.makes_inode |= reply.unsent.as_ptr() == Arc::as_ptr(unsent);
+        }
     }
 
     pub(crate) fn is_set_id(&self) -> bool {
-        self.told.is_some_and(|told| told.mode & SET_ID_BITS != 0)
+        self.told.is_some_and(|told| told.protection.mode & SET_ID_BITS != 0)
     }
 
     pub(crate) fn begin_unconditional(&mut self, thread: Thread, lock: NodeId) -> Unsent {
@@ -137,6 +174,7 @@ impl KernelCopy {
             lock,
             change: None,
             has_rival,
+            makes_inode: false,
             unsent: weak,
         });
         unsent
@@ -204,8 +242,8 @@ impl UnconditionalReply {
 }
 
 impl From<&Attributes> for Facts {
-    fn from(&Attributes { mode, uid, gid, size, .. }: &Attributes) -> Self {
-        Self { mode, uid, gid, size }
+    fn from(attributes: &Attributes) -> Self {
+        Self { protection: attributes.into(), size: attributes.size }
     }
 }
 
@@ -216,7 +254,7 @@ mod tests {
     const FILE: NodeId = NodeId(2);
 
     fn facts(mode: u16) -> Facts {
-        Facts { mode, uid: 0, gid: 0, size: 0 }
+        Facts { protection: Protection { mode, uid: 0, gid: 0 }, size: 0 }
     }
 
     fn reply(copy: &mut KernelCopy, thread: u32, lock: NodeId, mode: u16) -> u64 {
@@ -246,6 +284,26 @@ mod tests {
         assert!(!copy.has(change));
         copy.note_lock_taken(FILE);
         assert!(!copy.has(change) && copy.unconditional_before(change).is_none());
+    }
+
+    #[test]
+    fn an_old_mode_counts_until_a_call_has_ended_with_the_new_one_in_place() {
+        let mut copy = KernelCopy::default();
+        let is_certain = |copy: &KernelCopy| copy.all_checked(|it| it.mode == 0o600);
+        copy.tell(facts(0o644));
+        let change = copy.tell(facts(0o600));
+        copy.note_check_ended();
+        copy.note_taken(change);
+        assert!(!is_certain(&copy));
+        copy.note_check_ended();
+        assert!(is_certain(&copy));
+    }
+
+    #[test]
+    fn modes_that_are_too_many_to_remember_could_be_any() {
+        let mut copy = KernelCopy::default();
+        (0..100).for_each(|mode| _ = copy.tell(facts(mode)));
+        assert!(!copy.all_checked(|it| it.mode > 0));
     }
 
     #[test]

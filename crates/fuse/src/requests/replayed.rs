@@ -31,7 +31,17 @@ impl Dispatcher {
             }
             (FUSE_SETATTR, None) => {
                 let nothing = AttributeChanges::default();
-                let work = adapter.attributes.set_attributes(caller, node, None, nothing, false);
+                let check = adapter.checks.begin(caller, [node; 2]);
+                let work = async move {
+                    check
+                        .end(
+                            adapter
+                                .attributes
+                                .set_attributes(&check, node, None, nothing, false)
+                                .await,
+                        )
+                        .await
+                };
                 return self.answer(id, Operation::SetAttr, work);
             }
             (kind @ (FUSE_MKNOD | FUSE_MKDIR), _) => {

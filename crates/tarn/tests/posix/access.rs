@@ -92,6 +92,14 @@ fn renames_under_a_daemon_in_a_container() {
 }
 
 #[test]
+fn capabilities_that_a_daemon_in_a_container_cannot_see() {
+    let testbed = testbed();
+    let mount = testbed.mount_with(in_container);
+    let callers = [&callers::empowered()[2..4], &callers::namespace_roots()[4..]].concat();
+    compare(&testbed, [&mount, &mount], &callers, cases::all);
+}
+
+#[test]
 fn a_daemon_with_fewer_powers() {
     let testbed = testbed();
     let mount = testbed.mount_with(unprivileged);

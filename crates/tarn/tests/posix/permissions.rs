@@ -7,7 +7,7 @@ use std::thread;
 use rustix::fs::{AtFlags, Mode, OFlags, Uid, XattrFlags, chownat, getxattr, openat, setxattr};
 use rustix::io::Errno;
 use rustix::thread::set_thread_uid;
-use tarn_testbed::Mount;
+use tarn_testbed::{Mount, in_container};
 
 use crate::testbed;
 
@@ -85,6 +85,55 @@ fn an_open_descriptor_does_not_keep_its_user_the_owner() {
         rustix::fs::fchmod(file, Mode::RWXO)
     };
     assert_eq!(thread::spawn(change_mode).join().unwrap(), Err(Errno::PERM));
+}
+
+#[test]
+fn nor_does_it_under_a_daemon_that_cannot_see_its_callers() {
+    let testbed = testbed();
+    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    for is_looked_at in [false, true] {
+        here.run("rm -f file; install -o 1001 -m 4755 /dev/null file");
+        let file = File::options().write(true).open(there.join("file")).unwrap();
+        here.run("chown 0 file");
+        let change_mode = move || {
+            set_thread_uid(Uid::from_raw(1001)).unwrap();
+            // The daemon learns of the new owner at a write, and the kernel does not.
+            is_looked_at.then(|| file.write_all_at(b"x", 0).unwrap());
+            rustix::fs::fchmod(file, Mode::SUID | Mode::RWXU)
+        };
+        assert!(thread::spawn(change_mode).join().unwrap().is_err());
+        assert_eq!(here.run("stat -c %a file"), "755");
+    }
+}
+
+#[test]
+fn a_group_that_the_daemon_cannot_see_keeps_its_rights_through_another_mounts_changes() {
+    let testbed = testbed();
+    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    here.run("install -d -m 770 -g 500 team team/inner team/other");
+    here.run("install -m 660 -g 500 /dev/null team/file");
+    there.run("install -o 1001 /dev/null team/own");
+    let bind =
+        r#"perl -MIO::Socket::UNIX -e "IO::Socket::UNIX->new(Local => shift) or die" socket"#;
+    for (round, command) in [
+        "mkdir new",
+        "touch made",
+        "touch file",
+        "ln file link",
+        "rm link",
+        "mv inner other",
+        "chgrp 500 own; chmod g+s own; test -g own || echo lost",
+        bind,
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        there.run("ls -lR team");
+        let (owner, others) = (2000 + round, round % 2);
+        here.run(&format!("find team ! -user 1001 | xargs chown {owner}"));
+        here.run(&format!("chmod 77{others} team; chmod 66{others} team/file"));
+        assert_eq!(as_user(&there, 1001, &format!("cd team; {command}")), "", "{command}");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `copy_file_range`, which the kernel would otherwise carry out from its pages.
 
+use rustix::thread::CapabilitySet;
 use tarn_fs::{Errno, Handle, Result};
 
 use super::{Write, Writes};
@@ -23,6 +24,7 @@ impl Writes {
         if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
             return Err(Errno(libc::EOPNOTSUPP));
         }
+        let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
         let mut copied = 0;
         while copied < length {
             let piece = async {
@@ -39,7 +41,7 @@ impl Writes {
                         offset: to + done,
                         data,
                         is_from_mapping: false,
-                        drops_privileges: false,
+                        drops_privileges,
                         open_flags: 0,
                     },
                 )

@@ -1,0 +1,280 @@
+//! Checking a call's permissions again, within its transaction.
+//!
+//! The kernel has allowed the call, but by its own copy of the attributes, and for the inodes that
+//! its lookups found. Another mount may have changed either since. We cannot simply judge in its place,
+//! since we may not see all of a caller's groups and capabilities. So each [`Right`] is settled thus:
+//!
+//! 1. If the kernel can only have gone by the values that the transaction has read, its verdict stands.
+//! 2. Otherwise we apply the same rule, to what we can see of the caller.
+//! 3. If that refuses a caller who may have more than we see, the kernel is given the true values, and
+//!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
+
+mod right;
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use tarn_format::{Attributes, Ino, Kind, Time};
+use tarn_fs::{
+    AttributeChanges, Errno, NewNode, Permissions, Place, RenameMode, Result, SetTime, Stat,
+};
+
+use self::right::Right;
+pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
+use crate::adapter::bits_lost;
+use crate::caller::Caller;
+use crate::dentry::{Dentry, NodeId};
+use crate::kernel_cache::KernelCache;
+use crate::nodes::{Nodes, Protection};
+
+/// The kernel makes a call again at once, so only the latest few matter.
+const REFERRALS_MAX: usize = 1024;
+
+/// An inode that a name referred to when a call on that name was sent back to the kernel. Any
+/// change of its links, mode or owner sets its change time. So while that stays, the kernel's
+/// lookups of the name find this inode as it is.
+#[derive(PartialEq, Eq)]
+struct Referral {
+    directory: NodeId,
+    ino: Ino,
+    changed: Time,
+}
+
+/// Starts checks, and remembers what they have referred to the kernel.
+pub(crate) struct Checks {
+    cache: &'static KernelCache,
+    referrals: Mutex<VecDeque<Referral>>,
+}
+
+/// The check of one request.
+pub(crate) struct Check {
+    checks: &'static Checks,
+    pub(crate) caller: Caller,
+    /// The nodes that the request names. Its caller holds their locks exclusively.
+    locked: [NodeId; 2],
+    doubts: Mutex<Doubts>,
+}
+
+/// What the kernel must have before it makes the call again.
+#[derive(Default)]
+struct Doubts {
+    nodes: Vec<NodeId>,
+    referrals: Vec<Referral>,
+}
+
+impl Checks {
+    pub(crate) fn new(cache: &'static KernelCache) -> Self {
+        Self { cache, referrals: Mutex::default() }
+    }
+
+    /// A request that names only one node gives it twice. Pass its outcome to [`Check::end`].
+    pub(crate) fn begin(&'static self, caller: Caller, locked: [NodeId; 2]) -> Check {
+        Check { checks: self, caller, locked, doubts: Mutex::default() }
+    }
+}
+
+impl Check {
+    /// Call this last, before the reply lets the kernel check another call on the same nodes.
+    pub(crate) async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
+        let Checks { cache, referrals } = self.checks;
+        if outcome.is_err() {
+            let doubts = std::mem::take(&mut *self.doubts.lock());
+            for node in doubts.nodes {
+                // This is rare, and would make every request's future several times as large.
+                Box::pin(cache.catch_up(node, Some(self.caller.thread))).await?;
+            }
+            let mut referrals = referrals.lock();
+            referrals.extend(doubts.referrals);
+            let excess = referrals.len().saturating_sub(REFERRALS_MAX);
+            referrals.drain(..excess);
+        }
+        for node in self.locked {
+            cache.nodes.copy(node, |copy| copy.note_check_ended());
+        }
+        outcome
+    }
+
+    /// Whether the caller has `right` over one of the inodes that the request names.
+    fn has(&self, right: Right, inode: &Stat) -> Result<bool> {
+        if self.kernel_knew(right, inode) || right.is_held_by(self.caller, &inode.attributes) {
+            return Ok(true);
+        }
+        if self.caller.is_fully_seen() {
+            return Ok(false);
+        }
+        // ESTALE would be the end of such a call, and the kernel has fetched the mode during it.
+        let user = self.caller.user;
+        let is_fair = |it: Protection| it.uid != user || inode.attributes.uid == user;
+        if right.is_checked_once() && self.all_checked(inode.ino, is_fair) {
+            return Ok(true);
+        }
+        self.doubts.lock().nodes.extend(self.nodes_of(inode.ino));
+        // A caller whom the kernel still takes for the owner has needed no unseen right to get here.
+        let is_taken_for_owner = |node| self.nodes().copy(node, |copy| copy.is_owned_by(user));
+        let is_former_owner =
+            inode.attributes.uid != user && self.nodes_of(inode.ino).any(is_taken_for_owner);
+        if is_former_owner { Ok(false) } else { Err(Errno(libc::ESTALE)) }
+    }
+
+    fn require(&self, right: Right, inode: &Stat) -> Result<()> {
+        if self.has(right, inode)? { Ok(()) } else { Err(right.refusal()) }
+    }
+
+    /// Fails unless the caller has `right` over what is at `place`, which the request does not name.
+    fn require_at(&self, right: Right, place: &Place<'_>) -> Result<()> {
+        let Some(Stat { ino, attributes }) = &place.occupant else { return Ok(()) };
+        if right.is_held_by(self.caller, attributes) {
+            return Ok(());
+        }
+        if self.caller.is_fully_seen() {
+            return Err(right.refusal());
+        }
+        let Checks { cache: KernelCache { nodes, .. }, referrals } = self.checks;
+        let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
+        let referral = Referral { directory, ino: *ino, changed: attributes.changed };
+        if self.kernel_knew(Right::ChangeNames, &place.directory)
+            && referrals.lock().contains(&referral)
+        {
+            return Ok(());
+        }
+        let node = match attributes.kind {
+            Kind::Directory => nodes.directory_at(&Dentry { directory, name: place.name.to_vec() }),
+            _ => Some(NodeId::from(*ino)),
+        };
+        let is_behind = |node: &NodeId| {
+            nodes.has(*node)
+                && !nodes.copy(*node, |copy| copy.all_checked(|it| it == attributes.into()))
+        };
+        let mut doubts = self.doubts.lock();
+        doubts.nodes.extend(node.filter(is_behind).into_iter().chain([directory]));
+        doubts.referrals.push(referral);
+        Err(Errno(libc::ESTALE))
+    }
+
+    /// Whether all the attributes that the kernel may have gone by are as good for `right` as `inode`'s.
+    fn kernel_knew(&self, right: Right, inode: &Stat) -> bool {
+        let actual = Protection::from(&inode.attributes);
+        self.all_checked(inode.ino, |checked| right.carries_over(self.caller, checked, actual))
+    }
+
+    fn all_checked(&self, ino: Ino, holds: impl Fn(Protection) -> bool) -> bool {
+        let mut nodes = self.nodes_of(ino).peekable();
+        nodes.peek().is_some()
+            && nodes.all(|node| self.nodes().copy(node, |copy| copy.all_checked(&holds)))
+    }
+
+    fn nodes(&self) -> &Nodes {
+        &self.checks.cache.nodes
+    }
+
+    fn nodes_of(&self, ino: Ino) -> impl Iterator<Item = NodeId> {
+        self.locked.into_iter().filter(move |node| self.nodes().ino(*node) == ino)
+    }
+
+    /// What it takes to put something else at `place`, or nothing.
+    fn vacate(&self, place: &Place<'_>) -> [Result<()>; 2] {
+        let Attributes { mode, uid, .. } = place.directory.attributes;
+        let is_guarded = mode & STICKY != 0 && uid != self.caller.user;
+        let unguarded = if is_guarded { self.require_at(Right::Evict, place) } else { Ok(()) };
+        [self.require(Right::ChangeNames, &place.directory), unguarded]
+    }
+
+    /// A directory that gets another parent must itself be writable, as its `..` changes.
+    fn reparent(&self, place: &Place<'_>) -> Result<()> {
+        match &place.occupant {
+            Some(it) if it.attributes.kind == Kind::Directory => {
+                self.require_at(Right::Write, place)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The set-id bits that `changes` clears. The kernel leaves this rule to us.
+    fn cleared_by(&self, changes: &AttributeChanges, file: &Attributes) -> Result<u16> {
+        let lost = bits_lost(self.caller, file) & changes.cleared_mode;
+        if lost == 0 || changes.size.is_some() || self.caller.owns(file) {
+            return Ok(lost);
+        }
+        match changes.is_empty() {
+            // If this announces a write, that will clear them.
+            true => Ok(0),
+            false if self.caller.is_fully_seen() => Err(Errno(libc::EPERM)),
+            // Whoever may change the owner could take the file first.
+            false => Ok(lost),
+        }
+    }
+}
+
+impl Permissions for Check {
+    fn make(&self, directory: &Stat, node: &NewNode) -> Result<u16> {
+        let right = if node.kind == Kind::Socket { Right::Bind } else { Right::ChangeNames };
+        self.require(right, directory)?;
+        let runs_as_group = SET_GROUP | GROUP_EXECUTES;
+        let gains_group = node.kind != Kind::Directory
+            && node.mode & runs_as_group == runs_as_group
+            && directory.attributes.mode & SET_GROUP != 0;
+        let is_denied = gains_group && !self.has(Right::InheritSetGroup, directory)?;
+        Ok(if is_denied { node.mode & !SET_GROUP } else { node.mode })
+    }
+
+    fn link(&self, file: &Stat, directory: &Stat) -> Result<()> {
+        self.require(Right::Link, file).and(self.require(Right::ChangeNames, directory))
+    }
+
+    fn remove(&self, place: &Place<'_>) -> Result<()> {
+        self.vacate(place).into_iter().collect()
+    }
+
+    /// Every part is checked even after one has failed, since the kernel starts again only once.
+    fn rename(&self, from: &Place<'_>, to: &Place<'_>, mode: RenameMode) -> Result<()> {
+        let mut outcome = [self.vacate(from), self.vacate(to)].into_iter().flatten().collect();
+        if from.directory.ino != to.directory.ino {
+            outcome = Result::and(outcome, self.reparent(from));
+            if mode == RenameMode::Exchange {
+                outcome = outcome.and(self.reparent(to));
+            }
+        }
+        outcome
+    }
+
+    fn set_attributes(&self, inode: &Stat, changes: AttributeChanges) -> Result<AttributeChanges> {
+        let AttributeChanges { mut mode, uid, gid, size, accessed, modified, .. } = changes;
+        if let Some(user) = uid {
+            self.require(Right::GiveToUser(user), inode)?;
+        }
+        if let Some(group) = gid {
+            self.require(Right::GiveToGroup(group), inode)?;
+        }
+        match (accessed, modified) {
+            (None, None) => {}
+            _ if size.is_some() => {}
+            (Some(SetTime::Now), Some(SetTime::Now)) => self.require(Right::Touch, inode)?,
+            _ => self.require(Right::Own, inode)?,
+        }
+        if let Some(mode) = &mut mode {
+            self.require(Right::Own, inode)?;
+            if *mode & SET_GROUP != 0 && !self.has(Right::SetGroup, inode)? {
+                *mode &= !SET_GROUP;
+            }
+        }
+        let cleared_mode = match changes.cleared_mode {
+            0 => 0,
+            _ => self.cleared_by(&changes, &inode.attributes)?,
+        };
+        Ok(AttributeChanges { mode, cleared_mode, ..changes })
+    }
+
+    /// The other names are guarded by capabilities that do not depend on the inode. And the kernel
+    /// removes a file's capabilities on behalf of anybody who writes to it.
+    fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()> {
+        if name.starts_with(b"user.") {
+            if inode.attributes.kind == Kind::Directory && inode.attributes.mode & STICKY != 0 {
+                self.require(Right::Own, inode)?;
+            }
+            self.require(Right::Annotate, inode)?;
+        } else if name == tarn_fs::CAPABILITIES && !is_removal {
+            self.require(Right::Empower, inode)?;
+        }
+        Ok(())
+    }
+}
