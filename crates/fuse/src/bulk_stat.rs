@@ -3,6 +3,8 @@
 //! It goes through the mount itself, so any user can make it, also from a container. The buffer
 //! holds the paths on the way in, and what was found on the way out, both in postcard's encoding.
 
+mod covered;
+
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -11,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tarn_format::{Attributes, Ino, Time};
 use tarn_fs::{Errno, Filesystem, Stat};
 
+use self::covered::covered;
 use crate::caller::Caller;
+use crate::mount_table::MountEntry;
 
 /// The most that the number of an `ioctl` can describe on every architecture.
 const BUFFER_BYTES: usize = (1 << 13) - 1;
@@ -35,8 +39,8 @@ pub struct Stamp {
 
 /// The stamp of each of `paths` below `directory`, which must be in a mount of Tarn.
 ///
-/// It follows no symbolic link and crosses no mount point. A path gives `None` if it is absent, or if
-/// the caller may not be allowed to see it. Paths in sorted order are the quickest.
+/// It follows no symbolic link and crosses no mount point. A path gives `None` if it is absent, if a
+/// mount hides it, or if the caller may not be allowed to see it. Paths in sorted order are the quickest.
 pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<Option<Stamp>>> {
     let mut stamps = Vec::with_capacity(paths.len());
     while stamps.len() < paths.len() {
@@ -64,20 +68,27 @@ pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<O
 /// The daemon's side: turns the buffer that came in into the one to send back.
 pub(crate) async fn answer(
     filesystem: &Filesystem,
+    mount: &MountEntry,
     caller: Caller,
     directory: Ino,
     buffer: &[u8],
 ) -> tarn_fs::Result<Bytes> {
     let paths = postcard::from_bytes::<Vec<&[u8]>>(buffer).ok();
     let paths = paths.filter(|paths| paths.len() <= PATHS_MAX).ok_or(Errno(libc::EINVAL))?;
-    let stats = filesystem.inodes.stat_paths(directory, &paths, |it| surely_may_search(caller, it));
+    let may_search = |directory: &Attributes| surely_may_search(caller, directory);
+    let stats = match covered(filesystem, mount, caller.thread, directory).await? {
+        Some(hidden) => {
+            filesystem.inodes.stat_paths(directory, &paths, &hidden, may_search).await?
+        }
+        None => vec![None; paths.len()],
+    };
     let stamp = |Stat { ino, attributes: Attributes { size, modified, changed, .. } }| Stamp {
         ino: ino.0,
         size,
         modified,
         changed,
     };
-    let stamps: Vec<_> = stats.await?.into_iter().map(|stat| stat.map(stamp)).collect();
+    let stamps: Vec<_> = stats.into_iter().map(|stat| stat.map(stamp)).collect();
     Ok(postcard::to_stdvec(&stamps).expect("stamps serialise").into())
 }
 

@@ -68,6 +68,22 @@ impl KernelCache {
         Ok(stat)
     }
 
+    /// Sees to it that the kernel's checks of later calls on `node` are known to go by its present owner.
+    ///
+    /// A call on a descriptor cannot be sent back to the kernel (see `permissions.rs`), so this is done at
+    /// the open, if we cannot judge its `caller` ourselves. A SETATTR of our own outlasts every earlier check.
+    pub(crate) async fn settle_owner(&'static self, node: NodeId, caller: Thread) {
+        if !caller.is_visible() && self.nodes.copy(node, |copy| copy.has_former_owner()) {
+            Box::pin(async {
+                tokio::select! {
+                    () = self.own_calls.impose_attributes(self.target(node), Some(caller)) => {}
+                    _ = self.deadlock(node) => {}
+                }
+            })
+            .await;
+        }
+    }
+
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows
     /// `stat`.
     ///

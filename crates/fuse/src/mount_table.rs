@@ -1,7 +1,9 @@
 //! Finds and removes Tarn's mounts, without asking their daemons, which may be dead or paused.
 
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
+use std::iter::successors;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +18,9 @@ use rustix::mount::{
 /// What follows `fuse.` in the type of Tarn's mounts.
 pub(crate) const SUBTYPE: &str = "tarn";
 
+/// Any user can have very many mounts, and each of these costs a pass over the table.
+const ROOTS_MAX: usize = 64;
+
 /// A mount of a volume, as the kernel lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MountEntry {
@@ -28,6 +33,15 @@ pub struct MountEntry {
     pub device: String,
     /// The user who runs its daemon.
     pub owner: u32,
+}
+
+/// How much of a volume a table of mounts shows. The paths start from the volume's root.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct View {
+    /// The directories that are mounted somewhere, and not wholly hidden there.
+    pub(crate) roots: Vec<PathBuf>,
+    /// What has another mount on it.
+    pub(crate) covered: Vec<PathBuf>,
 }
 
 /// What to do about programs that still use a mount.
@@ -88,6 +102,40 @@ impl MountEntry {
     pub(crate) fn directories_in(&self, table: &[u8]) -> Vec<OsString> {
         let ours = rows(table).filter(|fields| fields.get(2) == Some(&self.device.as_bytes()));
         ours.filter_map(|fields| Some(unescape(fields.get(4)?))).collect()
+    }
+
+    pub(crate) fn view_in(&self, table: &[u8]) -> View {
+        struct Row<'a> {
+            parent: &'a [u8],
+            is_ours: bool,
+            root: PathBuf,
+            point: PathBuf,
+        }
+        let parse = |fields: Vec<_>| {
+            let [id, parent, device, root, point, ..] = fields[..] else { return None };
+            let (root, point) = (unescape(root).into(), unescape(point).into());
+            Some((id, Row { parent, is_ours: device == self.device.as_bytes(), root, point }))
+        };
+        let mounts: HashMap<_, _> = rows(table).filter_map(parse).collect();
+        let mut view = View::default();
+        let mut at_point = HashMap::<_, Vec<_>>::new();
+        for (id, Row { parent, point, .. }) in &mounts {
+            at_point.entry(point.as_path()).or_default().push(*id);
+            if let Some(parent) = mounts.get(parent).filter(|it| it.is_ours)
+                && let Ok(below) = point.strip_prefix(&parent.point)
+            {
+                view.covered.push(parent.root.join(below));
+            }
+        }
+        for (id, row) in mounts.iter().filter(|(_, it)| it.is_ours).take(ROOTS_MAX) {
+            let lineage = successors(Some(*id), |id| Some(mounts.get(id)?.parent));
+            let lineage: HashSet<_> = lineage.take(mounts.len()).collect();
+            let mut on_the_way = row.point.ancestors().filter_map(|it| at_point.get(it)).flatten();
+            if on_the_way.all(|id| lineage.contains(id)) {
+                view.roots.push(row.root.clone());
+            }
+        }
+        view
     }
 
     fn find(table: &[u8], directory: &Path) -> Option<Self> {
@@ -153,6 +201,21 @@ pub(crate) fn abort_switch(entry: &MountEntry) -> io::Result<OwnedFd> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_view_has_the_masks_of_every_mount_and_the_roots_of_those_that_show() {
+        let table = b"\
+            1 1 8:1 / / rw - ext4 disk rw\n\
+            40 1 0:51 / /host/volume rw - fuse.tarn s3://b/v rw,user_id=0\n\
+            41 1 0:60 / /host rw - tmpfs mask rw\n\
+            42 1 0:51 /team /work rw - fuse.tarn s3://b/v rw,user_id=0\n\
+            43 42 0:61 / /work/secret rw - tmpfs mask rw\n";
+        let view = MountEntry::find(table, Path::new("/work")).unwrap().view_in(table);
+        assert_eq!(
+            view,
+            View { roots: vec!["/team".into()], covered: vec!["/team/secret".into()] }
+        );
+    }
 
     #[test]
     fn finds_only_the_uppermost_mount() {

@@ -28,7 +28,7 @@ use crate::threads::Thread;
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 pub(crate) struct OwnCalls {
-    mount: MountEntry,
+    pub(crate) mount: MountEntry,
     /// All our descriptors of the connection to the kernel.
     devices: [RawFd; 2],
     /// A descriptor of the root, which is opened only once we are unmounting, since it keeps the

@@ -216,7 +216,10 @@ impl Dispatcher {
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
             // Open directories.
-            FUSE_OPENDIR => self.answer(id, Operation::Open, adapter.listings.open_directory(node)),
+            FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
+                adapter.cache.settle_owner(node, thread).await;
+                adapter.listings.open_directory(node).await
+            }),
             FUSE_READDIR => {
                 let fuse_read_in { fh, offset, size, .. } = request.take()?;
                 self.answer(id, Operation::List, async move {

@@ -1,6 +1,7 @@
 //! What `/proc` shows of the threads that make requests.
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -171,6 +172,13 @@ impl Thread {
         let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
         let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
         mount.directories_in(&table).into_iter().map(below_root).collect()
+    }
+
+    /// Its `mountinfo`, unless that has `bytes_max` or more.
+    pub(crate) fn mount_table(self, bytes_max: u64) -> Option<Vec<u8>> {
+        let (file, mut table) = (fs::File::open(self.path_of("mountinfo")?).ok()?, Vec::new());
+        let length = file.take(bytes_max).read_to_end(&mut table).ok()?;
+        ((length as u64) < bytes_max).then_some(table)
     }
 
     pub(crate) fn capabilities(self) -> Option<CapabilitySets> {

@@ -1,5 +1,7 @@
 //! Looking at many paths in one go, for callers that would otherwise `lstat` each of them.
 
+use std::collections::BTreeSet;
+
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 
@@ -13,6 +15,7 @@ const PATHS_PER_TRANSACTION: usize = 16;
 #[derive(Clone)]
 struct Trail<'a> {
     start: Ino,
+    hidden: &'a BTreeSet<Ino>,
     /// Each directory below `start`, with its name.
     steps: Vec<(&'a [u8], Ino)>,
 }
@@ -20,20 +23,23 @@ struct Trail<'a> {
 impl Inodes {
     /// The attributes of each of `paths`, which are relative to the directory `start`.
     ///
-    /// No symbolic link is followed. A path gives `None` if it is absent, or if it leads through
-    /// a directory that `may_search` refuses. Each answer is as fresh as a `stat`, and a directory's
+    /// No symbolic link is followed. A path gives `None` if it is absent, or if it meets one of the
+    /// `hidden` inodes or a directory that `may_search` refuses.
+    ///
+    /// Each answer is as fresh as a `stat`, and a directory's
     /// times include every change of its names that has returned, even one that nobody has synced.
     pub async fn stat_paths(
         &self,
         start: Ino,
         paths: &[&[u8]],
+        hidden: &BTreeSet<Ino>,
         may_search: impl Fn(&Attributes) -> bool,
     ) -> Result<Vec<Option<Stat>>> {
         if !may_search(&self.stat(start).await?.attributes) {
             return Ok(vec![None; paths.len()]);
         }
         let mut stats = Vec::with_capacity(paths.len());
-        let mut trail = Trail { start, steps: Vec::new() };
+        let mut trail = Trail { start, hidden, steps: Vec::new() };
         while stats.len() < paths.len() {
             let mut count = PATHS_PER_TRANSACTION;
             let inspected = self.context.inspect(|transaction| {
@@ -81,7 +87,7 @@ impl<'a> Trail<'a> {
         for (depth, name) in names.enumerate() {
             if self.steps.get(depth).is_none_or(|(known, _)| *known != name) {
                 self.steps.truncate(depth);
-                match entry(transaction, directory, name)? {
+                match self.entry(transaction, directory, name)? {
                     Some(Entry { ino, kind: Kind::Directory })
                         if may_search(&inode::load(transaction, ino)?) =>
                     {
@@ -92,10 +98,16 @@ impl<'a> Trail<'a> {
             }
             directory = self.steps[depth].1;
         }
-        Ok(entry(transaction, directory, last)?.map(|entry| entry.ino))
+        Ok(self.entry(transaction, directory, last)?.map(|entry| entry.ino))
     }
-}
 
-fn entry(transaction: &mut Transaction<'_>, directory: Ino, name: &[u8]) -> Result<Option<Entry>> {
-    Ok(transaction.get(&inode::entry_key(directory, name)?)?)
+    fn entry(
+        &self,
+        transaction: &mut Transaction<'_>,
+        directory: Ino,
+        name: &[u8],
+    ) -> Result<Option<Entry>> {
+        let entry: Option<Entry> = transaction.get(&inode::entry_key(directory, name)?)?;
+        Ok(entry.filter(|entry| !self.hidden.contains(&entry.ino)))
+    }
 }

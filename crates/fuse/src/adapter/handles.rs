@@ -69,6 +69,7 @@ impl Handles {
     }
 
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
+        self.cache.settle_owner(ino.into(), open.caller.thread).await;
         let opened =
             self.open_file(ino, open, |writer| self.own_calls.lock(ino.into(), writer)).await?;
         // The file may have changed since its lookup. Alerts are heeded only for open files, so the

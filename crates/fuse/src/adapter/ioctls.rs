@@ -13,6 +13,7 @@ use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::ioctls::{BEGIN_BATCH, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE};
 use crate::kernel_cache::KernelCache;
+use crate::mount_table::MountEntry;
 use crate::nodes::Nodes;
 use crate::threads::Thread;
 use crate::write_calls::Proof;
@@ -22,14 +23,15 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Answers IOCTL.
 pub(crate) struct Ioctls {
     filesystem: &'static Filesystem,
+    mount: &'static MountEntry,
     nodes: &'static Nodes,
     files: &'static OpenFiles,
 }
 
 impl Ioctls {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, .. } = cache;
-        Self { filesystem, nodes, files }
+        let KernelCache { filesystem, nodes, own_calls, .. } = cache;
+        Self { filesystem, mount: &own_calls.mount, nodes, files }
     }
 
     /// Returns what the kernel is to copy back to the caller.
@@ -50,8 +52,15 @@ impl Ioctls {
             }
             END_BATCH => self.end_batch(handle).await?,
             BULK_STAT => {
-                return bulk_stat::answer(self.filesystem, caller, self.nodes.ino(node), &argument)
-                    .await;
+                let directory = self.nodes.ino(node);
+                return bulk_stat::answer(
+                    self.filesystem,
+                    self.mount,
+                    caller,
+                    directory,
+                    &argument,
+                )
+                .await;
             }
             MARK_REBUILDABLE | UNMARK_REBUILDABLE => {
                 let name = argument.split(|byte| *byte == 0).next().unwrap_or_default();

@@ -135,6 +135,13 @@ impl KernelCopy {
         self.told.is_some_and(|told| holds(told.protection)) && self.former.all(holds)
     }
 
+    /// Whether a call may have been checked against an earlier owner or group.
+    pub(crate) fn has_former_owner(&self) -> bool {
+        self.told.is_some_and(|Facts { protection: told, .. }| {
+            !self.former.all(|it| (it.uid, it.gid) == (told.uid, told.gid))
+        })
+    }
+
     /// Records that the call which holds the inode's lock is about to be answered. The next one
     /// will be checked against what the copy has now, or something later.
     pub(crate) fn note_check_ended(&mut self) {

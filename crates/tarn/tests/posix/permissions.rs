@@ -2,11 +2,14 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use rustix::fs::{AtFlags, Mode, OFlags, Uid, XattrFlags, chownat, getxattr, openat, setxattr};
 use rustix::io::Errno;
-use rustix::thread::set_thread_uid;
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, set_capabilities, set_keep_capabilities, set_thread_uid,
+};
 use tarn_testbed::{Mount, in_container};
 
 use crate::testbed;
@@ -134,6 +137,55 @@ fn a_group_that_the_daemon_cannot_see_keeps_its_rights_through_another_mounts_ch
         here.run(&format!("chmod 77{others} team; chmod 66{others} team/file"));
         assert_eq!(as_user(&there, 1001, &format!("cd team; {command}")), "", "{command}");
     }
+}
+
+#[test]
+fn so_does_a_capability_on_a_file_that_is_opened_after_its_owner_has_changed() {
+    let testbed = testbed();
+    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    there.run("touch file; mkdir directory");
+    here.run("chown 1002 file directory");
+    let root = File::open(there.path()).unwrap();
+    let change_modes = move || {
+        set_keep_capabilities(true).unwrap();
+        set_thread_uid(Uid::from_raw(1001)).unwrap();
+        let (held, inheritable) = (CapabilitySet::FOWNER, CapabilitySet::empty());
+        set_capabilities(None, CapabilitySets { effective: held, permitted: held, inheritable })
+            .unwrap();
+        ["file", "directory"].map(|name| {
+            rustix::fs::fchmod(openat(&root, name, OFlags::RDONLY, Mode::empty())?, Mode::RWXU)
+        })
+    };
+    assert_eq!(thread::spawn(change_modes).join().unwrap(), [Ok(()); 2]);
+}
+
+#[test]
+fn a_sticky_directory_protects_a_new_file_from_a_caller_that_the_daemon_cannot_see() {
+    const FILES: usize = 200;
+    let testbed = testbed();
+    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    here.run("install -d -m 1777 tmp");
+    let (directory, current) = (File::open(there.join("tmp")).unwrap(), AtomicUsize::new(0));
+    let attack = || {
+        set_thread_uid(Uid::from_raw(1001)).unwrap();
+        while let number @ ..FILES = current.load(Ordering::Relaxed) {
+            let name = number.to_string();
+            let _ = openat(&directory, "mine", OFlags::CREATE, Mode::RWXU);
+            let _ = rustix::fs::renameat(&directory, "mine", &directory, &name);
+            let _ = rustix::fs::unlinkat(&directory, &name, AtFlags::empty());
+        }
+    };
+    let saved = thread::scope(|scope| {
+        scope.spawn(attack);
+        let is_saved = |number: &usize| {
+            let (draft, path) = (here.join("tmp/draft"), here.join(&format!("tmp/{number}")));
+            let saved = File::create(&draft).and_then(|_| fs::rename(&draft, path));
+            current.store(number + 1, Ordering::Relaxed);
+            saved.is_ok()
+        };
+        (0..FILES).filter(is_saved).count()
+    });
+    assert_eq!((saved, here.run("find tmp -type f -user 0 | wc -l")), (FILES, FILES.to_string()));
 }
 
 #[test]
