@@ -90,6 +90,15 @@ impl Reads {
         Ok(Excerpt { bytes: bytes.into(), is_floating })
     }
 
+    /// Whether the file's first byte, as committed, is one that this mount wrote.
+    pub async fn is_start_ours(&self, ino: Ino) -> Result<bool> {
+        let is_ours = |transaction: &mut Transaction<'_>| {
+            let first = extents::find(transaction, ino, 0..1, 1)?.pop();
+            Ok(first.is_some_and(|first| first.extent.chunk.writer == transaction.writer()))
+        };
+        self.context.inspect(is_ours).await
+    }
+
     /// As much of `range` as one page of fragments holds, and whether there is more.
     async fn read_page(
         &self,

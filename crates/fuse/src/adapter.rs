@@ -8,6 +8,7 @@ mod attributes;
 mod handles;
 mod ioctls;
 mod listing;
+mod lmdb;
 mod lock_owners;
 mod lock_waits;
 mod locks;

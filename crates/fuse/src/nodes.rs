@@ -30,6 +30,11 @@ use crate::write_calls::WriteCalls;
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 
+/// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
+pub(crate) fn lmdb_data_name(name: &[u8]) -> Option<&[u8]> {
+    if name == b"lock.mdb" { Some(b"data.mdb") } else { name.strip_suffix(b"-lock") }
+}
+
 pub(crate) struct Nodes {
     nodes: Sharded<NodeId, Node>,
     /// Lock this before changing a directory's dentry or removing its node.
@@ -115,7 +120,9 @@ impl Nodes {
             return self.with_directory_node(dentry, stat.ino, |node| self.name(node, stat, mark));
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
-        if stat.attributes.kind == Kind::File && dentry.name.ends_with(SHARED_MEMORY_SUFFIX) {
+        let may_be_shared_memory =
+            dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
+        if stat.attributes.kind == Kind::File && may_be_shared_memory {
             node.dentry = Some(Box::new(dentry.clone()));
         }
         (stat.ino.into(), self.name(&mut node, stat, mark))

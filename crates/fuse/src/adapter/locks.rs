@@ -3,6 +3,7 @@
 use tarn_format::{FileLock, Ino, LockFamily};
 use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 
+use super::lmdb::Lmdb;
 use super::lock_owners::LockOwners;
 use super::lock_waits::LockWaits;
 use super::open_files::{OpenFile, OpenFiles};
@@ -26,6 +27,7 @@ pub(crate) struct Locks {
     filesystem: &'static Filesystem,
     files: &'static OpenFiles,
     sqlite: Sqlite,
+    lmdb: Lmdb,
     lock_owners: LockOwners,
     lock_waits: LockWaits,
 }
@@ -38,6 +40,7 @@ impl Locks {
             filesystem,
             files,
             sqlite: Sqlite::new(cache, files),
+            lmdb: Lmdb::new(cache, files),
             lock_owners: LockOwners::default(),
             lock_waits: LockWaits::default(),
         }
@@ -56,6 +59,10 @@ impl Locks {
             return self.unlock(&file, request, proof).await;
         }
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
+        let may_be_joining = self.lmdb.may_be_joining(file.ino, request);
+        if may_be_joining {
+            self.lmdb.prepare_to_share(file.ino, request).await;
+        }
         let locker = self.lock_owners.take_over(file.ino, request.owner, handle).await;
         file.lock_owners
             .lock()
@@ -70,6 +77,11 @@ impl Locks {
                 }
                 outcome => outcome?,
             },
+        }
+        if may_be_joining
+            && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino, request)).await
+        {
+            return Box::pin(self.unlock(&file, request, proof)).await.and(Err(refusal));
         }
         // The new holder must see what the last one wrote, even through a mapping.
         self.cache.catch_up(file.ino.into(), Some(thread)).await.map(drop)
@@ -178,6 +190,8 @@ impl Locks {
         proof: Proof,
     ) -> Result<()> {
         let handed_over = self.sqlite.hand_over_database(file.ino, request, proof).await;
+        let handed_over =
+            handed_over.and(self.lmdb.hand_over_database(file.ino, request, proof).await);
         handed_over.and(
             self.files
                 .committing(file, proof, self.filesystem.locks.unlock(file.ino, request))

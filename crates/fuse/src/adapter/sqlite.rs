@@ -10,6 +10,7 @@ use tarn_format::Ino;
 use tarn_fs::{Filesystem, LockRequest, Result};
 
 use super::open_files::OpenFiles;
+use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX};
 use crate::write_calls::Proof;
@@ -32,7 +33,12 @@ impl Sqlite {
 
     /// Makes `request` exclude all other mounts, if `ino` is a database's shared memory.
     pub(super) fn confine_to_one_mount(&self, ino: Ino, request: LockRequest) -> LockRequest {
-        LockRequest { excludes_other_mounts: self.nodes.dentry_of(ino.into()).is_some(), ..request }
+        LockRequest { excludes_other_mounts: self.shared_memory(ino).is_some(), ..request }
+    }
+
+    /// Where `ino` is, if it is a database's shared memory.
+    fn shared_memory(&self, ino: Ino) -> Option<Dentry> {
+        self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
     }
 
     /// Commits a database and its log, if `unlock` gives up the byte that a connection holds for as
@@ -45,7 +51,7 @@ impl Sqlite {
         proof: Proof,
     ) -> Result<()> {
         let is_farewell = (unlock.first..=unlock.last).contains(&PRESENCE_BYTE);
-        let Some(shared) = self.nodes.dentry_of(ino.into()).filter(|_| is_farewell) else {
+        let Some(shared) = self.shared_memory(ino).filter(|_| is_farewell) else {
             return Ok(());
         };
         let database = shared.name.strip_suffix(SHARED_MEMORY_SUFFIX).unwrap_or_default();

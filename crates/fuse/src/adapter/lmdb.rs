@@ -1,0 +1,95 @@
+//! Lets one mount at a time use an LMDB database.
+//!
+//! Its processes keep their mutexes and the latest transaction's id in a shared mapping of a lock
+//! file, and each holds a lock on that file's first byte. One that gets the lock exclusively sets
+//! the file up afresh, and then shares the lock. Any other waits for a shared lock, and trusts what it
+//! finds in the file. That is true only in the memory of the mount that set it up, so on any other
+//! the shared lock is refused, and `mdb_env_open` returns the error.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use tarn_format::{Ino, LockFamily};
+use tarn_fs::{Errno, Handle, LockRequest, Result};
+
+use super::open_files::OpenFiles;
+use crate::kernel_cache::KernelCache;
+use crate::nodes::lmdb_data_name;
+use crate::write_calls::Proof;
+
+/// How a lock file starts. Other programs' files have such names too, and keep ordinary locks.
+const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
+
+/// Treats the lock on the first byte of a database's lock file specially.
+pub(super) struct Lmdb {
+    cache: &'static KernelCache,
+    files: &'static OpenFiles,
+    /// The lock files that are in use on this mount, each with every owner that uses it.
+    users: Mutex<BTreeSet<(Ino, u64)>>,
+}
+
+impl Lmdb {
+    pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
+        Self { cache, files, users: Mutex::default() }
+    }
+
+    /// Whether `request` is the one with which a process would start to share a database.
+    pub(super) fn may_be_joining(&self, ino: Ino, request: LockRequest) -> bool {
+        request.family == LockFamily::Range
+            && !request.exclusive
+            && (request.first, request.last) == (0, 0)
+            && self.data_file(ino).is_some()
+    }
+
+    /// Has the kernel hand over what was stored through the mapping, so that sharing the lock
+    /// commits it, and every mount can tell what the file is and who set it up.
+    pub(super) async fn prepare_to_share(&self, ino: Ino, request: LockRequest) {
+        if self.cache.filesystem.locks.holds_lock(ino, request.owner) {
+            self.cache.notifier.drop_pages(ino.into()).await;
+        }
+    }
+
+    /// Fails unless the owner, who has just got the shared lock, may keep it.
+    pub(super) async fn admit(&self, handle: Handle, ino: Ino, request: LockRequest) -> Result<()> {
+        let filesystem = &self.cache.filesystem;
+        if filesystem.reads.read(handle, 0, MAGIC.len() as u32).await?.bytes != MAGIC[..] {
+            return Ok(());
+        }
+        let alone = LockRequest { excludes_other_mounts: true, ..request };
+        let is_used_elsewhere = filesystem.locks.conflicting(ino, alone).await?.is_some();
+        // The last user may have gone since this process failed to get the lock exclusively.
+        let is_used_here = self.users.lock().range((ino, 0)..=(ino, u64::MAX)).next().is_some();
+        if is_used_elsewhere || !(is_used_here || filesystem.reads.is_start_ours(ino).await?) {
+            return Err(Errno(libc::EBUSY));
+        }
+        self.users.lock().insert((ino, request.owner));
+        Ok(())
+    }
+
+    /// Commits a database if `unlock` ends a process's use of it. A process that exits closes its
+    /// lock file first, and need not have synced, but another mount may open the database at once.
+    pub(super) async fn hand_over_database(
+        &'static self,
+        ino: Ino,
+        unlock: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        let is_farewell = unlock.family == LockFamily::Range
+            && unlock.first == 0
+            && self.users.lock().remove(&(ino, unlock.owner));
+        let Some((directory, name)) = is_farewell.then(|| self.data_file(ino)).flatten() else {
+            return Ok(());
+        };
+        let filesystem = &self.cache.filesystem;
+        let Ok(found) = filesystem.names.lookup(directory, &name).await else { return Ok(()) };
+        let Some(file) = self.files.find(|file| file.ino == found.ino) else { return Ok(()) };
+        self.files.committing(&file, proof, filesystem.commits.commit_inode(file.ino)).await
+    }
+
+    /// Where the database would be, if `ino` has the name of a lock file.
+    fn data_file(&self, ino: Ino) -> Option<(Ino, Vec<u8>)> {
+        let lock_file = self.cache.nodes.dentry_of(ino.into())?;
+        let name = lmdb_data_name(&lock_file.name)?.to_vec();
+        Some((self.cache.nodes.ino(lock_file.directory), name))
+    }
+}
