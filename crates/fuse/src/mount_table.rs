@@ -84,6 +84,25 @@ impl MountEntry {
         }
     }
 
+    /// Whether this only shows, in a second place, all or part of the mount that its daemon made.
+    pub fn is_bind_mount(&self) -> io::Result<bool> {
+        Ok(self.is_bind_mount_in(&fs::read("/proc/self/mountinfo")?))
+    }
+
+    /// The mount of a volume that this one hides, if it is on the same directory.
+    pub fn beneath(&self) -> io::Result<Option<Self>> {
+        let table = fs::read("/proc/self/mountinfo")?;
+        let mut here = rows_at(&table, &self.directory).filter_map(|fields| Self::of(&fields));
+        Ok(here.find(|entry| entry.device != self.device))
+    }
+
+    fn is_bind_mount_in(&self, table: &[u8]) -> bool {
+        let whole = |fields: &Vec<&[u8]>| {
+            fields.get(2..4) == Some(&[self.device.as_bytes(), b"/".as_slice()][..])
+        };
+        rows(table).filter(whole).last() != rows_at(table, &self.directory).next()
+    }
+
     /// Every directory on which `table` has this mount, or a part of it.
     pub(crate) fn directories_in(&self, table: &[u8]) -> Vec<OsString> {
         let ours = rows(table).filter(|fields| fields.get(2) == Some(&self.device.as_bytes()));
@@ -91,15 +110,19 @@ impl MountEntry {
     }
 
     fn find(table: &[u8], directory: &Path) -> Option<Self> {
-        let fields = rows(table)
-            .find(|fields| fields.get(4).is_some_and(|path| unescape(path) == directory))?;
-        let [_, _, device, .., kind, source, options] = fields[..] else { return None };
+        Self::of(&rows_at(table, directory).next()?)
+    }
+
+    fn of(fields: &[&[u8]]) -> Option<Self> {
+        let [_, _, device, _, directory, .., kind, source, options] = fields[..] else {
+            return None;
+        };
         if kind.strip_prefix(b"fuse.") != Some(SUBTYPE.as_bytes()) {
             return None;
         }
         let mut options = str::from_utf8(options).ok()?.split(',');
         Some(Self {
-            directory: directory.to_owned(),
+            directory: unescape(directory).into(),
             source: unescape(source).to_string_lossy().into_owned(),
             device: String::from_utf8_lossy(device).into_owned(),
             owner: options.find_map(|option| option.strip_prefix("user_id="))?.parse().ok()?,
@@ -116,6 +139,10 @@ pub fn mount_points() -> io::Result<Vec<PathBuf>> {
 /// The fields of each mount, the latest first.
 fn rows(table: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
     table.rsplit(|byte| *byte == b'\n').map(|line| line.split(|byte| *byte == b' ').collect())
+}
+
+fn rows_at<'a>(table: &'a [u8], directory: &Path) -> impl Iterator<Item = Vec<&'a [u8]>> {
+    rows(table).filter(move |fields| fields.get(4).is_some_and(|path| unescape(path) == directory))
 }
 
 /// This `statx` asks for no attribute, so it does not wait for the daemon of a mount that is there.
@@ -164,5 +191,15 @@ mod tests {
         let found = MountEntry::find(table, Path::new("/a b")).unwrap();
         assert_eq!((&*found.source, &*found.device, found.owner), ("s3://b/new", "0:52", 7));
         assert_eq!(MountEntry::find(table, Path::new("/c")), None);
+    }
+
+    #[test]
+    fn tells_bind_mounts_from_the_daemons_own() {
+        let table = b"\
+            40 1 0:51 / /own rw - fuse.tarn s3://b/v rw,user_id=0\n\
+            41 1 0:51 / /whole rw - fuse.tarn s3://b/v rw,user_id=0\n\
+            42 1 0:52 /sub /part rw - fuse.tarn s3://b/w rw,user_id=0\n";
+        let is_bound = |at| MountEntry::find(table, Path::new(at)).unwrap().is_bind_mount_in(table);
+        assert_eq!(["/own", "/whole", "/part"].map(is_bound), [false, true, true]);
     }
 }

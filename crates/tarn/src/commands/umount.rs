@@ -35,9 +35,22 @@ pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
 
 fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
     let entry = mount_point::find(directory)?;
+    let remove_it = format!("`umount {}` removes only that.", directory.display());
+    // Whoever may write a volume's root can mount something of their own on it.
+    if entry.beneath()?.is_some_and(|hidden| hidden.owner != entry.owner) {
+        let (user, directory) = (entry.owner, directory.display());
+        let message = format!("user {user} has put another mount over the one at {directory}");
+        return Err(Failure::new(message).hint(remove_it));
+    }
     if mount_point::is_dead(&entry) {
         entry.unmount(Unmount::Abort).map_err(|error| Failure::at(directory, error))?;
         return Ok(None);
+    }
+    // Programs may be using the daemon's own mount, however idle this one is.
+    if entry.is_bind_mount()? {
+        return Err(Failure::new(format!("{} is a bind mount", directory.display()))
+            .hint(remove_it)
+            .hint("To stop the daemon, name the directory that it was started on."));
     }
     let daemon = Daemon::connect(&entry)?.watch_for_exit()?;
     unmount_when_idle(&entry).map_err(|error| match error.kind() {

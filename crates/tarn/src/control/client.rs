@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{self, BufRead, Read, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::Pid;
 use serde::de::DeserializeOwned;
 use tarn_fuse::MountEntry;
 
@@ -35,8 +36,14 @@ impl Daemon {
                 .during("the mount's daemon cannot be reached")
                 .hint("Run this as the user who mounted the volume, in the same container."),
         })?;
-        let pid = peer(&stream);
-        let process = pid.and_then(|pid| Some((pid, pidfd_open(pid, PidfdFlags::empty()).ok()?)));
+        // The folder is the owner's, who can make that name lead to anybody's socket.
+        let peer: libc::ucred = socket_option(&stream, libc::SO_PEERCRED)?;
+        if peer.uid != mount.owner {
+            let path = path.display();
+            return Err(Failure::new(format!("{path} leads to a process of another user"))
+                .hint("`findmnt -t fuse.tarn` shows who made the mount, as its user_id."));
+        }
+        let process = Pid::from_raw(peer.pid).zip(peer_process(&stream));
         Ok(Self { stream, process })
     }
 
@@ -94,19 +101,23 @@ impl Daemon {
     }
 }
 
-/// Not through rustix, whose type cannot hold the 0 that stands for a process out of sight.
-fn peer(stream: &UnixStream) -> Option<Pid> {
-    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
-    let (value, mut length) = ((&raw mut peer).cast(), size_of_val(&peer) as libc::socklen_t);
-    // SAFETY: `value` points to `length` writable bytes. On failure they stay zero.
+/// The very process that began to listen. If that has gone, its id may by now be anybody's.
+fn peer_process(stream: &UnixStream) -> Option<OwnedFd> {
+    let descriptor: RawFd = socket_option(stream, libc::SO_PEERPIDFD).ok()?;
+    // SAFETY: the kernel has just opened it for us.
+    Some(unsafe { OwnedFd::from_raw_fd(descriptor) })
+}
+
+/// `T` is the option's type in C. This does not go through rustix, whose credentials cannot hold the
+/// 0 that stands for a process out of sight.
+fn socket_option<T>(stream: &UnixStream, option: libc::c_int) -> io::Result<T> {
+    let (mut value, mut length) = (MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
+    let (socket, place) = (stream.as_raw_fd(), value.as_mut_ptr().cast());
+    // SAFETY: `place` points to `length` writable bytes, and any bytes are valid in such a type.
     unsafe {
-        libc::getsockopt(
-            stream.as_raw_fd(),
-            libc::SOL_SOCKET,
-            libc::SO_PEERCRED,
-            value,
-            &mut length,
-        )
-    };
-    Pid::from_raw(peer.pid)
+        match libc::getsockopt(socket, libc::SOL_SOCKET, option, place, &mut length) {
+            0 => Ok(value.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
 }
