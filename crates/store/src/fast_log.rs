@@ -140,7 +140,7 @@ impl LogState {
         Ok(())
     }
 
-    fn connect(&self, main: &Bucket, log: &FastLog) -> Result<Bucket, StoreError> {
+    pub(crate) fn connect(&self, main: &Bucket, log: &FastLog) -> Result<Bucket, StoreError> {
         let backend = match &self.connect {
             Some(connect) => connect(log),
             None => Err("this program has no way to it".to_owned()),

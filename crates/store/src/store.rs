@@ -257,10 +257,10 @@ impl Store {
         self.list(ObjectId::LANES, None).await
     }
 
-    /// The fast log's own directory, with no routing and no checks: for destroying it.
-    pub fn log_bucket(&self) -> Result<Option<Self>, StoreError> {
-        let unrouted = |main| Self { main, log: Arc::default(), relatives: Arc::default() };
-        Ok(self.log.bucket(&self.main)?.map(unrouted))
+    /// The directory of this volume's `log`, with no routing and no checks: for destroying it.
+    pub fn log_bucket(&self, log: &FastLog) -> Result<Self, StoreError> {
+        let main = self.log.connect(&self.main, log)?;
+        Ok(Self { main, log: Arc::default(), relatives: Arc::default() })
     }
 
     /// The volume's own bucket, with no routing: for destroying it.

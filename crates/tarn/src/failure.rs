@@ -139,6 +139,9 @@ impl From<VolumeError> for Failure {
                 "Delete them first, with `tarn snapshot URL NAME --delete`. Their forks will live on."
             }
             VolumeError::Damaged(_) => "`tarn fsck` shows what else is damaged.",
+            VolumeError::Unpinned(_) => {
+                "It is a copy. Use the original, or `tarn export` it and `tarn create --from` that."
+            }
             VolumeError::Busy => "Try again when its mounts are quieter.",
             VolumeError::SourceChanged(_) => "Stop what is writing to the tree, and try again.",
             VolumeError::OverQuota { .. } => "Give it a larger quota, or a smaller tree.",

@@ -10,13 +10,18 @@ use tracing_subscriber::prelude::*;
 
 /// The target of [`KeySources`], which even a quiet command shows.
 const KEYS: &str = "keys";
+/// So it does what `tarn create --from` leaves out.
+const IMPORT: &str = "tarn_volume::source";
 
 /// Logs at `level` and above, unless `RUST_LOG` says otherwise, as in `info,tarn_fs=debug`.
 pub(crate) fn start(level: Level) {
     let chosen = env::var("RUST_LOG").ok().filter(|filter| !filter.is_empty());
     let filter = chosen.and_then(|filter| filter.parse().ok()).unwrap_or_else(|| {
         let others = Targets::new().with_default(level.min(Level::WARN));
-        others.with_target("tarn", level).with_target(KEYS, Level::WARN)
+        others
+            .with_target("tarn", level)
+            .with_target(KEYS, Level::WARN)
+            .with_target(IMPORT, Level::WARN)
     });
     let lines = tracing_subscriber::fmt::layer()
         .with_writer(io::stderr)

@@ -3,7 +3,6 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
@@ -18,8 +17,6 @@ use crate::failure::Failure;
 use crate::ports::bind_when_free;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
-/// A wrong address should be reported while the person who typed it is still looking.
-const FIRST_CONTACT: Duration = Duration::from_secs(4);
 
 /// How the volume's other mounts reach this one.
 #[derive(clap::Args)]
@@ -83,10 +80,10 @@ impl Volume {
             return Ok(literal);
         };
         let parent = Self::at(&parent)?;
-        let impatient = literal.store.with_patience(FIRST_CONTACT);
-        let (head, snapshot) = tokio::join!(impatient.read_if_present(Head::KEY), async {
-            tarn_volume::open_snapshot(&parent.store.with_patience(FIRST_CONTACT), &name).await
-        });
+        let (head, snapshot) = tokio::join!(
+            tarn_volume::read_first(&literal.store, Head::KEY),
+            tarn_volume::open_snapshot(&parent.store, &name)
+        );
         match head {
             Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok(literal),
             // Keys that are confined to the parent may not look there.

@@ -1,6 +1,6 @@
 //! Finding and deleting the objects of a volume that is being destroyed or has been retired.
 
-use tarn_format::{ObjectId, WriterId};
+use tarn_format::{FastLog, ObjectId, WriterId};
 use tarn_store::{Listed, Store, StoreError};
 
 /// What was deleted.
@@ -32,8 +32,9 @@ pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError
     Ok(listing)
 }
 
-pub(crate) async fn delete_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
-    let Some(log) = store.log_bucket()? else { return Ok(Vec::new()) };
+/// No later volume uses the same directory, so this may come as late as it likes.
+pub(crate) async fn delete_log(store: &Store, log: &FastLog) -> Result<Vec<Listed>, StoreError> {
+    let log = store.log_bucket(log)?;
     let listing = log.list("", None).await?;
     log.delete(&listing.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
     Ok(listing)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tarn_format::{Head, HeadError, Phase, Stage, StandIn, WriterId};
 use tarn_store::{Object, Store};
 
-use crate::deletion::{Destroyed, after, delete_log, list_doomed};
+use crate::deletion::{Destroyed, after, list_doomed};
 use crate::head::{is_abandoned, read_head, swap_head, writer_of};
 use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 
@@ -17,14 +17,11 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     let stored = read_head(&store).await?;
     if let Some(stored) = &stored
         && let Ok(head) = Head::decode_in_any_phase(&stored.bytes)
-        && head.kinship.is_some()
+        && (head.kinship.is_some() || head.log.is_some())
     {
-        return destroy_relative(&store, head, stored).await;
+        return destroy_by_retiring(&store, head, stored).await;
     }
     let marker = mark(&store, stored).await?;
-    // First, since the marker does not say where the log is. No later volume uses its directory.
-    let mut deleted = delete_log(&store).await?;
-    let store = store.main_bucket();
     let doomed = list_doomed(&store).await?;
     // If a rival has finished the job, the listing may be of the next volume.
     let Some(head) = read_head(&store).await?.filter(|head| head.bytes == marker.encode()) else {
@@ -34,9 +31,8 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     store.delete(&keys).await?;
     let finished = StandIn { stage: Stage::Destroyed, ..marker };
     swap_head(&store, Some(head.version), finished.encode()).await?;
-    deleted.extend(doomed);
     let mut destroyed = Destroyed::default();
-    destroyed.count(&deleted);
+    destroyed.count(&doomed);
     Ok(destroyed)
 }
 
@@ -45,8 +41,9 @@ pub async fn delete_snapshot(store: Store, name: &SnapshotName) -> Result<Destro
     destroy(open_snapshot(&store, name).await?).await
 }
 
-/// Destroys a volume that is a fork, or has been forked.
-async fn destroy_relative(
+/// Destroys a volume whose head says what a marker could not: who its relatives are, or where its
+/// fast log is.
+async fn destroy_by_retiring(
     store: &Store,
     head: Head,
     stored: &Object,
@@ -60,6 +57,8 @@ async fn destroy_relative(
         let names = snapshots.iter().map(|snapshot| snapshot.name.to_string());
         return Err(VolumeError::HasSnapshots(names.collect()));
     }
+    // Change nothing unless the fast log can be deleted too. One that is not there may only be
+    // at another endpoint.
     store.check_log().await?;
     retire::retire(store, head, &stored.version).await
 }
@@ -74,9 +73,6 @@ async fn mark(store: &Store, stored: Option<Object>) -> Result<StandIn, VolumeEr
         Some((head, age)) => unmounted(head?, age)?.next_writer,
         None => writer_after_remains(store).await?,
     };
-    // Change nothing unless the fast log can be deleted too. One that is not there may only be
-    // at another endpoint.
-    store.check_log().await?;
     // Even a volume that was never mounted uses an id up, so that no marker is like another.
     let marker = StandIn { stage: Stage::Destroying, next_writer: after(next_writer) };
     let found = swap_head(store, stored.map(|it| it.version), marker.encode()).await?;

@@ -44,6 +44,9 @@ pub enum VolumeError {
     /// Its lanes cannot be read whole, so a fork would lack something that was saved.
     #[error(transparent)]
     Damaged(Problem),
+    /// It is a copy of a fork or a snapshot, so nothing would keep what a fork of it inherits.
+    #[error("it has no pin on {0}, which may therefore delete objects that it needs")]
+    Unpinned(String),
     /// The directory to export into holds something.
     #[error("{0} is not empty")]
     NotEmpty(PathBuf),

@@ -21,6 +21,7 @@ use tarn_store::Store;
 use self::staging::Staging;
 use self::tree::{Node, Tree};
 use crate::error::At;
+use crate::head::check_same_volume;
 use crate::inode::Inode;
 use crate::stored_view::{Attempts, StoredView};
 use crate::{OnProgress, Problem, Progress, VolumeError};
@@ -38,7 +39,7 @@ pub struct Exported {
     pub lost: Vec<PathBuf>,
     /// The paths that were left out because the local filesystem refused them.
     pub refused: Vec<(PathBuf, io::Error)>,
-    /// The paths that have their content, but not all their attributes. They are left private.
+    /// The paths that have their content, but not all their attributes.
     pub unfinished: Vec<(PathBuf, io::Error)>,
 }
 
@@ -52,7 +53,7 @@ impl Exported {
 
 /// Copies the volume as it is at one moment into `target`, which must be empty or absent.
 ///
-/// Owners, device files and extended attributes are left out where the caller may not set them.
+/// The files of a caller who is not root stay the caller's. Whatever else is left out is reported.
 pub async fn export(
     host: HostRef,
     store: Store,
@@ -70,6 +71,7 @@ pub async fn export(
         match linked_inodes(&view, &mut exported.problems).await {
             Ok(inodes) => {
                 let tree = Tree::of(&inodes, target, &mut exported);
+                staging.check_privacy(&tree).at(target)?;
                 bytes::fill(&view, &tree, &mut staging, &mut exported, on_progress).await?;
                 if !attempts.should_repeat(&store, &view, &exported.problems).await? {
                     staging.publish(&tree, &mut exported).at(target)?;
@@ -83,7 +85,10 @@ pub async fn export(
                 }
             }
         }
-        view = StoredView::take(&host, &store).await?;
+        let later = StoredView::take(&host, &store).await?;
+        // The files that are kept go by numbers which mean nothing in another volume.
+        check_same_volume(&view.head, &later.head)?;
+        view = later;
     }
 }
 

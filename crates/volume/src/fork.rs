@@ -6,7 +6,8 @@
 //!    the parent's steward checkpoint its lanes, or failing that read them.
 //! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
 //! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
-//!    not, take the pin back and repeat this step with the newer head.
+//!    not, take the pin back and repeat this step with the newer head. If the parent is a fork,
+//!    check that it is pinned in its turn.
 //! 4. Checkpoint whatever is still only in the parent's lanes into the fork's own first run and pack.
 //! 5. Replace the claim with the fork's head.
 
@@ -25,7 +26,8 @@ use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
 use tarn_upkeep::{Tails, Upkeep};
 
 use crate::create::check_vacant;
-use crate::head::{read_head, swap_head};
+use crate::head::{check_same_volume, read_head, swap_head};
+use crate::pins::lacks_pin;
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
@@ -96,9 +98,7 @@ impl Source {
     /// Reads the head again, and returns the one before.
     async fn refresh(&mut self) -> Result<Head, VolumeError> {
         let later = Self::read(self.store.clone()).await?;
-        if later.head.volume != self.head.volume {
-            return Err(VolumeError::Overtaken);
-        }
+        check_same_volume(&self.head, &later.head)?;
         Ok(std::mem::replace(self, later).head)
     }
 
@@ -266,6 +266,10 @@ impl Claim {
         let id = self.draft.fork_id();
         let (moment, version) =
             try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
+        // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
+        if let Some(ancestor) = lacks_pin(&source.store, &moment.head).await? {
+            return Err(VolumeError::Unpinned(ancestor));
+        }
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,

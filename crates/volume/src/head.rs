@@ -6,8 +6,9 @@ use bytes::Bytes;
 use tarn_format::{Head, ObjectId, WriterId};
 use tarn_store::{Created, Object, Store, StoreError, Urgency, Version};
 
-/// A wrong address should be reported while the person who typed it is still looking.
-const HEAD_PATIENCE: Duration = Duration::from_secs(4);
+use crate::VolumeError;
+use crate::first_contact::read_first;
+
 /// A head that has stood still for two leases has no writer left that could succeed at anything.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
@@ -16,8 +17,15 @@ pub(crate) fn is_abandoned(age: Option<Duration>) -> bool {
     age.is_some_and(|age| age >= ABANDONED_AFTER)
 }
 
+/// Fails if the volume was destroyed between two reads of its head, and another made in its place.
+/// Relatives have one volume id, so that alone does not tell.
+pub(crate) fn check_same_volume(earlier: &Head, later: &Head) -> Result<(), VolumeError> {
+    let is_same = (earlier.volume, earlier.fork_id()) == (later.volume, later.fork_id());
+    if is_same { Ok(()) } else { Err(VolumeError::Overtaken) }
+}
+
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
-    store.with_patience(HEAD_PATIENCE).read_if_present(Head::KEY).await
+    read_first(store, Head::KEY).await
 }
 
 /// Writes `next` if the head is still as it was `found`, and returns what is then there.

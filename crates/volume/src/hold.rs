@@ -17,6 +17,8 @@ use crate::{VolumeError, retire};
 
 /// A third of the age at which a pin is taken for a dead mount's.
 const RENEWAL: Duration = Duration::from_secs(20);
+/// A refusal comes at once, unlike a failure to answer, so asking again needs a pause.
+const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
 /// One mount's pin on its snapshot.
 pub struct Hold {
@@ -42,12 +44,15 @@ impl Hold {
 
     /// Keeps the pin fresh, and ends only if the snapshot has been deleted in spite of it.
     pub async fn keep(&self) -> VolumeError {
+        let mut pause = RENEWAL;
         loop {
-            tokio::time::sleep(RENEWAL).await;
-            match self.renew().await {
-                Ok(()) | Err(VolumeError::Store(_)) => {}
+            tokio::time::sleep(pause).await;
+            pause = match self.renew().await {
+                Ok(()) => RENEWAL,
+                Err(VolumeError::Store(StoreError::Unavailable(_))) => Duration::ZERO,
+                Err(VolumeError::Store(_)) => AFTER_REFUSAL,
                 Err(error) => return error,
-            }
+            };
         }
     }
 

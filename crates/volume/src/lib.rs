@@ -1,11 +1,13 @@
 //! Jobs on a whole volume that need no mount: create, fork, check, export, destroy and move its log.
 
+mod access_list;
 mod create;
 mod deletion;
 mod descriptor;
 mod destroy;
 mod error;
 mod export;
+mod first_contact;
 mod fork;
 mod fsck;
 mod head;
@@ -13,6 +15,7 @@ mod hold;
 mod import;
 mod inode;
 mod move_log;
+mod pins;
 mod problem;
 mod retire;
 mod snapshot_name;
@@ -25,6 +28,7 @@ pub use deletion::Destroyed;
 pub use destroy::{delete_snapshot, destroy};
 pub use error::VolumeError;
 pub use export::{Exported, export};
+pub use first_contact::{first_contact, read_first};
 pub use fork::fork;
 pub use fsck::{Depth, Report, fsck};
 pub use hold::Hold;

@@ -20,7 +20,7 @@ pub enum Problem {
     /// A later batch of the same writer is in a lane, and this one is in none.
     #[error("batch {} of writer {} is in no lane", .0.sequence, .0.writer)]
     Skipped(BatchId),
-    /// A fork's parent has no pin for it, as happens to a copy of a fork.
+    /// One of a fork's ancestors has no pin for it, as happens to a copy of a fork and to its forks.
     #[error("it has no pin on {0}, which may therefore delete objects that it needs")]
     Unpinned(String),
     /// A key is of no known kind, or its value is not of its type.

@@ -1,18 +1,21 @@
-//! Destroying a fork, or a volume that has been forked.
+//! Destroying a fork, a volume that has been forked, or one with a fast log.
 //!
 //! Its head is first *retired*, after which no new pin on it can hold. It then keeps only what is
 //! pinned, and keeps its own pin on its parent for as long as it has any. So a fork pins its parent
 //! alone, and whoever takes the last pin off a retired volume finishes destroying that one too.
+//!
+//! A retired head names the fast log until that has been deleted, and stays for as long as it does.
 
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_format::{Head, HeadError, Kinship, ObjectId, Phase, Pin, PinKey, Stage, StandIn};
-use tarn_store::{Object, Store, StoreError, Version};
+use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, list_pins};
 
 use crate::deletion::{after, delete_log, list_doomed};
 use crate::head::{is_abandoned, read_head};
+use crate::pins::holder_of;
 use crate::{Destroyed, VolumeError};
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -24,23 +27,37 @@ pub(crate) async fn retire(
     mut head: Head,
     version: &Version,
 ) -> Result<Destroyed, VolumeError> {
+    if head.phase() == Phase::Forking {
+        // Its log holds no commit, and whoever withdraws the claim may have no way there.
+        head.log = None;
+    }
     head.kinship.get_or_insert_default().phase = Phase::Retired;
     if store.replace(Head::KEY, version, head.encode()).await? != Some(head.encode()) {
         return Err(VolumeError::Overtaken);
     }
-    let log = delete_log(store).await?;
-    let mut destroyed = finish(store).await?;
-    destroyed.count(&log);
-    Ok(destroyed)
+    finish(store).await
 }
 
 /// Deletes what nobody needs of a retired volume, and then of its retired ancestors.
 pub(crate) async fn finish(store: &Store) -> Result<Destroyed, VolumeError> {
+    let log = discard_log(store).await?;
     release_stale_pins(store).await?;
-    reclaim_with_ancestors(store).await
+    let mut destroyed = reclaim_with_ancestors(store).await?;
+    destroyed.count(&log);
+    Ok(destroyed)
 }
 
-/// The same, but it takes every pin as needed. It does nothing to a volume that is not retired.
+/// Deletes a retired volume's fast log, and then takes it out of the head.
+async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
+    let Some((mut head, stored)) = retired_head(store).await? else { return Ok(Vec::new()) };
+    let Some(log) = head.log.take() else { return Ok(Vec::new()) };
+    let deleted = delete_log(store, &log).await?;
+    // Only a rival that has done the same can have changed the head.
+    store.replace(Head::KEY, &stored.version, head.encode()).await?;
+    Ok(deleted)
+}
+
+/// The same, but it leaves a fast log, and takes every pin as needed. It does nothing to a volume that is not retired.
 pub(crate) async fn reclaim_with_ancestors(store: &Store) -> Result<Destroyed, VolumeError> {
     let (mut destroyed, mut released) = reclaim(store).await?;
     while let Some(parent) = released {
@@ -92,7 +109,9 @@ async fn reclaim(store: &Store) -> Result<(Destroyed, Option<Store>), VolumeErro
         outcome => outcome?,
     };
     let finished = StandIn { stage: Stage::Destroyed, next_writer: after(head.next_writer) };
-    store.replace(Head::KEY, &stored.version, finished.encode()).await?;
+    if head.log.is_none() {
+        store.replace(Head::KEY, &stored.version, finished.encode()).await?;
+    }
     Ok((destroyed, parent))
 }
 
@@ -117,12 +136,6 @@ async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, Stor
         }
     }
     Ok(Some(parent))
-}
-
-/// The URL of the fork that a pin is for, if the pin is there and can be read.
-pub(crate) async fn holder_of(store: &Store, key: PinKey) -> Result<Option<String>, StoreError> {
-    let stored = store.read_if_present(&key.to_string()).await?;
-    Ok(stored.and_then(|stored| Pin::decode(key, &stored.bytes).ok()).map(|pin| pin.fork))
 }
 
 /// Removes the pins of forks and mounts that have gone without doing so, because they crashed or because their

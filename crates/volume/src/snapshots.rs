@@ -13,6 +13,7 @@ use tarn_format::{ForkId, Head, HeadError, Phase, WriterId};
 use tarn_host::Network;
 use tarn_store::{Object, Store, Version};
 
+use crate::first_contact::read_first;
 use crate::fork::{Claim, Source, new_id};
 use crate::head::{read_head, swap};
 use crate::snapshot_name::NAMES;
@@ -100,7 +101,7 @@ struct Named {
 
 impl Named {
     async fn read(store: &Store, name: &SnapshotName) -> Result<Option<Self>, VolumeError> {
-        let Some(stored) = store.read_if_present(&name.key()).await? else { return Ok(None) };
+        let Some(stored) = read_first(store, &name.key()).await? else { return Ok(None) };
         let id = str::from_utf8(&stored.bytes).ok().and_then(|it| u64::from_str_radix(it, 16).ok());
         // A damaged name points at nothing.
         let store = snapshot_with_id(store, ForkId(id.unwrap_or_default()))?;

@@ -22,9 +22,9 @@ use tarn_format::{Attributes, Entry, Ino, Kind, Time};
 
 pub(crate) use self::cursor::{Cursor, Origins};
 use self::cursor::{LocalIdentity, identity};
-use crate::VolumeError;
 use crate::descriptor::path_of;
 use crate::error::At;
+use crate::{VolumeError, access_list};
 
 /// Who owns the root directory of an empty volume.
 #[derive(Clone, Copy, Debug)]
@@ -99,13 +99,20 @@ struct Walk {
     shared: BTreeMap<LocalIdentity, Ino>,
     /// The names that are yet to be visited, each with its directory. The last is next.
     pending: Vec<(Ino, OsString)>,
+    /// The inodes that have lost an access control list.
+    without_list: Vec<Ino>,
 }
 
 impl Walk {
     fn of(root: &Path) -> Result<Source, VolumeError> {
         let origins = Origins::new(root.to_owned());
-        let mut walk =
-            Self { nodes: Vec::new(), origins, shared: BTreeMap::new(), pending: Vec::new() };
+        let mut walk = Self {
+            nodes: Vec::new(),
+            origins,
+            shared: BTreeMap::new(),
+            pending: Vec::new(),
+            without_list: Vec::new(),
+        };
         // The final `.` makes anything but a directory an error.
         let opened = File::open(root.join(".")).at(root)?;
         walk.visit(Ino::ROOT, OsStr::new(""), &opened).at(root)?;
@@ -123,6 +130,13 @@ impl Walk {
                 entries.insert(name.into_vec(), entry);
             }
         }
+        if let Some(&first) = walk.without_list.first() {
+            tracing::warn!(
+                files = walk.without_list.len(),
+                first = %walk.origins.path(first).display(),
+                "access control lists are left out, so some users may lose access"
+            );
+        }
         Ok(Source { nodes: walk.nodes, files: Some((Arc::new(walk.origins), start)) })
     }
 
@@ -135,6 +149,7 @@ impl Walk {
             return Ok(Entry { ino, kind: attributes.kind });
         }
         let (ino, mut node) = (Ino(self.nodes.len() as u64 + 1), Node::read(inode, &metadata)?);
+        self.without_list.extend(node.drop_access_lists().then_some(ino));
         let kind = node.attributes.kind;
         if kind == Kind::Directory {
             (node.attributes.links, node.attributes.parent) = (2, parent);
@@ -199,6 +214,18 @@ impl Node {
             version: 0,
         };
         Ok(Self { attributes, xattrs: read_xattrs(path)?, content })
+    }
+
+    /// Returns whether it had any.
+    fn drop_access_lists(&mut self) -> bool {
+        let mut had_any = false;
+        for (name, list) in self.xattrs.extract_if(.., |it| access_list::is_unsupported(&it.0)) {
+            had_any = true;
+            if name == access_list::ATTRIBUTE {
+                self.attributes.mode = access_list::mode_without(&list, self.attributes.mode);
+            }
+        }
+        had_any
     }
 }
 

@@ -13,7 +13,7 @@ use tarn_index::Merge;
 use tarn_store::Store;
 use tarn_upkeep::Tails;
 
-use crate::head::read_head;
+use crate::head::{check_same_volume, read_head};
 use crate::inode::Inodes;
 use crate::{Problem, VolumeError};
 
@@ -33,6 +33,7 @@ impl StoredView {
             let mut tails = Tails::of(&head);
             tails.catch_up(store).await?;
             let later = current_head(store).await?;
+            check_same_volume(&head, &later)?;
             if tails.are_whole(&head, &later) {
                 let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
                 let reader = Reader::new(host.clone(), store.clone(), None, head.volume, cache);

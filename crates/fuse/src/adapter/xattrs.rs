@@ -33,6 +33,8 @@ impl Xattrs {
     /// The names, each ending in a zero. Only an administrator is shown the trusted ones.
     pub(crate) async fn list_xattrs(&self, caller: Caller, node: NodeId) -> Result<Bytes> {
         let mut names = self.filesystem.xattrs.list(self.nodes.ino(node)).await?;
+        // An import once stored such attributes.
+        names.retain(|name| supported(name).is_ok());
         let is_trusted = |name: &Vec<u8>| name.starts_with(b"trusted.");
         if names.iter().any(is_trusted) && !caller.has_everywhere(CapabilitySet::SYS_ADMIN) {
             names.retain(|name| !is_trusted(name));

@@ -10,9 +10,9 @@ use tarn_chunks::ReadError;
 use tarn_format::Extent;
 use tokio::sync::Semaphore;
 
-use super::Exported;
 use super::staging::Staging;
 use super::tree::{Node, Tree};
+use super::{Exported, local};
 use crate::inode::Inode;
 use crate::stored_view::StoredView;
 use crate::{OnProgress, Problem, Progress, VolumeError};
@@ -104,7 +104,8 @@ impl Copier<'_> {
         let file = self.staging.start_file(node)?;
         let copy = |(end, extent)| self.extent(node.inode, end, extent, &file);
         let copies = stream::iter(node.inode.extents.clone()).map(copy);
-        copies.buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
+        copies.buffer_unordered(CHUNKS_AT_ONCE).try_collect::<()>().await?;
+        Ok(local::close(file)?)
     }
 
     async fn extent(

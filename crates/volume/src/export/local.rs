@@ -1,21 +1,26 @@
 //! The local system calls of an export. None follows a symbolic link that came from the volume.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use rustix::fs::{
-    AtFlags, CWD, FileType, Gid, Mode, Timespec, Timestamps, Uid, chmod, chownat, mkdirat, mknodat,
-    symlinkat, utimensat,
+    AtFlags, CWD, FileType, Gid, Mode, RenameFlags, Timespec, Timestamps, Uid, chmod, chownat,
+    mkdirat, mknodat, renameat, renameat_with, statat, symlinkat, utimensat,
 };
+use rustix::io::Errno;
+use rustix::process::geteuid;
 use tarn_format::{Kind, RebuildableMark, Tally, Time};
 
 use super::tree::Node;
+use crate::access_list;
 use crate::descriptor::path_of;
 
-/// Makes an empty inode that only we can use, named by its number. Says whether that was allowed.
-pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<bool> {
+/// Makes an empty inode that only we can use, named by its number.
+pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
     let (name, device) = (node.inode.ino.to_string(), node.attributes.device.into());
     let special = |kind| mknodat(directory, &name, kind, Mode::RUSR, device);
     match node.attributes.kind {
@@ -26,28 +31,35 @@ pub(super) fn make(directory: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<boo
         Kind::File => special(FileType::RegularFile)?,
         Kind::Fifo => special(FileType::Fifo)?,
         Kind::Socket => special(FileType::Socket)?,
-        Kind::CharacterDevice => return if_allowed(special(FileType::CharacterDevice)),
-        Kind::BlockDevice => return if_allowed(special(FileType::BlockDevice)),
+        Kind::CharacterDevice => special(FileType::CharacterDevice)?,
+        Kind::BlockDevice => special(FileType::BlockDevice)?,
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Sets the owner, extended attributes, mode and times, in the order in which none undoes another.
+///
+/// What is not allowed or not supported here is passed over, and reported at the end. After any
+/// other failure the copy is left private.
 pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
     let (Node { inode, attributes, .. }, path) = (node, path_of(copy));
     let uid = Uid::from_raw_unchecked(attributes.uid);
     let gid = Gid::from_raw_unchecked(attributes.gid);
-    let owned = if_allowed(chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH))?;
-    // A mark names an inode of this volume, so it would mean nothing in a copy.
-    for (name, value) in
-        inode.xattrs.iter().filter(|it| RebuildableMark::from_xattr(&it.0).is_none())
-    {
-        if_allowed(xattr::set_deref(&path, OsStr::from_bytes(name), value))?;
+    let disowned = refusal(chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH))?;
+    // Somebody else's set-user-id program must not become ours.
+    let mode = attributes.mode & if disowned.is_none() { 0o7777 } else { 0o1777 };
+    // Only root can give files away, so nobody else expects to.
+    let mut refused = disowned.filter(|_| geteuid().is_root());
+    // A mark names an inode of this volume, so it would mean nothing in a copy. A list that an
+    // import once stored has had no force since, and may be stale.
+    let is_meaningful = |name: &[u8]| {
+        RebuildableMark::from_xattr(name).is_none() && !access_list::is_unsupported(name)
+    };
+    for (name, value) in inode.xattrs.iter().filter(|(name, _)| is_meaningful(name)) {
+        refused = refused.or(refusal(xattr::set_deref(&path, OsStr::from_bytes(name), value))?);
     }
     if attributes.kind != Kind::Symlink {
-        // Somebody else's set-user-id program must not become ours.
-        let mode = attributes.mode & if owned { 0o7777 } else { 0o1777 };
-        if_allowed(chmod(&path, Mode::from_raw_mode(mode.into())))?;
+        refused = refused.or(refusal(chmod(&path, Mode::from_raw_mode(mode.into())))?);
     }
     let modified =
         Tally::modified_time(&inode.tallies, attributes.version).unwrap_or(attributes.modified);
@@ -55,17 +67,36 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
         last_access: timespec(attributes.accessed),
         last_modification: timespec(modified),
     };
-    if_allowed(utimensat(CWD, &path, &times, AtFlags::empty())).map(drop)
+    refused.or(refusal(utimensat(CWD, &path, &times, AtFlags::empty()))?).map_or(Ok(()), Err)
 }
 
-fn if_allowed(outcome: Result<(), impl Into<io::Error>>) -> io::Result<bool> {
+/// Renames, but never over another file. Two of a volume's names are one where case is ignored.
+pub(super) fn rename(from: &File, name: &str, to: &File, path: &Path) -> rustix::io::Result<()> {
+    match renameat_with(from, name, to, path, RenameFlags::NOREPLACE) {
+        // NFS does not know the flag.
+        Err(Errno::INVAL) => match statat(to, path, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => renameat(from, name, to, path),
+            found => found.and(Err(Errno::EXIST)),
+        },
+        outcome => outcome,
+    }
+}
+
+/// A network filesystem may say only now that it could not store what was written.
+pub(super) fn close(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is ours, and is not used again.
+    Ok(unsafe { rustix::io::try_close(file.into_raw_fd()) }?)
+}
+
+/// Tells what the caller may not do, or the filesystem cannot, from other failures.
+fn refusal(outcome: Result<(), impl Into<io::Error>>) -> io::Result<Option<io::Error>> {
     match outcome.map_err(Into::into) {
         Err(error)
             if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) =>
         {
-            Ok(false)
+            Ok(Some(error))
         }
-        outcome => outcome.map(|()| true),
+        outcome => outcome.map(|()| None),
     }
 }
 

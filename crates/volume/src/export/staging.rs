@@ -5,16 +5,21 @@
 //! no system call sees a path of more than two names, however deep the tree is, and an export that
 //! fails or is killed leaves no partial file under a name of the volume's.
 //!
+//! The target itself is ours alone until it gets the root's owner and mode, on which the privacy of
+//! everything below may rest.
+//!
 //! Finished files stay here from one attempt to the next. A large volume takes longer to copy than a
 //! busy one is not compacted, so if each attempt started from nothing, none would ever end.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, renameat, syncfs, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, syncfs, unlinkat};
+use rustix::process::geteuid;
 use tarn_format::{Extent, Ino, Kind};
 
 use super::tree::{Link, Node, Tree};
@@ -27,6 +32,9 @@ type Content = (u64, Vec<(u64, Extent)>);
 /// Dropping it removes whatever has not been published.
 pub(super) struct Staging {
     target: File,
+    /// How the target was found, and is left if nothing is published.
+    found: Option<Metadata>,
+    is_private: bool,
     name: String,
     directory: File,
     /// The files whose bytes are all here.
@@ -38,9 +46,37 @@ impl Staging {
     pub(super) fn create(target: &Path, nonce: u64) -> io::Result<Self> {
         fs::create_dir_all(target)?;
         let (target, name) = (File::open(target)?, format!(".tarn-unfinished-{nonce:016x}"));
+        // The path may lead elsewhere than it did, and this directory is about to change hands.
+        if fs::read_dir(path_of(target.as_fd()))?.next().is_some() {
+            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        }
+        let found = target.metadata()?;
+        // Whoever owns it could open it up again.
+        let is_ours = found.uid() == geteuid().as_raw()
+            || fchown(&target, Some(geteuid().as_raw()), None).is_ok();
+        let is_closed =
+            target.set_permissions(Permissions::from_mode(found.mode() & 0o2000 | 0o700)).is_ok();
         mkdirat(&target, &name, Mode::RWXU)?;
         let directory = open_directory(target.as_fd(), &name)?;
-        Ok(Self { target, name, directory, filled: BTreeMap::new() })
+        // A share that maps its users shows even our own files as somebody else's.
+        let is_private = is_closed && (is_ours || directory.metadata()?.uid() == found.uid());
+        Ok(Self {
+            target,
+            found: Some(found),
+            is_private,
+            name,
+            directory,
+            filled: BTreeMap::new(),
+        })
+    }
+
+    /// Fails if the root of `tree` keeps somebody out, and the target cannot be made to.
+    pub(super) fn check_privacy(&self, tree: &Tree<'_>) -> io::Result<()> {
+        let is_public = |root: &Node<'_>| root.attributes.mode & 0o055 == 0o055;
+        if self.is_private || tree.nodes.first().is_none_or(is_public) {
+            return Ok(());
+        }
+        Err(io::Error::other("the volume is private, and this directory cannot be made so"))
     }
 
     /// Forgets the files of an earlier attempt that `tree` no longer has, or has with other bytes.
@@ -78,15 +114,16 @@ impl Staging {
 
     /// Gives everything its names and attributes, and waits for the disk, since the volume may be
     /// destroyed next. Files that are not filled have been reported already.
-    pub(super) fn publish(self, tree: &Tree<'_>, exported: &mut Exported) -> io::Result<()> {
+    pub(super) fn publish(mut self, tree: &Tree<'_>, exported: &mut Exported) -> io::Result<()> {
         let Some((root, others)) = tree.nodes.split_first() else { return Ok(()) };
         // Otherwise a power cut could keep a file's name and size, and lose its bytes.
         syncfs(&self.target)?;
+        self.found = None;
         let mut made = Vec::new();
         for node in others {
             let outcome = match node.attributes.kind {
                 Kind::File => Ok(self.is_filled(node)),
-                _ => local::make(self.directory.as_fd(), node),
+                _ => local::make(self.directory.as_fd(), node).map(|()| true),
             };
             match outcome {
                 Ok(is_made) => made.extend(is_made.then_some(node)),
@@ -117,7 +154,7 @@ impl Staging {
         for (position, link) in node.links.iter().enumerate() {
             let (from, (to, path)) = (&self.directory, self.destination(*link));
             let linked = match position + 1 == node.links.len() {
-                true => renameat(from, &name, to, path),
+                true => local::rename(from, &name, to, &path),
                 false => linkat(from, &name, to, path, AtFlags::empty()),
             };
             if let Err(error) = linked {
@@ -146,6 +183,10 @@ impl Drop for Staging {
             let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir(entry.path()));
         }
         let _ = unlinkat(&self.target, &self.name, AtFlags::REMOVEDIR);
+        if let Some(found) = &self.found {
+            let _ = self.target.set_permissions(found.permissions());
+            let _ = fchown(&self.target, Some(found.uid()), None);
+        }
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tarn_format::{ObjectId, PinKey};
-use tarn_store::{Store, StoreError};
+use tarn_format::ObjectId;
+use tarn_store::Store;
 use tarn_upkeep::Pins;
 
 use super::Report;
-use crate::retire::holder_of;
+use crate::pins::unpinned_ancestor;
 use crate::stored_view::StoredView;
 use crate::{Problem, VolumeError};
 
@@ -25,14 +25,7 @@ pub(super) async fn check(
     let pinned = unused.iter().filter(|(object, _)| !unpinned.contains(object));
     report.pinned_bytes = pinned.map(|(_, size)| size).sum();
 
-    let Some((parent, digest)) = kinship.ancestors.last().zip(kinship.pin) else { return Ok(()) };
-    report.parent = Some(parent.url.clone());
-    match holder_of(&store.relative(&parent.url)?, PinKey { digest, fork: kinship.id }).await {
-        Ok(holder) if holder.as_deref() == Some(store.url()?) => {}
-        Ok(_) => report.problems.push(Problem::Unpinned(parent.url.clone())),
-        // A fork's own keys need not be able to read its pin.
-        Err(StoreError::Refused(_)) => {}
-        Err(error) => return Err(error.into()),
-    }
+    report.parent = kinship.ancestors.last().map(|parent| parent.url.clone());
+    report.problems.extend(unpinned_ancestor(store, head).await?.map(Problem::Unpinned));
     Ok(())
 }

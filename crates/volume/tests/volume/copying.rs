@@ -173,3 +173,52 @@ async fn a_file_has_no_name_in_an_export_until_it_is_whole() {
     tarn_volume::export(host, store, target.path(), &check).await.unwrap();
     assert_eq!(fs::read_to_string(&file).unwrap(), "imported");
 }
+
+#[tokio::test]
+async fn an_export_replaces_no_file_that_has_one_of_its_names() {
+    let (fixture, target) = (Fixture::sample().await, TempDir::new().unwrap());
+    let file = target.path().join("file");
+    let intrude = |_| fs::write(&file, "theirs").unwrap();
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    let exported = tarn_volume::export(host, store, target.path(), &intrude).await.unwrap();
+    assert_eq!(fs::read_to_string(&file).unwrap(), "theirs");
+    assert_eq!(Vec::from_iter(exported.refused.into_iter().map(|(path, _)| path)), [file]);
+}
+
+#[tokio::test]
+async fn an_export_reports_a_file_whose_close_fails() {
+    let (fixture, target) = (Fixture::sample().await, TempDir::new().unwrap());
+    let sabotage = |_| {
+        for entry in fs::read_dir("/proc/self/fd").unwrap().flatten() {
+            let path = fs::read_link(entry.path()).unwrap_or_default();
+            if path.starts_with(target.path().canonicalize().unwrap()) && path.is_file() {
+                fail_close(entry.file_name().to_str().unwrap().parse().unwrap());
+            }
+        }
+    };
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    let exported = tarn_volume::export(host, store, target.path(), &sabotage).await.unwrap();
+    let file = target.path().join("file");
+    assert!(!file.exists());
+    assert_eq!(Vec::from_iter(exported.refused.into_iter().map(|(path, _)| path)), [file]);
+}
+
+/// Makes this thread's closes of `descriptor` fail, as they do on a share that is full.
+fn fail_close(descriptor: u32) {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data, sock_filter};
+    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = [
+        step(BPF_LD | BPF_W | BPF_ABS, std::mem::offset_of!(seccomp_data, nr) as u32, 0),
+        step(BPF_JMP | BPF_JEQ, libc::SYS_close as u32, 3),
+        step(BPF_LD | BPF_W | BPF_ABS, std::mem::offset_of!(seccomp_data, args) as u32, 0),
+        step(BPF_JMP | BPF_JEQ, descriptor, 1),
+        step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EDQUOT as u32, 0),
+        step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: the kernel only reads the program, which outlives the call.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+        assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &program), 0);
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tarn_format::Head;
 use tarn_store::{Backend, MemoryBackend, Store};
-use tarn_volume::{destroy, fork, open_snapshot, take_snapshot};
+use tarn_volume::{Depth, Problem, destroy, fork, fsck, open_snapshot, take_snapshot};
 
 use crate::fixture::Fixture;
 
@@ -46,4 +46,18 @@ async fn each_of_ten_thousand_forks_adds_one_pin_and_replaces_nothing() {
 
     destroy(at("s3://bucket/0")).await.unwrap();
     assert_eq!(snapshot.list("pin", None).await.unwrap().len(), FORKS - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_follows_the_whole_chain_of_pins() {
+    let fixture = Fixture::sample().await;
+    let (at, child, grandchild) = (endpoint(&fixture), "s3://bucket/child", "s3://bucket/next");
+    fork(at(TEMPLATE), at(child), None, None).await.unwrap();
+    fork(at(child), at(grandchild), None, None).await.unwrap();
+    let check = || fsck(fixture.host.clone(), at(grandchild), Depth::Data);
+    assert_eq!(check().await.unwrap().problems, []);
+
+    let pin = fixture.keys().into_iter().find(|key| key.starts_with("pin/")).unwrap();
+    fixture.store.delete(&[pin]).await.unwrap();
+    assert_eq!(check().await.unwrap().problems, [Problem::Unpinned(TEMPLATE.into())]);
 }

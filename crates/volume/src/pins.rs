@@ -1,0 +1,52 @@
+//! Checking that what a fork has inherited is kept for it.
+//!
+//! A copy of a fork's prefix has the fork's head, but the pin is the original's, and goes with that.
+
+use tarn_format::{Head, Kinship, Pin, PinKey};
+use tarn_store::{Store, StoreError};
+
+use crate::head::read_head;
+
+/// The URL of the fork that a pin is for, if the pin is there and can be read.
+pub(crate) async fn holder_of(store: &Store, key: PinKey) -> Result<Option<String>, StoreError> {
+    let stored = store.read_if_present(&key.to_string()).await?;
+    Ok(stored.and_then(|stored| Pin::decode(key, &stored.bytes).ok()).map(|pin| pin.fork))
+}
+
+/// The URL of the parent of the volume in `store`, if that has no pin for it.
+pub(crate) async fn lacks_pin(store: &Store, head: &Head) -> Result<Option<String>, StoreError> {
+    let Some(Kinship { id, ancestors, pin, .. }) = head.kinship.as_deref() else { return Ok(None) };
+    let Some((parent, digest)) = ancestors.last().zip(*pin) else { return Ok(None) };
+    match holder_of(&store.relative(&parent.url)?, PinKey { digest, fork: *id }).await {
+        Ok(holder) => Ok((holder.as_deref() != Some(store.url()?)).then(|| parent.url.clone())),
+        // A fork's own keys need not be able to read its pin.
+        Err(StoreError::Refused(_)) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// The URL of the nearest ancestor at which the chain of pins is broken, as far as these keys see.
+pub(crate) async fn unpinned_ancestor(
+    store: &Store,
+    head: &Head,
+) -> Result<Option<String>, StoreError> {
+    if let Some(parent) = lacks_pin(store, head).await? {
+        return Ok(Some(parent));
+    }
+    // The oldest is no fork, and so needs no pin.
+    for ancestor in head.kinship.iter().flat_map(|it| it.ancestors.iter().skip(1).rev()) {
+        let store = store.relative(&ancestor.url)?;
+        let stored = match read_head(&store).await {
+            Err(StoreError::Refused(_)) => continue,
+            stored => stored?,
+        };
+        let head = stored.and_then(|stored| Head::decode_in_any_phase(&stored.bytes).ok());
+        let Some(head) = head.filter(|head| head.fork_id() == ancestor.id) else {
+            return Ok(Some(ancestor.url.clone()));
+        };
+        if let Some(parent) = lacks_pin(&store, &head).await? {
+            return Ok(Some(parent));
+        }
+    }
+    Ok(None)
+}
