@@ -1,14 +1,13 @@
 //! Going into the background: the command runs itself again, and hears back through a pipe.
 
 use std::env;
-use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use crate::failure::Failure;
+use crate::guarded_path;
 
 /// The hidden flag that tells the second process what it is.
 pub(crate) const FLAG: &str = "as-daemon";
@@ -17,7 +16,7 @@ const READY: &str = "ready";
 /// Starts the daemon, and returns once it is ready or has failed and exited.
 pub(crate) fn start(log_file: Option<&Path>) -> Result<(), Failure> {
     let log_path = log_file.map_or_else(default_log_file, Path::to_owned);
-    let log = open_log(&log_path).map_err(|error| {
+    let log = guarded_path::open_to_append(&log_path).map_err(|error| {
         Failure::at(&log_path, error).during("cannot log").hint("Choose another --log-file.")
     })?;
     withhold_descriptors();
@@ -95,9 +94,4 @@ fn default_log_file() -> PathBuf {
         Some(home) if !rustix::process::geteuid().is_root() => home.join(".local/state/tarn.log"),
         _ => "/var/log/tarn.log".into(),
     }
-}
-
-fn open_log(path: &Path) -> io::Result<File> {
-    path.parent().map(fs::create_dir_all).transpose()?;
-    File::options().create(true).append(true).mode(0o600).open(path)
 }

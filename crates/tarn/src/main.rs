@@ -5,6 +5,7 @@ mod control;
 mod daemon;
 mod failure;
 mod foreground;
+mod guarded_path;
 mod idle;
 mod logging;
 mod metrics;

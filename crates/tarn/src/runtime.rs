@@ -1,5 +1,6 @@
 //! The threads that a command runs on.
 
+use std::mem::ManuallyDrop;
 use std::time::Duration;
 use std::{panic, process};
 
@@ -24,12 +25,16 @@ pub(crate) fn on_every_core<T>(work: impl Future<Output = T>) -> T {
 
 /// For a command that should start fast and stay small. Its blocking work goes to `tarn_host::blocking`.
 pub(crate) fn on_few_cores<T>(work: impl Future<Output = T>) -> T {
-    on_threads(FEW_THREADS, work)
+    run(Builder::new_multi_thread().worker_threads(FEW_THREADS.into()), work)
 }
 
-/// The same with a chosen number of threads, which must not be zero.
-pub(crate) fn on_threads<T>(count: u8, work: impl Future<Output = T>) -> T {
-    run(Builder::new_multi_thread().worker_threads(count.into()), work)
+/// The same for a daemon, with a chosen number of threads, which must not be zero.
+///
+/// The runtime is never shut down. The threads that read the kernel's requests poll them until the
+/// process ends, and a timer panics if it is polled after its runtime has gone.
+pub(crate) fn until_exit<T>(count: u8, work: impl Future<Output = T>) -> T {
+    let runtime = start(Builder::new_multi_thread().worker_threads(count.into()));
+    ManuallyDrop::new(runtime).block_on(work)
 }
 
 fn run<T>(builder: &mut Builder, work: impl Future<Output = T>) -> T {

@@ -2,19 +2,20 @@
 
 use std::convert::Infallible;
 use std::env;
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytesize::ByteSize;
+use rustix::fs::Mode;
 use sd_notify::NotifyState;
 use tarn_format::Head;
 use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
-use tarn_volume::Hold;
+use tarn_volume::{Hold, first_contact};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -25,10 +26,7 @@ use crate::mount_point::{self, outside};
 use crate::observer::Observer;
 use crate::pid_file::PidFile;
 use crate::volume::{NetworkArgs, Volume};
-use crate::{idle, metrics, runtime};
-
-/// As long as a mount waits for any other first answer from the store.
-const PERMISSION_PATIENCE: Duration = Duration::from_secs(4);
+use crate::{guarded_path, idle, metrics, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -86,8 +84,11 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
     if !args.foreground && !args.is_daemon {
         return daemon::start(args.log_file.as_deref());
     }
+    // A cache or a log that meets a limit on file sizes then fails to grow, and no more.
+    // SAFETY: ignoring a signal runs no code.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     let mut parent = Parent::new(args.is_daemon);
-    let outcome = runtime::on_threads(args.threads, serve(&args, &mut parent));
+    let outcome = runtime::until_exit(args.threads, serve(&args, &mut parent));
     outcome.inspect_err(|failure| parent.report_failure(failure))
 }
 
@@ -184,7 +185,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     }
     let disk_cache = match args.cache_dir.clone().or_else(default_cache_dir) {
         Some(path) if args.cache_size.0 > 0 => {
-            Some((outside(&directory, &path)?, args.cache_size.0))
+            hold_cache_dir(&outside(&directory, &path)?).map(|path| (path, args.cache_size.0))
         }
         _ => None,
     };
@@ -212,7 +213,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         setup.store.fix_head();
         setup.may_store = false;
     } else if read_only {
-        setup.may_store = may_store(&setup.store).await?;
+        setup.may_store = first_contact(&setup.store, may_store).await?;
     }
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
@@ -221,8 +222,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
 }
 
 /// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
-async fn may_store(store: &Store) -> Result<bool, StoreError> {
-    let store = store.with_patience(PERMISSION_PATIENCE);
+async fn may_store(store: Store) -> Result<bool, StoreError> {
     let (may_write, _) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
     // Only the head could say that there is a second bucket to ask.
     if may_write && store.fast_log().is_some() { store.may_write().await } else { Ok(may_write) }
@@ -247,6 +247,14 @@ fn tell_systemd(state: NotifyState<'_>) {
     if let Err(error) = sd_notify::notify(&[state]) {
         tracing::warn!("cannot notify systemd: {error}");
     }
+}
+
+/// The cache is opened only when it is needed, so this gives a path that nobody can redirect.
+fn hold_cache_dir(path: &Path) -> Option<PathBuf> {
+    let directory = path.display();
+    let held = guarded_path::directory(path, Some(Mode::RWXU))
+        .inspect_err(|error| tracing::warn!(%directory, %error, "caching in memory only"));
+    Some(guarded_path::path_of(&ManuallyDrop::new(held.ok()?)))
 }
 
 fn default_cache_dir() -> Option<PathBuf> {
