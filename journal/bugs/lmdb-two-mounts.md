@@ -7,12 +7,13 @@ corrupt.
 memory.
 
 **Fix.** Every process holds a lock on byte 0 of that file. The first takes it exclusively, sets the file up and then shares it,
-at which point the mount now commits the mapped stores. Anybody else's shared lock is refused with `EBUSY` unless the file is this
-mount's: no other mount holds a lock on it, and this one either uses it or was the last to write it. The file is known by its name
+at which point the mount now commits the mapped stores. Anybody else's shared lock is refused with `EBUSY` unless this mount was
+the last to write the file. (Going by who else holds the lock let two mounts refuse each other.) The file is known by its name
 (`lock.mdb` or `NAME-lock`) and LMDB's magic number together, so other programs' files of such names keep ordinary locks. Giving
 up the lock first commits the database, which an exiting process closes only afterwards.
 
 **Cost.** `mdb_env_open` fails on a second mount while the first has the database open, even for a reader, and costs one more
 commit. Nothing can be done for `MDB_NOLOCK`, or for a lock file that is reached by another name.
 
-**Test.** `lmdb-two-mounts`, and `lmdb-handed-between-mounts` for the moments at which the last user leaves.
+**Test.** `lmdb-two-mounts`, `lmdb-taken-in-turns`, and `lmdb-handed-between-mounts` for the moments at which the last user
+leaves.

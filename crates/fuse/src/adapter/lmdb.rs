@@ -55,11 +55,9 @@ impl Lmdb {
         if filesystem.reads.read(handle, 0, MAGIC.len() as u32).await?.bytes != MAGIC[..] {
             return Ok(());
         }
-        let alone = LockRequest { excludes_other_mounts: true, ..request };
-        let is_used_elsewhere = filesystem.locks.conflicting(ino, alone).await?.is_some();
-        // The last user may have gone since this process failed to get the lock exclusively.
-        let is_used_here = self.users.lock().range((ino, 0)..=(ino, u64::MAX)).next().is_some();
-        if is_used_elsewhere || !(is_used_here || filesystem.reads.is_start_ours(ino).await?) {
+        // Who else has the lock does not tell. The last user may have gone since this process failed
+        // to get it exclusively, and another mount's process may have it only to be refused.
+        if !filesystem.reads.is_start_ours(ino).await? {
             return Err(Errno(libc::EBUSY));
         }
         self.users.lock().insert((ino, request.owner));
