@@ -18,11 +18,38 @@ use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_string, fsmount,
     fsopen,
 };
+use tokio::sync::Semaphore;
 use tokio::sync::oneshot::{self, Receiver};
 use tokio::time::sleep;
 
 const FUSE_DEV_IOC_CLONE: u32 = 0x8004_e500;
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// How many threads may work on one kind of [`Errand`] at once.
+const THREADS_MAX: usize = 512;
+
+/// What a thread is started for. Callers decide how many are needed and for how long, so each kind
+/// has a limit. The limits are separate, since a thread of one kind may wait for one of another.
+#[derive(Clone, Copy)]
+pub(crate) enum Errand {
+    /// Waiting for the kernel's lock on a file, which a writer may keep for as long as it likes.
+    Lock,
+    Call,
+    ManyCalls,
+    Notification,
+}
+
+impl Errand {
+    /// The name of its threads, and the places that are free for them.
+    fn threads(self) -> (&'static str, &'static Semaphore) {
+        static PLACES: [Semaphore; 4] = [const { Semaphore::const_new(THREADS_MAX) }; 4];
+        let name = match self {
+            Self::Lock | Self::Call => "own-call",
+            Self::ManyCalls => "own-calls",
+            Self::Notification => "notification",
+        };
+        (name, &PLACES[self as usize])
+    }
+}
 
 /// Opens a second descriptor of the same connection, which unlike a `dup` closes independently of
 /// the first.
@@ -39,21 +66,24 @@ pub(crate) fn reopen(device: BorrowedFd<'_>) -> io::Result<OwnedFd> {
 /// any call that may wait for a request.
 pub(crate) struct Copies<const N: usize>([RawFd; N]);
 
-/// Starts `work` on a new thread with its own table of descriptors, retrying until the machine can
-/// spare a thread. The receiver gives an error if `work` returns `None`.
+/// Starts `work` on a new thread with its own table of descriptors, once its errand's limit allows
+/// and the machine can spare a thread. The receiver gives an error if `work` returns `None`.
 pub(crate) async fn apart<T: Send + 'static, const N: usize>(
     devices: [RawFd; N],
-    name: &str,
+    errand: Errand,
     work: impl FnOnce(Copies<N>) -> Option<T> + Send + 'static,
 ) -> Receiver<T> {
     // Yielding moves the caller from a reader thread to the runtime. A thread that a follower
     // started would inherit the follower's low priority.
     tokio::task::yield_now().await;
+    let (name, places) = errand.threads();
+    let place = places.acquire().await;
     let (end, ended) = oneshot::channel();
     let job = Arc::new(Mutex::new(Some(move || {
         // SAFETY: it closes nothing, and only gives this thread a table of descriptors of its own.
         unsafe { close_apart(u32::MAX) };
         work(Copies(devices)).map(|outcome| end.send(outcome));
+        drop(place);
     })));
     loop {
         let job = job.clone();

@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::dentry::{Dentry, NodeId};
-use crate::device;
+use crate::device::{self, Errand};
 use crate::sharded::{Sharded, sharded};
 
 const INVALIDATE_INODE: i32 = 2;
@@ -112,7 +112,7 @@ impl Notifier {
 
     async fn send_apart(self: &Arc<Self>, code: i32, body: Vec<u8>) {
         let this = self.clone();
-        let sent = device::apart([self.session], "notification", move |copies| {
+        let sent = device::apart([self.session], Errand::Notification, move |copies| {
             drop(copies);
             this.send(code, &body);
             Some(())

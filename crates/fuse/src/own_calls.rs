@@ -20,7 +20,7 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of};
 use crate::dentry::NodeId;
-use crate::device;
+use crate::device::{self, Errand};
 use crate::mount_table::MountEntry;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -109,7 +109,7 @@ impl OwnCalls {
             self.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, "own-calls", work).await.await.ok()
+        device::apart(self.devices, Errand::ManyCalls, work).await.await.ok()
     }
 
     /// The node that `thread` is making a call on, if it is ours.
@@ -139,6 +139,7 @@ impl OwnCalls {
         locked: Option<Sender<Unlock>>,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
+        let errand = if locked.is_some() { Errand::Lock } else { Errand::Call };
         let work = move |copies: device::Copies<2>| {
             self.running.insert(Thread::current(), Call { node: target.node(), locked });
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());
@@ -150,7 +151,7 @@ impl OwnCalls {
             self.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, "own-call", work).await
+        device::apart(self.devices, errand, work).await
     }
 
     /// Reaches `target` from any directory or file that `caller` has open. With no caller, it tries

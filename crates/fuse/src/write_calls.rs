@@ -27,7 +27,12 @@ const LOOKS_MAX: usize = 1_000;
 
 /// Tracks the `write()` calls on one file. Its writes and commits take turns.
 #[derive(Default)]
-pub(crate) struct WriteCalls(Mutex<Progress>);
+pub(crate) struct WriteCalls {
+    progress: Mutex<Progress>,
+    /// Held by the one request that is trying for the kernel's lock on the file. That takes a
+    /// thread, and there is no limit to the number of requests that may want it.
+    locking: Mutex<()>,
+}
 
 /// While a turn is held, the file's other writes and commits wait.
 pub(crate) type Turn<'a> = MutexGuard<'a, Progress>;
@@ -73,6 +78,9 @@ pub(crate) enum Proof {
     /// that holds the kernel's lock on the file may be waiting for those pages, so waiting for that
     /// lock could deadlock.
     InTheWay,
+    /// The request proves nothing, and its caller holds a directory's lock. A call of our own may
+    /// need that one, so it cannot even be tried.
+    InDirectory,
 }
 
 impl WriteCalls {
@@ -83,7 +91,7 @@ impl WriteCalls {
         piece: WriteRequest,
         between: impl Future<Output = Result<()>>,
     ) -> Result<Turn<'_>> {
-        let mut turn = self.0.lock().await;
+        let mut turn = self.progress.lock().await;
         match *turn {
             Progress::Stopped => return Err(Errno(libc::ENOTCONN)),
             // A commit has cut this piece's call short. EINTR makes that call return the count that
@@ -105,7 +113,7 @@ impl WriteCalls {
     /// Cuts short the call that may be under way, so that it ends with the pieces that it has
     /// written. This does nothing if another request has the turn.
     pub(crate) fn cut(&self) {
-        if let Ok(mut turn) = self.0.try_lock()
+        if let Ok(mut turn) = self.progress.try_lock()
             && let Progress::After(piece) = *turn
         {
             *turn = Progress::CutAfter(piece);
@@ -115,7 +123,7 @@ impl WriteCalls {
     /// Runs `between` if it is known, without waiting, that no call will add to the pieces that it
     /// has written.
     pub(crate) async fn if_idle(&self, between: impl Future<Output = Result<()>>) -> Result<()> {
-        match self.0.try_lock() {
+        match self.progress.try_lock() {
             Ok(turn) if matches!(*turn, Progress::BetweenCalls | Progress::CutAfter(_)) => {
                 between.await
             }
@@ -132,21 +140,17 @@ impl WriteCalls {
         proof: Proof,
         lock: impl FnOnce(Thread) -> F,
     ) -> Turn<'_> {
-        let mut turn = self.0.lock().await;
+        let mut turn = self.progress.lock().await;
         turn.conclude(proof);
-        let Progress::After(WriteRequest { thread: writer, .. }) = *turn else { return turn };
-        drop(turn);
-        let (lock, mut turn) = tokio::select! {
-            lock = lock(writer) => (lock, self.0.lock().await),
-            turn = self.lull(), if matches!(proof, Proof::InTheWay) => (None, turn),
-        };
-        match (lock, &*turn) {
-            (Some(lock), _) => {
-                turn.conclude(Proof::Locked);
-                lock.unlock().await;
-            }
-            (None, &Progress::After(piece)) => *turn = Progress::CutAfter(piece),
-            (None, _) => {}
+        if matches!(*turn, Progress::After(_)) && !matches!(proof, Proof::InDirectory) {
+            drop(turn);
+            turn = tokio::select! {
+                turn = self.outlast_call(lock) => turn,
+                turn = self.lull(), if matches!(proof, Proof::InTheWay) => turn,
+            };
+        }
+        if let Progress::After(piece) = *turn {
+            *turn = Progress::CutAfter(piece);
         }
         turn
     }
@@ -157,15 +161,26 @@ impl WriteCalls {
         &self,
         lock: impl FnOnce(Thread) -> F,
     ) -> Option<Turn<'_>> {
-        let mut turn = self.0.lock().await;
-        if let Progress::After(piece) | Progress::CutAfter(piece) = *turn {
-            drop(turn);
-            let lock = lock(piece.thread).await?;
-            turn = self.0.lock().await;
+        let turn = self.outlast_call(lock).await;
+        matches!(*turn, Progress::BetweenCalls).then_some(turn)
+    }
+
+    /// Waits for a turn at which the last call is known to be over, unless `lock` fails.
+    async fn outlast_call<F: Future<Output = Option<FileLock>>>(
+        &self,
+        lock: impl FnOnce(Thread) -> F,
+    ) -> Turn<'_> {
+        let _locking = self.locking.lock().await;
+        let turn = self.progress.lock().await;
+        let (Progress::After(piece) | Progress::CutAfter(piece)) = *turn else { return turn };
+        drop(turn);
+        let lock = lock(piece.thread).await;
+        let mut turn = self.progress.lock().await;
+        if let Some(lock) = lock {
             turn.conclude(Proof::Locked);
             lock.unlock().await;
         }
-        matches!(*turn, Progress::BetweenCalls).then_some(turn)
+        turn
     }
 
     /// Waits for a turn at which the last piece looks like the end of its call, so that a cut is
@@ -173,13 +188,13 @@ impl WriteCalls {
     async fn lull(&self) -> Turn<'_> {
         for _ in 0..LOOKS_MAX {
             sleep(LOOK_INTERVAL).await;
-            let turn = self.0.lock().await;
+            let turn = self.progress.lock().await;
             match *turn {
                 Progress::After(last) if !last.looks_last().await => {}
                 _ => return turn,
             }
         }
-        self.0.lock().await
+        self.progress.lock().await
     }
 
     /// The turn for a request whose caller holds the kernel's lock on the file.
@@ -237,7 +252,7 @@ impl WriteRequest {
             Proof::Thread(thread) => !thread.is_anonymous() && thread == self.thread,
             Proof::Released(handle) => handle == self.handle,
             Proof::Locked => true,
-            Proof::Nothing | Proof::InTheWay => false,
+            Proof::Nothing | Proof::InTheWay | Proof::InDirectory => false,
         }
     }
 }

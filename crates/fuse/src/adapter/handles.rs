@@ -2,8 +2,6 @@
 
 mod close;
 
-use std::future::ready;
-
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
 
@@ -15,9 +13,8 @@ use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::nodes::{Access, Nodes, Unconditional};
-use crate::own_calls::{FileLock, OwnCalls};
+use crate::own_calls::OwnCalls;
 use crate::replay::Replay;
-use crate::threads::Thread;
 use crate::write_calls::{Proof, WriteCalls};
 
 /// The flag that the kernel sets when `execve` opens a file.
@@ -68,8 +65,7 @@ impl Handles {
     }
 
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
-        let opened =
-            self.open_file(ino, open, |writer| self.own_calls.lock(ino.into(), writer)).await?;
+        let opened = self.open_file(ino, open, Proof::Nothing).await?;
         // The file may have changed since its lookup. Alerts are heeded only for open files, so the
         // kernel has not been told of such a change.
         if open.reads()
@@ -94,9 +90,7 @@ impl Handles {
         let _changing = self.namespace.changing(dentry.directory);
         let (found, open) = self.make_or_find(&dentry, &node, open).await?;
         let (node, unsent) = self.namespace.begin_naming(open.caller.thread, &dentry, &found);
-        // This cannot take the file's lock by a call of our own: that call could need the
-        // directory's lock, which this request's caller holds.
-        let opened = self.open_file(found.ino, open, |_| ready(None)).await;
+        let opened = self.open_file(found.ino, open, Proof::InDirectory).await;
         let opened = opened.inspect_err(|_| self.nodes.forget(node, 1))?;
         self.nodes.tell_by(node, &unsent, &opened.stat);
         Ok(Unconditional(opened, unsent))
@@ -131,12 +125,12 @@ impl Handles {
         }
     }
 
-    async fn open_handle<F: Future<Output = Option<FileLock>>>(
+    async fn open_handle(
         &self,
         ino: Ino,
         open: Open,
         write_calls: &WriteCalls,
-        lock: impl FnOnce(Thread) -> F,
+        proof: Proof,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
         if !mode.truncate {
@@ -145,24 +139,20 @@ impl Handles {
         if open.drop_privileges {
             self.set_id.drop_privileges(open.caller, ino).await?;
         }
-        let _turn = write_calls.between_calls(Proof::Nothing, lock).await;
+        let lock = |writer| self.own_calls.lock(ino.into(), writer);
+        let _turn = write_calls.between_calls(proof, lock).await;
         let opened = self.filesystem.handles.open(ino, mode).await?;
         self.nodes.copy(ino, |copy| copy.resize(|_| 0));
         Ok(opened)
     }
 
-    async fn open_file<F: Future<Output = Option<FileLock>>>(
-        &self,
-        ino: Ino,
-        open: Open,
-        lock: impl FnOnce(Thread) -> F,
-    ) -> Result<Opened> {
+    async fn open_file(&self, ino: Ino, open: Open, proof: Proof) -> Result<Opened> {
         let is_direct = open.writes_directly() || open.can_call_read();
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
         // The node counts as open before its attributes are read, so that another mount's commit is
         // either in `stat` or heeded as an alert.
         let (write_calls, bypass) = self.nodes.open(ino, access);
-        let opened = self.open_handle(ino, open, &write_calls, lock).await;
+        let opened = self.open_handle(ino, open, &write_calls, proof).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
         let (lock_owners, plain_end, has_written, is_commit_due) = Default::default();
