@@ -24,6 +24,8 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises with each commit.
     pub(crate) round: AtomicU64,
+    /// The round in which pages of a mapping were last staged; 0 if none ever were.
+    pub(crate) written_back_in: AtomicU64,
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
@@ -64,9 +66,18 @@ impl OpenHandle {
         self.wrote_in.store(self.file.round.load(Ordering::Relaxed), Ordering::Relaxed);
     }
 
-    /// Whether any of the file's staged writes came through this handle.
+    /// Whether any of the file's staged writes may be this handle's. The pages of a mapping may be
+    /// any writer's, whichever handle they came through.
     pub(crate) fn has_staged(&self) -> bool {
-        self.wrote_in.load(Ordering::Relaxed) == self.file.round.load(Ordering::Relaxed)
+        let round = self.file.round.load(Ordering::Relaxed);
+        self.wrote_in.load(Ordering::Relaxed) == round
+            || self.stake.is_some() && self.file.written_back_in.load(Ordering::Relaxed) == round
+    }
+}
+
+impl OpenFile {
+    pub(crate) fn note_write_back(&self) {
+        self.written_back_in.store(self.round.load(Ordering::Relaxed), Ordering::Relaxed);
     }
 }
 
@@ -104,6 +115,7 @@ impl OpenFiles {
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
+                written_back_in: AtomicU64::new(0),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
             })

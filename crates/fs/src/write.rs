@@ -54,6 +54,18 @@ impl Writes {
         }
     }
 
+    /// Stages pages of a shared mapping. The close of any handle that can write commits them.
+    pub async fn write_back(&self, handle: Handle, offset: u64, pages: Bytes) -> Result<()> {
+        self.write(handle, Position::At(offset), pages).await?;
+        let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        // A commit may have taken them already.
+        if open.has_staged() {
+            open.file.note_write_back();
+        }
+        Ok(())
+    }
+
     /// Makes a stretch read as zeros and take no space. The size stays.
     pub async fn punch_hole(&self, handle: Handle, offset: u64, length: u64) -> Result<()> {
         require_fits(offset, length)?;

@@ -273,6 +273,11 @@ impl Nodes {
         self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_mapped))
     }
 
+    /// Whether a mapping could hold stores that the kernel has not written back.
+    pub(crate) fn may_be_dirty(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_deref().is_some_and(Open::may_be_dirty))
+    }
+
     /// Whether a mapping or a `splice` could meet pages that are older than `stat`.
     pub(crate) fn has_old_pages(&self, stat: &Stat) -> bool {
         let version = Some(stat.attributes.version);
@@ -340,6 +345,10 @@ impl Drop for Pinned<'_> {
 impl Open {
     fn reads(&self) -> bool {
         self.handles.iter().any(|handle| handle.reads)
+    }
+
+    fn may_be_dirty(&self) -> bool {
+        self.is_mapped && self.handles.iter().any(|handle| handle.reads && handle.writes)
     }
 }
 

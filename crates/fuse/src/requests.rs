@@ -28,9 +28,10 @@ impl Dispatcher {
             (&self.adapter, request.id(), request.node(), request.caller());
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
-        if adapter.replay.is_made_by(thread) {
+        if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
             return self.start_replayed(request);
         }
+        let is_own = || adapter.cache.own_calls.node_of(thread).is_some();
         match request.kind()? {
             // Lookups and attributes.
             FUSE_LOOKUP => self.answer(
@@ -189,11 +190,7 @@ impl Dispatcher {
             }
             FUSE_LSEEK => {
                 let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
-                let work = adapter.cache.filesystem.reads.seek(
-                    Handle(fh),
-                    offset,
-                    whence as i32 == libc::SEEK_HOLE,
-                );
+                let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
                 self.answer(id, Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
             }
             FUSE_FLUSH => {
@@ -237,7 +234,9 @@ impl Dispatcher {
                 self.acknowledge(adapter.listings.release_directory(Handle(request.take()?)))
             }
 
-            // Extended attributes.
+            // Extended attributes. Before a `chown`, even one of ours that changes nothing, the kernel
+            // removes a file's capabilities if it finds any.
+            FUSE_GETXATTR | FUSE_REMOVEXATTR if is_own() => Err(Errno(libc::ENODATA)),
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {

@@ -65,7 +65,11 @@ impl InodeAttributes {
         self.namespace.sightings.note_stat(thread, node).await;
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
-        let stat = stat?;
+        let mut stat = stat?;
+        if self.nodes.may_be_dirty(stat.ino) {
+            // A mapping may have filled any hole, and `tar` skips a file that has no blocks.
+            stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);
+        }
         self.namespace.cached_names.confirm(thread, node).await?;
         Ok(stat)
     }

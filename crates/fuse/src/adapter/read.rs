@@ -30,7 +30,7 @@ pub(crate) struct Read {
     pub(crate) caller: Option<Thread>,
 }
 
-/// Answers READ.
+/// Answers READ and LSEEK.
 pub(crate) struct Reads {
     cache: &'static KernelCache,
     filesystem: &'static Filesystem,
@@ -83,6 +83,19 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// The first offset from `offset` that is in a hole (or, if not `hole`, in data).
+    pub(crate) async fn seek(&self, handle: Handle, offset: u64, hole: bool) -> Result<u64> {
+        let ino = self.files.get(handle)?.ino;
+        if !self.nodes.may_be_dirty(ino) {
+            return self.filesystem.reads.seek(handle, offset, hole).await;
+        }
+        // The kernel writes no page back before it asks, so a mapping may have filled any hole.
+        match self.filesystem.inodes.stat(ino).await?.attributes.size {
+            size if offset >= size => Err(Errno(libc::ENXIO)),
+            size => Ok(if hole { size } else { offset }),
         }
     }
 

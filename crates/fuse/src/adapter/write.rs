@@ -1,6 +1,7 @@
 //! Changing a file's bytes.
 
 mod copy;
+mod write_back;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -71,17 +72,11 @@ impl Writes {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
-        let make_room = self.filesystem.writes.commit_if_crowded(handle);
         if is_from_mapping {
-            file.write_calls.if_idle(make_room).await?;
             let length = data.len() as u32;
-            let (data, _turn) = file.bypass.correct(offset, data).await;
-            for part in self.nodes.padding(ino, |padding| padding.strip(offset, &data)) {
-                let position = Position::At(offset + part.start as u64);
-                self.filesystem.writes.write(handle, position, data.slice(part)).await?;
-            }
-            return Ok(length);
+            return self.write_back((handle, &file), offset, data).await.map(|()| length);
         }
+        let make_room = self.filesystem.writes.commit_if_crowded(handle);
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
             self.nodes

@@ -46,12 +46,12 @@ impl Dispatcher {
                 }
                 ().into()
             }
-            // No real handle has this number, so its RELEASE, which names no thread, does nothing.
+            // No real handle has this number, so its RELEASE does nothing.
             (FUSE_OPEN, _) => {
                 let open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO | FOPEN_NOFLUSH;
                 Reply::of(&fuse_open_out { fh: u64::MAX, open_flags, backing_id: 0 })
             }
-            (FUSE_UNLINK | FUSE_RMDIR | FUSE_FLUSH | FUSE_RELEASE, _) => ().into(),
+            (FUSE_UNLINK | FUSE_RMDIR | FUSE_FLUSH, _) => ().into(),
             (FUSE_GETXATTR, _) => return Err(Errno(libc::ENODATA)),
             // ENOSYS would make the kernel stop sending such requests for anybody.
             _ => return Err(Errno(libc::EPERM)),

@@ -1,6 +1,6 @@
 //! One request as the kernel sends it: a header, then a structure and names that depend on its kind.
 
-use fuse_abi::linux::{fuse_in_header, fuse_opcode};
+use fuse_abi::linux::{FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_write_in};
 use tarn_fs::{Errno, Result};
 use zerocopy::FromBytes;
 
@@ -33,6 +33,19 @@ impl<'a> Request<'a> {
     /// Whether it is for a `close`, which may be one that `exec` makes.
     pub(crate) fn is_close(&self) -> bool {
         matches!(self.kind(), Ok(fuse_opcode::FUSE_FLUSH))
+    }
+
+    /// Whether it belongs to the call that its thread is making. The kernel sends the others on its
+    /// own behalf, such as the write-back of a page that it is about to drop, and may put any
+    /// thread's id in them.
+    pub(super) fn is_part_of_call(&self) -> bool {
+        use fuse_opcode::*;
+        match self.kind() {
+            Ok(FUSE_WRITE) => fuse_write_in::read_from_prefix(self.arguments)
+                .is_ok_and(|(write, _)| write.write_flags & FUSE_WRITE_CACHE == 0),
+            Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_FORGET | FUSE_BATCH_FORGET) => false,
+            _ => true,
+        }
     }
 
     /// The number that its reply must carry.

@@ -1,5 +1,6 @@
 //! close and release: where a file's staged writes are committed, between `write()` calls.
 
+use futures::future::join_all;
 use tarn_fs::{Handle, Result};
 
 use super::Handles;
@@ -51,9 +52,12 @@ impl Handles {
         self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 
-    /// Lets the `write()` calls that are under way finish, and fails all later ones.
+    /// Has the kernel write back what mappings have stored so far. Then lets the `write()` calls that
+    /// are under way finish, and fails all later ones.
     pub(crate) async fn stop_writes(&self) {
         self.filesystem.commits.abandon_rewrites();
+        let dirty = self.files.inodes().into_iter().filter(|ino| self.nodes.may_be_dirty(*ino));
+        join_all(dirty.map(|ino| self.cache.notifier.drop_pages(ino.into()))).await;
         self.files.stop_writes().await;
     }
 }

@@ -1,0 +1,14 @@
+# A close after mapped stores committed nothing
+
+**How it showed.** A program stored through a mapping, unmapped it and closed the file. If another descriptor had mapped the file since,
+other mounts saw the old bytes, and a crash lost the new ones.
+
+**Cause.** The kernel writes pages back through whichever handle was mapped last. A close committed only if its own handle had written.
+
+**Fix.** Pages that are written back count as the writes of every handle of that file that can write (`OpenHandle::has_staged`). So the
+close or release of any of them commits the pages, and a batch answers for them.
+
+**Cost.** The close of a writer that has stored nothing commits the pages of another, if some have been written back. The kernel does not
+say whose they are.
+
+**Test.** `mapped-close-other-descriptor`.

@@ -1,0 +1,13 @@
+# SIGTERM dropped stores through a mapping
+
+**How it showed.** The daemon logged that it had saved everything, and exited with 0. Stores that a program had made through a mapping were
+gone.
+
+**Cause.** It committed only what it had been sent, and the kernel still held those pages.
+
+**Fix.** Before it stops the writes, the daemon has the kernel drop the pages of every file that could be mapped for writing. The kernel
+writes the dirty ones back first.
+
+**Cost.** Stopping takes as long as those pages take to save.
+
+**Test.** `sigterm-drops-mapped-stores`.
