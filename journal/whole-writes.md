@@ -100,3 +100,8 @@ The history checker read an empty file after a SIGTERM. An `open` with `O_TRUNC`
 because the mount was stopping, but its truncation was staged, and unmounting commits everything. The
 same went for any program that was cut off between truncating and writing. Now a stopping mount commits
 no truncation, and fails the close or fsync that asks for one.
+
+## Reading the call
+
+The daemon now reads every piece's call from its thread, for the sake of [killed programs](bugs/killed-write-is-torn.md) and of `RWF_APPEND`.
+That also shows which piece is the last, so the kernel's lock is needed only while a call is really under way, or cannot be read.

@@ -110,12 +110,22 @@ impl Pieces {
     }
 
     pub(crate) fn remove(&mut self, range: Range<u64>) {
+        self.take(range);
+    }
+
+    /// Removes what is in `range`, and returns it.
+    pub(crate) fn take(&mut self, range: Range<u64>) -> Self {
         self.split_at(range.end);
         self.split_at(range.start);
-        for (_, piece) in self.by_start.extract_if(range, |_, _| true) {
-            self.memory_bytes -= piece.memory_bytes();
-            self.data_bytes -= piece.data_bytes();
+        let mut taken = Self::default();
+        for (start, piece) in self.by_start.extract_if(range, |_, _| true) {
+            taken.memory_bytes += piece.memory_bytes();
+            taken.data_bytes += piece.data_bytes();
+            taken.by_start.insert(start, piece);
         }
+        self.memory_bytes -= taken.memory_bytes;
+        self.data_bytes -= taken.data_bytes;
+        taken
     }
 
     fn split_at(&mut self, offset: u64) {

@@ -4,12 +4,15 @@
 //! then the positioned writes, then the appends. So mounts that write different parts of one
 //! file, or append to it, all keep their bytes.
 
+mod savepoint;
+
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use self::savepoint::Savepoint;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
 use crate::spilled::{MemoryShare, Upload};
@@ -33,6 +36,7 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    pub(crate) savepoint: Option<Savepoint>,
     pub(crate) memory_share: Option<MemoryShare>,
 }
 
@@ -167,6 +171,7 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
+        self.save_from(&edit);
         match edit {
             Edit::Write(offset, data) => {
                 self.positioned.write(offset, data);

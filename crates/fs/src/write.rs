@@ -5,6 +5,7 @@ mod crowding;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_format::Ino;
 
 use crate::commit::Commits;
 use crate::context::Context;
@@ -64,6 +65,29 @@ impl Writes {
             open.file.note_write_back();
         }
         Ok(())
+    }
+
+    /// Notes that a call is about to write `length` bytes to `ino` in several pieces, so that
+    /// [`Self::roll_back`] can undo it. A commit ends the savepoint, as does any edit but a write.
+    pub fn set_savepoint(&self, ino: Ino, position: Position, length: u64) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().set_savepoint(position, length);
+        }
+    }
+
+    /// Keeps what has been written since the savepoint.
+    pub fn release_savepoint(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().savepoint = None;
+        }
+    }
+
+    /// Undoes the call that the savepoint was set for.
+    pub async fn roll_back(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            let _turn = file.turn.lock().await;
+            file.staged.lock().roll_back();
+        }
     }
 
     /// Makes a stretch read as zeros and take no space. The size stays.

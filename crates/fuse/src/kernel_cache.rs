@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,7 @@ use crate::own_calls::{OwnCalls, Target};
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const PASSING_PATIENCE: Duration = Duration::from_millis(50);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
@@ -65,7 +67,28 @@ impl KernelCache {
             })
             .await?;
         }
+        if self.nodes.has_doubtful_sizes(node) {
+            Box::pin(self.outlast_appends(stat.ino, caller)).await;
+        }
         Ok(stat)
+    }
+
+    /// Outlasts any append that began before the kernel took the file's new size, so that a write at
+    /// the old size is known to be a plain one. The caller may have the lock that this needs, or be
+    /// waited for by one who has, so it waits only briefly.
+    async fn outlast_appends(&'static self, ino: Ino, caller: Option<Thread>) {
+        let Some(write_calls) = self.nodes.write_calls(ino) else { return };
+        let lock = self.own_calls.lock(ino.into(), caller.unwrap_or_else(Thread::current));
+        let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
+        let _ = timeout(PASSING_PATIENCE, pass).await;
+    }
+
+    /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock
+    /// and that may commit it. The call may have been that of a program which is being killed.
+    pub(crate) async fn end_write_call(&self, ino: Ino) {
+        if let Some(write_calls) = self.nodes.write_calls(ino) {
+            drop(Box::pin(write_calls.while_locked()).await);
+        }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows

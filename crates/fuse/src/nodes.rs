@@ -3,6 +3,7 @@
 mod copy;
 mod directories;
 mod family;
+mod former_sizes;
 mod padding;
 mod receipts;
 
@@ -74,6 +75,8 @@ struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     is_mapped: bool,
+    /// Whether it has been opened for writing by a thread whose calls may not be open to inspection.
+    has_unseen_writer: bool,
     padding: Padding,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
@@ -237,6 +240,22 @@ impl Nodes {
                 open.handles.is_empty()
             })
         });
+    }
+
+    pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
+        self.with(ino, |node| Some(node.open.as_ref()?.write_calls.clone()))
+    }
+
+    pub(crate) fn note_unseen_writer(&self, ino: Ino) {
+        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.has_unseen_writer = true));
+    }
+
+    /// Whether a plain write that cannot be inspected could be taken for an append at an earlier size.
+    pub(crate) fn has_doubtful_sizes(&self, id: NodeId) -> bool {
+        self.with(id, |node| {
+            node.copy.has_former_sizes()
+                && node.open.as_ref().is_some_and(|it| it.has_unseen_writer)
+        })
     }
 
     pub(crate) fn note_closed_by(&self, ino: Ino, writer: Thread) {

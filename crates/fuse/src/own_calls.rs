@@ -94,6 +94,16 @@ impl OwnCalls {
         call.await.await.ok()
     }
 
+    /// Has a new thread `make` any call on `target`, which `caller` is using.
+    pub(crate) async fn on_inode<T: Send + 'static>(
+        &'static self,
+        target: Target,
+        caller: Thread,
+        make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        self.start(target, Some(caller), None, make).await.await.ok()
+    }
+
     /// Runs `make` on a new thread, with a descriptor of the root from which it can make any number
     /// of calls. That root is a private second mount's if possible, since the first mount can then
     /// be unmounted meanwhile, and the second has nothing mounted on its directories.

@@ -163,6 +163,7 @@ impl Dispatcher {
                     offset,
                     data: Bytes::copy_from_slice(request.take_bytes(size)?),
                     is_from_mapping: write_flags & FUSE_WRITE_CACHE != 0,
+                    is_copied: false,
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
                     open_flags: flags as i32,
                 };

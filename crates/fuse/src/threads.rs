@@ -1,5 +1,7 @@
 //! What `/proc` shows of the threads that make requests.
 
+mod looks;
+
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -7,16 +9,12 @@ use std::time::Duration;
 use std::{fs, process};
 
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::{Pid, geteuid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
-use tarn_host::blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+pub(crate) use self::looks::look_apart;
 use crate::mount_table::MountEntry;
-
-/// Reading a thread's `syscall` file blocks while its process is in `exec`, and that `exec` may be
-/// waiting for this daemon.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
@@ -32,9 +30,12 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub(crate) u32);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SystemCall {
     pub(crate) number: libc::c_long,
-    arguments: [u64; 6],
+    pub(crate) arguments: [u64; 6],
+    /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
+    pub(crate) is_made: bool,
 }
 
 impl Thread {
@@ -56,6 +57,12 @@ impl Thread {
     /// Whether the methods below can tell anything.
     pub(crate) fn is_visible(self) -> bool {
         !self.is_anonymous() && *IS_PROC_OURS
+    }
+
+    /// Whether its system calls can surely be read. Without root, that depends on the machine's policy.
+    pub(crate) fn is_open_to_inspection(self) -> bool {
+        static IS_ROOT: LazyLock<bool> = LazyLock::new(|| geteuid().is_root());
+        self.is_visible() && *IS_ROOT
     }
 
     pub(crate) fn is_gone(self) -> bool {
@@ -112,28 +119,6 @@ impl Thread {
             }
         }
         None
-    }
-
-    /// How many buffers it has passed, if it is in `write`, `writev` or their like.
-    pub(crate) async fn buffers_being_written(self) -> Option<usize> {
-        let look = move || {
-            for _ in 0..LOOK_PATIENCE.as_millis() {
-                match self.read("syscall")? {
-                    line if line.starts_with("running") => std::thread::sleep(LOOK_INTERVAL),
-                    line => return SystemCall::parse(&line),
-                }
-            }
-            None
-        };
-        let looker = blocking::Thread::wait_for_one().await;
-        let call = timeout(LOOK_PATIENCE, looker.run(look)).await.ok()??;
-        match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => Some(1),
-            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                Some(call.arguments[2] as usize)
-            }
-            _ => None,
-        }
     }
 
     /// A link to its working directory, its root and each file that it has open.
@@ -206,23 +191,19 @@ impl SystemCall {
         }
     }
 
-    /// Whether it is a write with `RWF_APPEND`.
-    pub(crate) fn appends(&self) -> bool {
-        self.number == libc::SYS_pwritev2 && self.arguments[5] & libc::RWF_APPEND as u64 != 0
+    /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
+    pub(crate) fn is_queued_io(&self) -> bool {
+        !self.is_made || [libc::SYS_io_uring_enter, libc::SYS_io_submit].contains(&self.number)
     }
 
-    /// How many bytes it is to write, if it is a write from one buffer.
-    pub(crate) fn bytes_written(&self) -> Option<u64> {
-        [libc::SYS_write, libc::SYS_pwrite64].contains(&self.number).then_some(self.arguments[2])
-    }
-
-    fn parse(line: &str) -> Option<Self> {
+    pub(crate) fn parse(line: &str) -> Option<Self> {
         let mut fields = line.split_whitespace();
         let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
         for argument in &mut arguments {
             *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
         }
-        Some(Self { number, arguments })
+        // The stack pointer and the program counter follow, and a worker has neither.
+        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
     }
 }
 

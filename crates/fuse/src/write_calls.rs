@@ -5,21 +5,33 @@
 //! a call nor the last. A close by another thread can arrive between any two pieces. The commit for
 //! that close must include the whole call if the call has returned, and must not store half of it
 //! if it has not.
+//!
+//! Most calls can be read from their thread (`intent`, `queued`), which shows their last piece
+//! (`piece`), and so also that a killed program's never came (`unfinished`). For the others, the
+//! kernel's lock on the file shows that a call is over, or else an event does (`returns`).
+
+mod intent;
+mod piece;
+mod queued;
+mod returns;
+mod unfinished;
 
 use std::future::ready;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use tarn_fs::{Errno, Handle, Result};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
-use crate::own_calls::FileLock;
+pub(crate) use self::intent::{Intent, Placement, Sought};
+pub(crate) use self::piece::Piece;
+use self::piece::Sequel;
+use self::returns::Returns;
+use crate::dentry::NodeId;
+use crate::own_calls::{FileLock, OwnCalls};
 use crate::threads::Thread;
 
-/// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB.
-pub(crate) const PIECE_PAGES_MAX: usize = 256;
-/// The smallest page size on any architecture.
-pub(crate) const PAGE_BYTES: usize = 4096;
 const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 /// The wait for a lull is bounded by a number of polls and not by a time, so that it does not run
 /// out while the daemon is paused.
@@ -32,6 +44,8 @@ pub(crate) struct WriteCalls {
     /// Held by the one request that is trying for the kernel's lock on the file. That takes a
     /// thread, and there is no limit to the number of requests that may want it.
     locking: Mutex<()>,
+    /// Set up for the first synchronous piece whose call cannot be seen.
+    returns: OnceLock<Returns>,
 }
 
 /// While a turn is held, the file's other writes and commits wait.
@@ -42,25 +56,13 @@ pub(crate) enum Progress {
     #[default]
     BetweenCalls,
     /// This piece was the last to arrive, and its call may have more pieces to come.
-    After(WriteRequest),
+    After(Piece),
     /// The file has been committed since this piece arrived. If its call sends another piece, that
     /// is refused, so the call returns a short count and is not torn.
-    CutAfter(WriteRequest),
+    CutAfter(Piece),
+    /// The same, but the kernel will say when that call has returned.
+    Synced(Piece),
     Stopped,
-}
-
-/// One WRITE request.
-#[derive(Clone, Copy)]
-pub(crate) struct WriteRequest {
-    pub(crate) thread: Thread,
-    pub(crate) handle: Handle,
-    pub(crate) start: u64,
-    pub(crate) end: u64,
-    /// The request bypassed the kernel's page cache.
-    pub(crate) is_direct: bool,
-    /// The request is known to be the whole of its call, so a close by another thread need not take
-    /// the kernel's lock on the file to find that out.
-    pub(crate) is_whole_call: bool,
 }
 
 /// What the arrival of a request that wants to commit proves about the `write()` calls on its file.
@@ -84,30 +86,74 @@ pub(crate) enum Proof {
 }
 
 impl WriteCalls {
+    /// The last piece, if its call may have more to come.
+    pub(crate) async fn last_piece(&self) -> Option<Piece> {
+        self.progress.lock().await.last_piece()
+    }
+
     /// Waits for the turn to write `piece`. If the piece is certainly the first of its call, this
     /// runs `between` first, which may commit.
     pub(crate) async fn admit(
         &self,
-        piece: WriteRequest,
+        piece: Piece,
         between: impl Future<Output = Result<()>>,
     ) -> Result<Turn<'_>> {
         let mut turn = self.progress.lock().await;
-        match *turn {
+        let is_cut_short = match *turn {
             Progress::Stopped => return Err(Errno(libc::ENOTCONN)),
-            // A commit has cut this piece's call short. EINTR makes that call return the count that
-            // was committed. If the piece begins a new call after all, that call has written
-            // nothing.
-            Progress::CutAfter(last)
-                if piece.may_continue(&last) && !last.ended_its_call().await =>
-            {
-                *turn = Progress::BetweenCalls;
-                return Err(Errno(libc::EINTR));
-            }
-            Progress::After(last) if piece.may_continue(&last) => {}
-            _ => between.await?,
+            Progress::CutAfter(last) => piece.may_continue(&last) && !last.is_surely_last(),
+            Progress::Synced(last) => piece.may_continue(&last) && !self.has_returned().await,
+            Progress::BetweenCalls | Progress::After(_) => false,
+        };
+        if is_cut_short {
+            // EINTR makes the call return the count that was committed. If the piece begins a new
+            // call after all, that call has written nothing.
+            return Err(Errno(libc::EINTR));
         }
-        *turn = if piece.is_whole_call { Progress::BetweenCalls } else { Progress::After(piece) };
+        match *turn {
+            Progress::After(last) if piece.may_continue(&last) => {
+                if !piece.may_have_sequel() {
+                    turn.keep_call();
+                }
+            }
+            _ => {
+                turn.conclude(Proof::Locked).await;
+                between.await?;
+            }
+        }
+        *turn =
+            if piece.may_have_sequel() { Progress::After(piece) } else { Progress::BetweenCalls };
         Ok(turn)
+    }
+
+    /// Notes that a piece has been refused, so that its call returns what the earlier ones wrote.
+    pub(crate) async fn note_refusal(&self) {
+        self.progress.lock().await.keep_call();
+    }
+
+    /// Keeps the call of `piece` from going on, now that it has been committed and synced. Its caller
+    /// must still be waiting for our reply.
+    pub(crate) async fn cut_synced(
+        &self,
+        piece: Piece,
+        own_calls: &'static OwnCalls,
+        node: NodeId,
+    ) {
+        if self.returns.get().is_none() {
+            Returns::watch(own_calls, node, piece.thread).await.map(|it| self.returns.set(it));
+        }
+        self.returns.get().map(Returns::expect);
+        let mut turn = self.progress.lock().await;
+        if !matches!(*turn, Progress::Stopped) {
+            *turn = Progress::Synced(piece);
+        }
+    }
+
+    async fn has_returned(&self) -> bool {
+        match self.returns.get() {
+            Some(returns) => returns.has_returned().await,
+            None => false,
+        }
     }
 
     /// Cuts short the call that may be under way, so that it ends with the pieces that it has
@@ -124,9 +170,7 @@ impl WriteCalls {
     /// has written.
     pub(crate) async fn if_idle(&self, between: impl Future<Output = Result<()>>) -> Result<()> {
         match self.progress.try_lock() {
-            Ok(turn) if matches!(*turn, Progress::BetweenCalls | Progress::CutAfter(_)) => {
-                between.await
-            }
+            Ok(turn) if !matches!(*turn, Progress::After(_) | Progress::Stopped) => between.await,
             _ => Ok(()),
         }
     }
@@ -141,7 +185,7 @@ impl WriteCalls {
         lock: impl FnOnce(Thread) -> F,
     ) -> Turn<'_> {
         let mut turn = self.progress.lock().await;
-        turn.conclude(proof);
+        turn.conclude(proof).await;
         if matches!(*turn, Progress::After(_)) && !matches!(proof, Proof::InDirectory) {
             drop(turn);
             turn = tokio::select! {
@@ -150,6 +194,7 @@ impl WriteCalls {
             };
         }
         if let Progress::After(piece) = *turn {
+            piece.note_last().await;
             *turn = Progress::CutAfter(piece);
         }
         turn
@@ -172,15 +217,24 @@ impl WriteCalls {
     ) -> Turn<'_> {
         let _locking = self.locking.lock().await;
         let turn = self.progress.lock().await;
-        let (Progress::After(piece) | Progress::CutAfter(piece)) = *turn else { return turn };
+        let Some(piece) = turn.last_piece() else { return turn };
         drop(turn);
         let lock = lock(piece.thread).await;
         let mut turn = self.progress.lock().await;
         if let Some(lock) = lock {
-            turn.conclude(Proof::Locked);
+            turn.conclude(Proof::Locked).await;
             lock.unlock().await;
         }
         turn
+    }
+
+    /// Has the kernel's lock on the file change hands, unless somebody is seeing to that already.
+    pub(crate) async fn pass_lock(&self, lock: impl Future<Output = Option<FileLock>>) {
+        if let Ok(_locking) = self.locking.try_lock()
+            && let Some(lock) = lock.await
+        {
+            lock.unlock().await;
+        }
     }
 
     /// Waits for a turn at which the last piece looks like the end of its call, so that a cut is
@@ -190,7 +244,7 @@ impl WriteCalls {
             sleep(LOOK_INTERVAL).await;
             let turn = self.progress.lock().await;
             match *turn {
-                Progress::After(last) if !last.looks_last().await => {}
+                Progress::After(last) if !last.looks_last() => {}
                 _ => return turn,
             }
         }
@@ -211,48 +265,28 @@ impl WriteCalls {
     }
 }
 
-/// In a call with this many `buffers`, a direct piece that is no longer than the result must be the
-/// call's last.
-pub(crate) fn surely_one_piece(buffers: usize) -> usize {
-    // Each buffer may begin and end in the middle of a page.
-    PIECE_PAGES_MAX.saturating_sub(buffers.saturating_mul(2)) * PAGE_BYTES
-}
-
 impl Progress {
-    fn conclude(&mut self, proof: Proof) {
-        if matches!(self, Self::After(piece) | Self::CutAfter(piece) if piece.is_last_given(proof))
-        {
+    fn last_piece(&self) -> Option<Piece> {
+        match *self {
+            Self::After(piece) | Self::CutAfter(piece) | Self::Synced(piece) => Some(piece),
+            Self::BetweenCalls | Self::Stopped => None,
+        }
+    }
+
+    async fn conclude(&mut self, proof: Proof) {
+        if let Some(piece) = self.last_piece().filter(|piece| piece.is_last_given(proof)) {
+            piece.note_last().await;
             *self = Self::BetweenCalls;
         }
     }
-}
 
-impl WriteRequest {
-    fn may_continue(&self, earlier: &Self) -> bool {
-        (self.thread, self.handle, self.start) == (earlier.thread, earlier.handle, earlier.end)
-    }
-
-    /// Whether this piece is too short to be a middle piece of the call that its thread is in now.
-    async fn ended_its_call(&self) -> bool {
-        self.thread.buffers_being_written().await.is_some_and(|buffers| self.is_short(buffers))
-    }
-
-    /// Like [`Self::ended_its_call`], but if the thread's call cannot be seen, it is assumed to
-    /// have one buffer.
-    async fn looks_last(&self) -> bool {
-        self.is_short(self.thread.buffers_being_written().await.unwrap_or(1))
-    }
-
-    fn is_short(&self, buffers: usize) -> bool {
-        self.is_direct && self.end - self.start <= surely_one_piece(buffers) as u64
-    }
-
-    fn is_last_given(&self, proof: Proof) -> bool {
-        match proof {
-            Proof::Thread(thread) => !thread.is_anonymous() && thread == self.thread,
-            Proof::Released(handle) => handle == self.handle,
-            Proof::Locked => true,
-            Proof::Nothing | Proof::InTheWay | Proof::InDirectory => false,
+    /// Ends a call that is about to return.
+    fn keep_call(&mut self) {
+        if let Some(piece) = self.last_piece() {
+            if let Sequel::More(call) = piece.sequel {
+                call.keep();
+            }
+            *self = Self::BetweenCalls;
         }
     }
 }

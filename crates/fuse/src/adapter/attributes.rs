@@ -1,5 +1,7 @@
 //! Reading and setting attributes.
 
+mod truncation;
+
 use std::sync::Arc;
 
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, Trusted};
@@ -84,6 +86,15 @@ impl InodeAttributes {
     ) -> Result<Unconditional<Stat>> {
         let Caller { thread, user, .. } = caller;
         let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
+        self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+        let is_truncation = changes.size.is_some();
+        if is_truncation {
+            self.cache.end_write_call(ino).await;
+        }
+        if let Some((handle, size)) = handle.zip(changes.size) {
+            changes.size = self.size_meant(thread, handle, size).await?;
+        }
+        self.nodes.copy(node, |copy| copy.note_writers_excluded());
         if is_own && self.own_calls.lend_lock(thread).await {
             return Err(Errno(libc::ECANCELED));
         }
@@ -91,7 +102,7 @@ impl InodeAttributes {
             self.refuse_former_owner(user, node, &changes).await?;
             // Before `fallocate` or `copy_file_range`, the kernel asks for the set-id bits to be
             // cleared by sending a SETATTR that changes nothing.
-            if drops_privileges || changes.is_empty() {
+            if drops_privileges || changes.is_empty() && !is_truncation {
                 changes.cleared_mode = self.set_id.bits_cleared_by(caller, ino, &changes).await?;
             }
         }
@@ -108,9 +119,10 @@ impl InodeAttributes {
             self.filesystem.handles.settle_inode(ino).await?;
         }
         self.nodes.tell_by(node, &unsent, &stat);
+        self.nodes.copy(node, |copy| copy.note_size_imposed());
         // The kernel writes no page back during a truncation, so an attempt to drop a dirty page
         // would wait for ever.
-        if changes.size.is_none() {
+        if !is_truncation {
             drop(holding);
             self.cache.drop_outgrown_pages(&stat).await;
             self.cache.raise_size_first(node, (!is_own).then_some(thread)).await;

@@ -152,16 +152,19 @@ impl Handles {
         // The node counts as open before its attributes are read, so that another mount's commit is
         // either in `stat` or heeded as an alert.
         let (write_calls, bypass) = self.nodes.open(ino, access);
+        if access.writes && !open.caller.thread.is_open_to_inspection() {
+            self.nodes.note_unseen_writer(ino);
+        }
         let opened = self.open_handle(ino, open, &write_calls, proof).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
-        let (lock_owners, plain_end, has_written, is_commit_due) = Default::default();
+        let (lock_owners, has_written, is_commit_due) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
-            plain_end,
+            opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             has_written,
             is_commit_due,
             write_calls,

@@ -21,8 +21,8 @@ pub(super) struct OpenFile {
     pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
-    /// Where the handle's last write ended, if that write is known not to have been an append.
-    pub(super) plain_end: Mutex<Option<u64>>,
+    /// The latest change that the kernel's copy of the file had when the handle was opened.
+    pub(super) opened_after: u64,
     pub(super) has_written: AtomicBool,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,

@@ -1,6 +1,7 @@
 //! Changing a file's bytes.
 
 mod copy;
+mod meaning;
 mod write_back;
 
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
 
+use self::meaning::Meaning;
 use super::logs::Logs;
 use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
@@ -19,8 +21,8 @@ use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
-use crate::threads::{SystemCall, Thread};
-use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Turn, WriteRequest, surely_one_piece};
+use crate::threads::Thread;
+use crate::write_calls::Turn;
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -29,6 +31,8 @@ pub(crate) struct Write {
     pub(crate) data: Bytes,
     /// The bytes are dirty pages of a shared mapping, and so belong to no `write()` call.
     pub(crate) is_from_mapping: bool,
+    /// The bytes are part of a `copy_file_range`, which cannot append.
+    pub(crate) is_copied: bool,
     /// The write must clear the set-id bits.
     pub(crate) drops_privileges: bool,
     /// The descriptor's `O_` flags.
@@ -37,6 +41,7 @@ pub(crate) struct Write {
 
 /// Answers WRITE, FALLOCATE, COPY_FILE_RANGE and FSYNC.
 pub(crate) struct Writes {
+    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
@@ -57,53 +62,47 @@ impl Writes {
         xattrs: &'static Xattrs,
     ) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
+        Self { cache, filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
     }
 
     /// Returns how much was written.
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
-        let Write { caller, offset, mut data, is_from_mapping, drops_privileges, open_flags } =
-            write;
-        let thread = caller.thread;
         let file = self.files.get(handle)?;
-        let ino = file.ino;
-        let _holding = self.notifier.holding(ino);
+        let _holding = self.notifier.holding(file.ino);
         if self.filesystem.writes.is_full(handle) {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
-        if is_from_mapping {
+        if write.is_from_mapping {
+            let Write { offset, data, .. } = write;
             let length = data.len() as u32;
             return self.write_back((handle, &file), offset, data).await.map(|()| length);
         }
-        let make_room = self.filesystem.writes.commit_if_crowded(handle);
+        let outcome = self.write_piece((handle, &file), write).await;
+        if outcome.is_err() {
+            file.write_calls.note_refusal().await;
+        }
+        outcome
+    }
+
+    async fn write_piece(&self, (handle, file): (Handle, &OpenFile), write: Write) -> Result<u32> {
+        let (ino, thread) = (file.ino, write.caller.thread);
+        let Meaning { piece, position, call_length, needs_sync } =
+            self.meaning_of((handle, file), &write).await;
+        let Write { caller, offset, mut data, drops_privileges, .. } = write;
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
             self.nodes
                 .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
-        let call = match open_flags & libc::O_APPEND {
-            0 => self.look_at_call((handle, &file), thread, offset, data.len()).await,
-            _ => None,
-        };
-        let appends =
-            open_flags & libc::O_APPEND != 0 || call.as_ref().is_some_and(SystemCall::appends);
-        // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
-        let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;
-        if needs_sync {
-            data.truncate(ending_the_call(thread, data.len()).await);
-        }
-        let (length, end) = (data.len() as u32, offset + data.len() as u64);
-        let is_whole_call = call.is_some_and(|call| call.bytes_written() == Some(length.into()));
-        let piece = WriteRequest {
-            thread,
-            handle,
-            start: offset,
-            end,
-            is_direct: file.access.is_direct,
-            is_whole_call,
-        };
+        let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
+        data.truncate((end - offset) as usize);
+        let length = data.len() as u32;
+        let make_room = self.filesystem.writes.commit_if_crowded(handle);
         let turn = file.write_calls.admit(piece, make_room).await?;
+        if let Some(call_length) = call_length {
+            self.filesystem.writes.set_savepoint(ino, position, call_length);
+        }
         if drops_privileges {
             self.set_id.drop_privileges(caller, ino).await?;
         }
@@ -111,18 +110,21 @@ impl Writes {
             self.xattrs.drop_capabilities(ino).await?;
         }
         if file.access.is_direct && !appends {
-            self.write_around_pages(&file, handle, (offset, data), turn).await?;
+            self.write_around_pages(file, handle, (position, offset, data), turn).await?;
         } else {
-            let position = if appends { Position::End } else { Position::At(offset) };
             self.filesystem.writes.write(handle, position, data).await?;
             drop(turn);
         }
         self.note_written_to(thread, ino, end);
         if appends {
-            self.logs.note_append(handle, &file);
+            self.logs.note_append(handle, file);
         }
         if needs_sync {
             self.sync(handle).await?;
+            if piece.may_have_sequel() {
+                Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
+                    .await;
+            }
         }
         Ok(length)
     }
@@ -130,8 +132,10 @@ impl Writes {
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.files.get(handle)?;
         drop(file.write_calls.while_locked().await);
-        *file.plain_end.lock() = None;
-        self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino.into()));
+        self.nodes.copy(file.ino, |copy| {
+            copy.note_lock_taken(file.ino.into());
+            copy.note_writers_excluded();
+        });
         self.filesystem.handles.sync(handle).await
     }
 
@@ -161,48 +165,16 @@ impl Writes {
         Ok(())
     }
 
-    /// Reads from `/proc` the system call that a WRITE is part of, if that call could have
-    /// `RWF_APPEND`.
-    ///
-    /// The kernel sends such a call as a plain write at the end of the file, so only the calling
-    /// thread shows the difference. Looking costs as much as the write itself, so it is skipped if
-    /// the write continues an uncommitted plain write through the same handle, which has already
-    /// claimed that end.
-    async fn look_at_call(
-        &self,
-        (handle, file): (Handle, &OpenFile),
-        thread: Thread,
-        offset: u64,
-        length: usize,
-    ) -> Option<SystemCall> {
-        // An unlock, another handle or a timer may have committed that write.
-        if !self.filesystem.commits.has_staged(handle) {
-            *file.plain_end.lock() = None;
-        }
-        let continues = *file.plain_end.lock() == Some(offset);
-        let call = match continues {
-            true => None,
-            false if self.nodes.copy(file.ino, |copy| copy.may_end_at(offset)) => {
-                thread.waiting_call().await
-            }
-            false => return None,
-        };
-        if !call.as_ref().is_some_and(SystemCall::appends) {
-            *file.plain_end.lock() = Some(offset + length as u64);
-        }
-        call
-    }
-
     async fn write_around_pages(
         &self,
         file: &OpenFile,
         handle: Handle,
-        (offset, data): (u64, Bytes),
+        (position, offset, data): (Position, u64, Bytes),
         turn: Turn<'_>,
     ) -> Result<()> {
         let bytes = offset..offset + data.len() as u64;
         let bypassing = file.bypass.begin(offset, data.clone()).await;
-        let outcome = self.filesystem.writes.write(handle, Position::At(offset), data).await;
+        let outcome = self.filesystem.writes.write(handle, position, data).await;
         // Dropping the pages waits for whoever has one locked, who may in turn be waiting for
         // either of these guards.
         drop((bypassing, turn));
@@ -219,22 +191,8 @@ impl Writes {
         self.nodes.copy(ino, |copy| {
             copy.note_request(thread);
             copy.note_lock_taken(ino.into());
+            copy.note_writers_excluded();
             copy.resize(|size| size.max(end));
         });
-    }
-}
-
-/// How many bytes to accept of a direct, synchronous piece, which is committed at once. If its call
-/// may have more pieces, a crash could leave only part of that call stored. So a short count is
-/// returned, which ends the call here.
-async fn ending_the_call(thread: Thread, length: usize) -> usize {
-    if length < PIECE_PAGES_MAX {
-        return length;
-    }
-    let whole = surely_one_piece(thread.buffers_being_written().await.unwrap_or(1));
-    match length {
-        _ if length <= whole => length,
-        ..=PAGE_BYTES => length - 1,
-        _ => (length - 1).min(whole.max(PAGE_BYTES)) / PAGE_BYTES * PAGE_BYTES,
     }
 }

@@ -36,6 +36,7 @@ impl Namespace {
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
         let node = NodeId::from(ino);
+        self.cache.end_write_call(ino).await;
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let stat = self
             .filesystem
@@ -83,6 +84,10 @@ impl Namespace {
             [&from, &to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         let is_locked = |ino| locked.contains(&Some(ino));
+        let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
+        for ino in moving.iter().flatten() {
+            self.cache.end_write_call(*ino).await;
+        }
         let may_move = |at_source, at_target: Option<Ino>| {
             self.cached_names.may_move(&from, at_source)
                 & at_target.is_none_or(|ino| self.cached_names.may_move(&to, ino))

@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 
 use tarn_format::Attributes;
 
+use super::former_sizes::FormerSizes;
 use crate::dentry::NodeId;
 use crate::threads::Thread;
 
@@ -32,6 +33,7 @@ pub(super) struct Facts {
 pub(crate) struct KernelCopy {
     /// What the copy will hold once it has the latest change.
     told: Option<Facts>,
+    former_sizes: FormerSizes,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -82,7 +84,12 @@ impl KernelCopy {
     }
 
     pub(super) fn tell(&mut self, facts: Facts) -> u64 {
-        self.changes += u64::from(self.told.replace(facts).is_some_and(|told| told != facts));
+        if let Some(told) = self.told.replace(facts).filter(|told| *told != facts) {
+            self.changes += 1;
+            if told.size != facts.size {
+                self.former_sizes.add(told.size, self.changes);
+            }
+        }
         self.changes
     }
 
@@ -101,7 +108,8 @@ impl KernelCopy {
     }
 
     /// Follows a change of size that the kernel makes by itself.
-    pub(crate) fn resize(&mut self, size: impl FnOnce(u64) -> u64) {
+    pub(crate) fn resize(&mut self, size: impl Fn(u64) -> u64) {
+        self.former_sizes.resize(&size);
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
         }
@@ -110,12 +118,40 @@ impl KernelCopy {
     /// Records a READ that ended at `end`, inside a page. The kernel may or may not lower its size
     /// to that, so the copy counts as out of date.
     pub(crate) fn note_short_page(&mut self, end: u64) {
-        self.changes += u64::from(self.told.is_some_and(|told| told.size > end));
+        if self.told.is_some_and(|told| told.size > end) {
+            self.changes += 1;
+            self.former_sizes.add(end, self.changes);
+        }
     }
 
-    /// Whether the kernel could be taking `offset` for the end of the file.
-    pub(crate) fn may_end_at(&self, offset: u64) -> bool {
-        !self.has(self.changes) || self.told.is_none_or(|told| told.size == offset)
+    /// Whether a call could have taken `offset` for the end of the file, if it began after the copy
+    /// had `change`.
+    pub(crate) fn may_have_ended_at(&self, offset: u64, change: u64) -> bool {
+        self.told.is_none_or(|told| told.size == offset)
+            || self.former_sizes.had_after(change, offset)
+    }
+
+    pub(crate) fn has_former_sizes(&self) -> bool {
+        !self.former_sizes.is_empty()
+    }
+
+    /// A change that the copy has, and that no late reply can undo.
+    pub(crate) fn settled(&self) -> u64 {
+        let shown = self.unconditional_replies.iter().filter_map(|reply| reply.change);
+        shown.fold(self.taken, u64::min)
+    }
+
+    /// Records a request whose caller has the file's lock, so that every later write finds the size
+    /// that the copy has now, or a later one.
+    pub(crate) fn note_writers_excluded(&mut self) {
+        self.former_sizes.forget_until(self.settled());
+    }
+
+    /// The same, if that caller is about to take our latest reply unconditionally.
+    pub(crate) fn note_size_imposed(&mut self) {
+        if self.unconditional_replies.len() == 1 {
+            self.former_sizes.forget_until(self.changes);
+        }
     }
 
     pub(crate) fn is_owned_by(&self, user: u32) -> bool {

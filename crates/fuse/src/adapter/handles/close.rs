@@ -18,7 +18,6 @@ impl Handles {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
-        *file.plain_end.lock() = None;
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let committed = match file.access.writes {
             true => {

@@ -39,6 +39,7 @@ impl Writes {
                         offset: to + done,
                         data,
                         is_from_mapping: false,
+                        is_copied: true,
                         drops_privileges: false,
                         open_flags: 0,
                     },

@@ -1,0 +1,81 @@
+//! Taking back a `write()` call whose program was killed before all of its pieces had been sent.
+//!
+//! Only that call is undone. What was staged before it, or beside it from a mapping, is kept. So are
+//! the file's new times, and the packs that were started, which the commit then finds unused.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use super::{Edit, Position, Staged};
+use crate::pieces::Pieces;
+
+/// What it takes to undo one call.
+pub(crate) enum Savepoint {
+    /// The call appends, behind this many bytes of earlier appends.
+    Appending(u64),
+    Overlaying(Box<Overlay>),
+}
+
+pub(crate) struct Overlay {
+    /// Where the whole call goes.
+    range: Range<u64>,
+    written: RangeSet<u64>,
+    /// What had been staged where the call has written.
+    displaced: Pieces,
+    /// What [`Staged::least_size`] would be without the call, once that has written anything.
+    least_size: Option<u64>,
+}
+
+impl Staged {
+    /// Notes that a call is about to write `length` bytes, in several pieces.
+    pub(crate) fn set_savepoint(&mut self, position: Position, length: u64) {
+        self.savepoint = Some(match position {
+            Position::End => Savepoint::Appending(self.appended_length),
+            Position::At(start) => Savepoint::Overlaying(Box::new(Overlay {
+                range: start..start.saturating_add(length),
+                written: RangeSet::new(),
+                displaced: Pieces::default(),
+                least_size: None,
+            })),
+        });
+    }
+
+    /// Saves what `edit` is about to replace, if it is part of the call.
+    pub(super) fn save_from(&mut self, edit: &Edit<'_>) {
+        match (&mut self.savepoint, edit) {
+            (Some(Savepoint::Overlaying(call)), Edit::Write(..)) => {
+                let range = edit.replaces();
+                let least_size = call.least_size.get_or_insert(self.least_size);
+                if range.start < call.range.start || range.end > call.range.end {
+                    *least_size = range.end.max(*least_size);
+                    return;
+                }
+                for gap in call.written.gaps(&range) {
+                    call.displaced.absorb(self.positioned.take(gap), 0);
+                }
+                call.written.insert(range);
+            }
+            (Some(Savepoint::Appending(_)), Edit::Write(..)) if self.appended_length > 0 => {}
+            // The other edits wait for the kernel's lock on the file, so the call is over. And
+            // appends that have been given their offsets can no longer be told from other writes.
+            _ => self.savepoint = None,
+        }
+    }
+
+    /// Undoes the call that the savepoint was set for, if there is still one.
+    pub(crate) fn roll_back(&mut self) {
+        match self.savepoint.take() {
+            Some(Savepoint::Appending(length)) if length < self.appended_length => {
+                self.appended.remove(length..u64::MAX);
+                self.appended_length = length;
+            }
+            Some(Savepoint::Overlaying(call)) => {
+                call.written.into_iter().for_each(|range| self.positioned.remove(range));
+                self.positioned.absorb(call.displaced, 0);
+                self.least_size = call.least_size.unwrap_or(self.least_size);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Working out what a WRITE is to do: where its bytes go, and whether its call ends with it.
+
+use tarn_fs::{Handle, Position};
+
+use super::{Write, Writes};
+use crate::adapter::open_files::OpenFile;
+use crate::write_calls::{Intent, Piece, Placement, Sought};
+
+pub(super) struct Meaning {
+    /// It may be shorter than the request.
+    pub(super) piece: Piece,
+    pub(super) position: Position,
+    /// The length of the whole call, if this is the first of several pieces.
+    pub(super) call_length: Option<u64>,
+    pub(super) needs_sync: bool,
+}
+
+impl Writes {
+    pub(super) async fn meaning_of(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        write: &Write,
+    ) -> Meaning {
+        let (thread, ino, offset) = (write.caller.thread, file.ino, write.offset);
+        let has_flag = |flag| write.open_flags & flag != 0;
+        let appends = has_flag(libc::O_APPEND);
+        // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
+        let needs_sync = file.access.is_direct && has_flag(libc::O_DSYNC);
+        let bytes = offset..offset + write.data.len() as u64;
+        let mut piece = Piece::new(thread, handle, bytes.clone(), file.access.is_direct);
+
+        let last = file.write_calls.last_piece().await;
+        let earlier = last.filter(|last| piece.may_continue(last) && !last.is_surely_last());
+        piece.may_append = earlier.is_some_and(|earlier| earlier.may_append)
+            || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));
+        let sought = Sought { thread, ino, bytes, appends, may_continue: earlier.is_some() };
+        piece.intent = match write.is_copied {
+            true => Intent::PLAIN,
+            false => Intent::of(sought, needs_sync || piece.may_append && !appends).await,
+        };
+        let position = match piece.intent.placement {
+            _ if appends => Position::End,
+            Placement::AtEnd if piece.may_append || piece.intent.is_certain() => Position::End,
+            Placement::Unknown if piece.may_append => Position::At(offset),
+            _ => Position::At(offset),
+        };
+        let call_length = if needs_sync {
+            piece.end_call(has_flag(libc::O_DIRECT));
+            None
+        } else {
+            piece.measure(last, self.cache, ino).await
+        };
+        Meaning { piece, position, call_length, needs_sync }
+    }
+}

@@ -1,0 +1,39 @@
+//! Looks at a caller that can block.
+//!
+//! Reading a process's memory waits for its page faults, and reading its `stat` waits for its `exec`.
+//! Either may be waiting for this daemon, or for something that the caller controls.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use tarn_host::blocking;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::Thread;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A look that has run out of patience keeps its thread, so their number needs a limit.
+static PLACES: Semaphore = Semaphore::const_new(256);
+
+/// Runs `look` on a thread of its own, and gives up if that blocks.
+pub(crate) async fn look_apart<T: Send + 'static>(
+    look: impl FnOnce() -> Option<T> + Send + 'static,
+) -> Option<T> {
+    let look = async {
+        let place = PLACES.acquire().await;
+        blocking::Thread::wait_for_one().await.run(move || (look(), place).0).await
+    };
+    // Boxed, or every write's future would have room for this.
+    Box::pin(timeout(PATIENCE, look)).await.ok()?
+}
+
+impl Thread {
+    /// Reads `count` 64-bit words of its process's memory. Call it only within [`look_apart`].
+    pub(crate) fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
+        let mut bytes = vec![0; count * size_of::<u64>()];
+        File::open(self.path_of("mem")?).ok()?.read_exact_at(&mut bytes, address).ok()?;
+        Some(bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect())
+    }
+}

@@ -1,0 +1,19 @@
+# A killed program's `write` was torn
+
+**How it showed.** A program that was killed inside one large `write` left the file half new and half old, durably and on every mount.
+
+**Cause.** Its exit closes the file. A FLUSH from the writing thread was taken for proof that its call was whole, when it shows only
+that the call is over.
+
+**Fix.** The daemon reads each call's length from its thread, and sets a savepoint in the staged writes before the first of several
+pieces. If the call ends with bytes still to come and its thread was killed in it, the pieces are rolled back, before any commit can
+take them. A call that stops at a bad address returns a short count, and is kept. If the thread is gone by then, it counts as killed if
+its process is ending, and its last piece was not broken off.
+
+**What is left.** A call whose thread cannot be read has no known length. One of 8 MiB that is killed after two pieces then sends the same
+requests as one of 2 MiB that returns, and whose program is killed next. That one must be kept. An INTERRUPT comes only if the signal meets
+a piece in the daemon, and comes for harmless signals too. Ending every call after one piece would be safe, but breaks programs that ignore short counts.
+
+**Cost.** A look in `/proc` for every piece, which took a small write from 14 to 24 µs.
+
+**Test.** `killed-write-is-torn` and `killed-write-takes-only-itself`. `killed-unseen-write-is-torn` shows what is left.
