@@ -3,6 +3,7 @@
 mod looks;
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -100,6 +101,13 @@ impl Thread {
         self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
     }
 
+    /// Whether it is one of the kernel's own threads, or works for a process's io_uring.
+    pub(crate) fn is_kernel_worker(self) -> Option<bool> {
+        let stat = self.read("stat")?;
+        let flags: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse().ok()?;
+        Some(flags & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u32 != 0)
+    }
+
     /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
     fn state(self) -> Option<char> {
         field(&self.read("status")?, "State:")?.chars().next()
@@ -149,6 +157,13 @@ impl Thread {
         let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
         let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
         mount.directories_in(&table).into_iter().map(below_root).collect()
+    }
+
+    /// Its `mountinfo`, unless that has `bytes_max` or more.
+    pub(crate) fn mount_table(self, bytes_max: u64) -> Option<Vec<u8>> {
+        let (file, mut table) = (fs::File::open(self.path_of("mountinfo")?).ok()?, Vec::new());
+        let length = file.take(bytes_max).read_to_end(&mut table).ok()?;
+        ((length as u64) < bytes_max).then_some(table)
     }
 
     pub(crate) fn capabilities(self) -> Option<CapabilitySets> {

@@ -23,7 +23,6 @@ pub(super) struct OpenFile {
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
     pub(super) opened_after: u64,
-    pub(super) has_written: AtomicBool,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,

@@ -5,9 +5,9 @@ mod meaning;
 mod write_back;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
 
@@ -16,7 +16,6 @@ use super::logs::Logs;
 use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
 use super::set_id::SetId;
-use super::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
@@ -49,7 +48,6 @@ pub(crate) struct Writes {
     reads: &'static Reads,
     logs: &'static Logs,
     set_id: &'static SetId,
-    xattrs: &'static Xattrs,
 }
 
 impl Writes {
@@ -59,10 +57,9 @@ impl Writes {
         reads: &'static Reads,
         logs: &'static Logs,
         set_id: &'static SetId,
-        xattrs: &'static Xattrs,
     ) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { cache, filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
+        Self { cache, filesystem, nodes, notifier, files, reads, logs, set_id }
     }
 
     /// Returns how much was written.
@@ -103,12 +100,8 @@ impl Writes {
         if let Some(call_length) = call_length {
             self.filesystem.writes.set_savepoint(ino, position, call_length);
         }
-        if drops_privileges {
-            self.set_id.drop_privileges(caller, ino).await?;
-        }
-        if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
-            self.xattrs.drop_capabilities(ino).await?;
-        }
+        let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
         if file.access.is_direct && !appends {
             self.write_around_pages(file, handle, (position, offset, data), turn).await?;
         } else {
@@ -141,7 +134,7 @@ impl Writes {
 
     pub(crate) async fn allocate(
         &self,
-        thread: Thread,
+        caller: Caller,
         handle: Handle,
         offset: u64,
         length: u64,
@@ -156,11 +149,16 @@ impl Writes {
         let _turn = file.write_calls.while_locked().await;
         if mode & zeroing != 0 {
             self.filesystem.writes.commit_if_crowded(handle).await?;
+        }
+        let must_drop = !caller.has_everywhere(CapabilitySet::FSETID);
+        let lost = self.set_id.drop_known_bits(caller, file.ino, must_drop).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        if mode & zeroing != 0 {
             self.filesystem.writes.punch_hole(handle, offset, length).await?;
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.filesystem.writes.grow(handle, offset + length).await?;
-            self.note_written_to(thread, file.ino, offset + length);
+            self.note_written_to(caller.thread, file.ino, offset + length);
         }
         Ok(())
     }
