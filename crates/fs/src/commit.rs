@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use tarn_coordination::Life;
 use tarn_format::{Identity, Ino, frame};
 
 use self::record::{Prepared, write_record};
@@ -82,10 +83,22 @@ impl Commits {
             staged => staged.life,
         };
         self.context.require_writer(life)?;
+        while !self.try_commit(file, life).await? {}
+        self.quotas.trim_reservation().await;
+        Ok(())
+    }
+
+    /// Returns false if it has had to take filler out of the staged writes, and has committed nothing.
+    async fn try_commit(&self, file: &OpenFile, life: Life) -> Result<bool> {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
+            let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
+            if !superseded.is_empty() {
+                staged.give_way(superseded);
+                return Ok(None);
+            }
             let stamp = (self.context.host.random(), now);
             let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
             transaction.confirm()?;
@@ -93,11 +106,9 @@ impl Commits {
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.
-            Ok(std::mem::replace(&mut *staged, Staged::new(life)))
+            Ok(Some(std::mem::replace(&mut *staged, Staged::new(life))))
         });
-        committed.await?;
-        self.quotas.trim_reservation().await;
-        Ok(())
+        Ok(committed.await?.is_some())
     }
 
     /// A large file's packs are waited for here, before it joins the lane, so it holds up nobody.

@@ -17,6 +17,7 @@ mod commit;
 mod context;
 mod errno;
 mod extents;
+mod filler;
 mod handle;
 mod handles;
 mod inode;
@@ -101,14 +102,15 @@ impl Filesystem {
         let quotas = Arc::new(Quotas::new(context.clone()));
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
+        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
+        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let writes = Arc::new(Writes::new(
             context.clone(),
             quotas.clone(),
             spiller.clone(),
             commits.clone(),
+            reads.clone(),
         ));
-        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
-        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let batches = Arc::new(Batches::new(context.clone()));
         let rebuildable = Arc::new(Rebuildable::new(context.clone()));
         let handles = Arc::new(Handles::new(

@@ -75,15 +75,25 @@ impl Reads {
         let open = self.context.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
         let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
-        let (first, mut has_more) = self.read_page(&open, range.clone(), ahead).await?;
+        self.read_range(&open, range, ahead).await
+    }
+
+    /// Reads `range`, and begins to fetch `ahead`.
+    pub(crate) async fn read_range(
+        &self,
+        open: &OpenHandle,
+        range: Range<u64>,
+        ahead: Option<Range<u64>>,
+    ) -> Result<Excerpt> {
+        let (first, mut has_more) = self.read_page(open, range.clone(), ahead).await?;
         if !has_more {
             return Ok(first);
         }
         let (mut bytes, mut is_floating) = (Vec::from(first.bytes), first.is_floating);
         while has_more {
             yield_now().await;
-            let rest = offset + bytes.len() as u64..range.end;
-            let (page, is_cut) = Box::pin(self.read_page(&open, rest, None)).await?;
+            let rest = range.start + bytes.len() as u64..range.end;
+            let (page, is_cut) = Box::pin(self.read_page(open, rest, None)).await?;
             bytes.extend_from_slice(&page.bytes);
             (has_more, is_floating) = (is_cut, is_floating || page.is_floating);
         }
@@ -200,9 +210,12 @@ impl Reads {
         {
             return Ok(None);
         }
+        let superseded = staged.filler.superseded(transaction, ino, range.clone())?;
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
-            let (from, to) = (start.max(range.start), (start + piece.length()).min(range.end));
-            fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
+            let shown = start.max(range.start)..(start + piece.length()).min(range.end);
+            for Range { start: from, end: to } in superseded.gaps(&shown) {
+                fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
+            }
         }
         let is_floating = staged.has_floating_appends()
             && range.end > range.start.max(staged.appends_start(committed_size));

@@ -10,6 +10,7 @@ use rangemap::RangeSet;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use crate::filler::Filler;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
 use crate::spilled::{MemoryShare, Upload};
@@ -25,6 +26,8 @@ pub(crate) struct Staged {
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
+    /// The part of `positioned` that nobody has written.
+    pub(crate) filler: Filler,
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
@@ -167,6 +170,7 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
+        self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
                 self.positioned.write(offset, data);
@@ -183,6 +187,14 @@ impl Staged {
             }
         }
         self.times = Some(Times { written: now, set: None });
+    }
+
+    /// Takes out filler, so that the committed bytes beneath it stay.
+    pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
+        for range in superseded {
+            self.positioned.remove(range.clone());
+            self.filler.remove(range);
+        }
     }
 
     /// A time that is set after a write must outlast that write's commit.

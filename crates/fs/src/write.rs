@@ -1,6 +1,7 @@
 //! Changing a file's bytes, which stages the change until its commit.
 
 mod crowding;
+mod mapped;
 
 use std::sync::Arc;
 
@@ -10,7 +11,9 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
+use crate::open::OpenHandle;
 use crate::quota::Quotas;
+use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
 use crate::{Handle, Result, inode};
@@ -21,6 +24,7 @@ pub struct Writes {
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
     commits: Arc<Commits>,
+    reads: Arc<Reads>,
 }
 
 impl Writes {
@@ -29,8 +33,9 @@ impl Writes {
         quotas: Arc<Quotas>,
         spiller: Arc<Spiller>,
         commits: Arc<Commits>,
+        reads: Arc<Reads>,
     ) -> Self {
-        Self { context, quotas, spiller, commits }
+        Self { context, quotas, spiller, commits, reads }
     }
 
     /// Stages a write.
@@ -54,18 +59,6 @@ impl Writes {
         }
     }
 
-    /// Stages pages of a shared mapping. The close of any handle that can write commits them.
-    pub async fn write_back(&self, handle: Handle, offset: u64, pages: Bytes) -> Result<()> {
-        self.write(handle, Position::At(offset), pages).await?;
-        let open = self.context.open.writable(handle)?;
-        let _turn = open.file.turn.lock().await;
-        // A commit may have taken them already.
-        if open.has_staged() {
-            open.file.note_write_back();
-        }
-        Ok(())
-    }
-
     /// Makes a stretch read as zeros and take no space. The size stays.
     pub async fn punch_hole(&self, handle: Handle, offset: u64, length: u64) -> Result<()> {
         require_fits(offset, length)?;
@@ -85,10 +78,14 @@ impl Writes {
         self.edit(handle, Edit::Truncate(size)).await
     }
 
-    async fn edit(&self, handle: Handle, mut edit: Edit<'_>) -> Result<()> {
+    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
         let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        self.edit_in_turn(&open, edit).await
+    }
+
+    async fn edit_in_turn(&self, open: &OpenHandle, mut edit: Edit<'_>) -> Result<()> {
         let file = &open.file;
-        let _turn = file.turn.lock().await;
         self.context.require_writer(open.life)?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;

@@ -1,41 +1,84 @@
-//! Keeps a mapping from undoing a direct write.
+//! Keeps a mapping from undoing a `write` or a punched hole.
 //!
-//! A direct write bypasses the kernel's page cache. A mapping can fault a page in just before the
-//! write arrives, store to another part of that page, and later write the whole page back with the
-//! old bytes in it. So until the pages from before the write have been dropped, the write's bytes
-//! are laid over every page that is written back.
+//! A mapping can fault a page in just before such a change is staged, store to another part of that
+//! page, and later write the whole page back with the old bytes in it. That goes even for a write
+//! through the page cache, since the kernel may drop the page that it wrote to at any moment. So the
+//! pages from before the change are dropped, and until then its bytes are left out of every page
+//! that is written back and has no twin (see `nodes/twins.rs`).
 
-use bytes::Bytes;
-use tokio::sync::{Mutex, MutexGuard};
+use std::ops::Range;
+use std::sync::Arc;
 
-/// The offset and bytes of a file's direct write, while that is under way. The kernel sends one at
-/// a time.
+use rangemap::RangeMap;
+use tarn_fs::Result;
+use tokio::sync::{Mutex, MutexGuard, OwnedRwLockReadGuard, RwLock};
+
+/// A file's changes whose old pages have not been dropped yet.
 #[derive(Default)]
-pub(crate) struct Bypass(Mutex<Option<(u64, Bytes)>>);
+pub(crate) struct Bypass {
+    changes: Mutex<Changes>,
+    /// Shared by those changes.
+    under_way: Arc<RwLock<()>>,
+}
 
-/// A writer holds the turn while it writes, so that a direct write and a mapping's write-back
-/// cannot overtake each other.
-pub(crate) type Turn<'a> = MutexGuard<'a, Option<(u64, Bytes)>>;
+#[derive(Default)]
+pub(crate) struct Changes {
+    /// The number of the last change to each byte.
+    last: RangeMap<u64, u64>,
+    made: u64,
+}
+
+/// A change that has been staged. Pass it to [`Bypass::end`].
+#[must_use]
+pub(crate) struct Change {
+    pub(crate) bytes: Range<u64>,
+    number: u64,
+    _under_way: OwnedRwLockReadGuard<()>,
+}
+
+/// A writer holds the turn while it writes, so that a change and a mapping's write-back cannot
+/// overtake each other.
+pub(crate) type Turn<'a> = MutexGuard<'a, Changes>;
 
 impl Bypass {
-    pub(crate) async fn begin(&self, offset: u64, bytes: Bytes) -> Turn<'_> {
-        let mut turn = self.0.lock().await;
-        *turn = Some((offset, bytes));
-        turn
+    /// Runs `stage`, which changes `bytes`.
+    pub(crate) async fn begin(
+        &self,
+        bytes: Range<u64>,
+        stage: impl Future<Output = Result<()>>,
+    ) -> Result<Change> {
+        let _under_way = self.under_way.clone().read_owned().await;
+        let mut turn = self.changes.lock().await;
+        stage.await?;
+        turn.made += 1;
+        let number = turn.made;
+        if !bytes.is_empty() {
+            turn.last.insert(bytes.clone(), number);
+        }
+        Ok(Change { bytes, number, _under_way })
     }
 
-    pub(crate) async fn end(&self) {
-        *self.0.lock().await = None;
+    /// Notes that the kernel has no page from before `change`.
+    pub(crate) async fn end(&self, change: Change) {
+        let mut turn = self.changes.lock().await;
+        let own = turn.last.overlapping(&change.bytes).filter(|(_, it)| **it == change.number);
+        let own: Vec<_> = own.map(|(bytes, _)| bytes.clone()).collect();
+        own.into_iter().for_each(|bytes| turn.last.remove(bytes));
     }
 
-    /// What to write in place of a mapping's `pages`, which begin at `start`.
-    pub(crate) async fn correct(&self, start: u64, pages: Bytes) -> (Bytes, Turn<'_>) {
-        let turn = self.0.lock().await;
-        let Some((offset, bytes)) = &*turn else { return (pages, turn) };
-        let mut corrected = pages.to_vec();
-        let old = corrected.iter_mut().skip(offset.saturating_sub(start) as usize);
-        let new = bytes.iter().skip(start.saturating_sub(*offset) as usize);
-        old.zip(new).for_each(|(old, new)| *old = *new);
-        (corrected.into(), turn)
+    /// Returns once every change that has begun has ended.
+    pub(crate) async fn outlast_changes(&self) {
+        drop(self.under_way.write().await);
+    }
+
+    /// Whether each of `length` bytes that are written back from `start` may be a mapping's store.
+    pub(crate) async fn possible_stores(&self, start: u64, length: usize) -> (Vec<bool>, Turn<'_>) {
+        let (turn, end) = (self.changes.lock().await, start + length as u64);
+        let mut is_stored = vec![true; length];
+        for (bytes, _) in turn.last.overlapping(start..end) {
+            let (from, to) = (bytes.start.max(start) - start, bytes.end.min(end) - start);
+            is_stored[from as usize..to as usize].fill(false);
+        }
+        (is_stored, turn)
     }
 }

@@ -65,6 +65,11 @@ impl KernelCache {
             })
             .await?;
         }
+        // Now that the kernel has the size, it leaves alone the pages that it reads again.
+        if let Some(overreach) = self.nodes.last_overreach(node) {
+            self.notifier.drop_pages(node).await;
+            self.nodes.note_overreach_dropped(node, overreach);
+        }
         Ok(stat)
     }
 

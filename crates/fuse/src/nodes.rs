@@ -3,8 +3,8 @@
 mod copy;
 mod directories;
 mod family;
-mod padding;
 mod receipts;
+mod twins;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -19,8 +19,8 @@ use tarn_fs::{Stat, Tenure};
 pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
-use self::padding::Padding;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
+use self::twins::Twins;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -53,6 +53,9 @@ struct Node {
     pages_version: Option<u64>,
     /// Below this offset, no page holds the zeros with which the kernel pads the end of a file.
     pages_end: u64,
+    /// How often pages were given bytes that may have lain beyond the kernel's size, and how many of
+    /// those times are known to be followed by a drop.
+    overreaches: (u64, u64),
     has_had_pages: bool,
     open: Option<Box<Open>>,
     /// The thread that last wrote this file and closed it durably.
@@ -74,7 +77,8 @@ struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     is_mapped: bool,
-    padding: Padding,
+    /// Kept while one of the handles could be mapped for writing.
+    twins: Twins,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
 }
@@ -234,6 +238,9 @@ impl Nodes {
                 }
                 let position = open.handles.iter().position(|handle| *handle == access);
                 position.map(|position| open.handles.swap_remove(position));
+                if !open.can_store() {
+                    open.twins = Twins::default();
+                }
                 open.handles.is_empty()
             })
         });
@@ -252,10 +259,33 @@ impl Nodes {
         self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
     }
 
-    pub(crate) fn padding<T>(&self, ino: Ino, action: impl FnOnce(&mut Padding) -> T) -> T {
-        let mut node = self.nodes.get_mut(&ino.into());
-        let open = node.as_mut().and_then(|node| node.open.as_mut());
-        action(open.map_or(&mut Padding::default(), |open| &mut open.padding))
+    pub(crate) fn twins(&self, ino: Ino, action: impl FnOnce(&mut Twins)) {
+        self.with(ino, |node| {
+            node.open.as_mut().filter(|open| open.can_store()).map(|open| action(&mut open.twins))
+        });
+    }
+
+    /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
+    /// least `size`. Returns whether they *overreach*: a call on this mount that extends the file
+    /// could make the kernel replace some of them with zeros.
+    pub(crate) fn note_pages_read(&self, ino: Ino, start: u64, bytes: &[u8], size: u64) -> bool {
+        self.twins(ino, |twins| twins.note_read(start, bytes, size));
+        let beyond = bytes.get(size.saturating_sub(start) as usize..).unwrap_or_default();
+        beyond.iter().any(|byte| *byte != 0)
+            && self.with(ino, |node| {
+                let has_writer = node.open.as_deref().is_some_and(Open::writes);
+                node.overreaches.0 += u64::from(has_writer);
+                has_writer
+            })
+    }
+
+    /// The number of the last overreach, unless its pages have been dropped.
+    pub(crate) fn last_overreach(&self, id: NodeId) -> Option<u64> {
+        self.with(id, |Node { overreaches: (last, dropped), .. }| (last > dropped).then_some(*last))
+    }
+
+    pub(crate) fn note_overreach_dropped(&self, id: NodeId, number: u64) {
+        self.with(id, |node| node.overreaches.1 = node.overreaches.1.max(number));
     }
 
     /// Notes a request that fills pages, before its bytes are read or written.
@@ -348,7 +378,16 @@ impl Open {
     }
 
     fn may_be_dirty(&self) -> bool {
-        self.is_mapped && self.handles.iter().any(|handle| handle.reads && handle.writes)
+        self.is_mapped && self.can_store()
+    }
+
+    fn writes(&self) -> bool {
+        self.handles.iter().any(|handle| handle.writes)
+    }
+
+    /// Whether a handle could be mapped for writing.
+    fn can_store(&self) -> bool {
+        self.handles.iter().any(|handle| handle.reads && handle.writes)
     }
 }
 

@@ -59,15 +59,18 @@ impl Reads {
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
+        let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
         loop {
             let bytes = self.read_bytes(handle, read).await?;
             let end = offset + bytes.len() as u64;
-            self.nodes.padding(ino, |padding| padding.note_read(offset..end));
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end);
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
+                if self.nodes.note_pages_read(ino, offset, &bytes, size) {
+                    tokio::spawn(self.cache.catch_up(ino.into(), None));
+                }
                 return Ok(bytes);
             }
             // The file has shrunk, and after a short reply the kernel would fill the remaining

@@ -15,12 +15,13 @@ use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
 use super::set_id::SetId;
 use super::xattrs::Xattrs;
+use crate::bypass::Change;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::threads::{SystemCall, Thread};
-use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Turn, WriteRequest, surely_one_piece};
+use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, WriteRequest, surely_one_piece};
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -79,8 +80,6 @@ impl Writes {
         let make_room = self.filesystem.writes.commit_if_crowded(handle);
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
-            self.nodes
-                .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
         let call = match open_flags & libc::O_APPEND {
             0 => self.look_at_call((handle, &file), thread, offset, data.len()).await,
@@ -110,12 +109,22 @@ impl Writes {
         if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
             self.xattrs.drop_capabilities(ino).await?;
         }
-        if file.access.is_direct && !appends {
-            self.write_around_pages(&file, handle, (offset, data), turn).await?;
-        } else {
-            let position = if appends { Position::End } else { Position::At(offset) };
-            self.filesystem.writes.write(handle, position, data).await?;
+        self.nodes.copy(ino, |copy| copy.note_size_reached(end));
+        let position = if appends { Position::End } else { Position::At(offset) };
+        let stage = self.filesystem.writes.write(handle, position, data);
+        if file.access.is_direct && appends {
+            stage.await?;
             drop(turn);
+        } else {
+            let change = file.bypass.begin(offset..end, stage).await?;
+            // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
+            drop(turn);
+            let drop_pages = self.drop_pages_before(&file, change);
+            match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
+                true => drop_pages.await,
+                // This request may hold one of them. The FSYNC that follows it waits instead.
+                false => drop(tokio::spawn(drop_pages)),
+            }
         }
         self.note_written_to(thread, ino, end);
         if appends {
@@ -129,6 +138,7 @@ impl Writes {
 
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.files.get(handle)?;
+        file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
         *file.plain_end.lock() = None;
         self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino.into()));
@@ -149,16 +159,27 @@ impl Writes {
         }
         // Holding the turn keeps a commit from falling between the punching and the growing.
         let file = self.files.get(handle)?;
-        let _turn = file.write_calls.while_locked().await;
+        let _holding = self.notifier.holding(file.ino);
+        let turn = file.write_calls.while_locked().await;
+        let (mut hole, mut grown) = (None, Ok(()));
         if mode & zeroing != 0 {
             self.filesystem.writes.commit_if_crowded(handle).await?;
-            self.filesystem.writes.punch_hole(handle, offset, length).await?;
+            let punch = self.filesystem.writes.punch_hole(handle, offset, length);
+            hole = Some(file.bypass.begin(offset..offset.saturating_add(length), punch).await?);
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.filesystem.writes.grow(handle, offset + length).await?;
-            self.note_written_to(thread, file.ino, offset + length);
+            grown = self.filesystem.writes.grow(handle, offset + length).await.inspect(|()| {
+                if self.nodes.is_open_to_read(file.ino) {
+                    self.nodes.copy(file.ino, |copy| copy.note_extending(offset + length));
+                }
+                self.note_written_to(thread, file.ino, offset + length);
+            });
         }
-        Ok(())
+        drop(turn);
+        if let Some(hole) = hole {
+            self.drop_pages_before(&file, hole).await;
+        }
+        grown
     }
 
     /// Reads from `/proc` the system call that a WRITE is part of, if that call could have
@@ -193,24 +214,20 @@ impl Writes {
         call
     }
 
-    async fn write_around_pages(
+    /// Drops the pages that may have been read before `change` was staged, which ends that change.
+    fn drop_pages_before(
         &self,
         file: &OpenFile,
-        handle: Handle,
-        (offset, data): (u64, Bytes),
-        turn: Turn<'_>,
-    ) -> Result<()> {
-        let bytes = offset..offset + data.len() as u64;
-        let bypassing = file.bypass.begin(offset, data.clone()).await;
-        let outcome = self.filesystem.writes.write(handle, Position::At(offset), data).await;
-        // Dropping the pages waits for whoever has one locked, who may in turn be waiting for
-        // either of these guards.
-        drop((bypassing, turn));
-        if self.nodes.may_be_mapped(file.ino) {
-            self.notifier.drop_pages_at_once(file.ino.into(), bytes).await;
+        change: Change,
+    ) -> impl Future<Output = ()> + use<> {
+        let (nodes, notifier, ino, bypass) =
+            (self.nodes, self.notifier, file.ino, file.bypass.clone());
+        async move {
+            if nodes.may_be_mapped(ino) && !change.bytes.is_empty() {
+                notifier.drop_pages_at_once(ino.into(), change.bytes.clone()).await;
+            }
+            bypass.end(change).await;
         }
-        file.bypass.end().await;
-        outcome
     }
 
     /// Notes a write that ended at `end`. Its caller holds the file's lock, and the kernel raises

@@ -35,6 +35,8 @@ pub(crate) struct KernelCopy {
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
+    /// The copy's size is no less than this, whichever change it has.
+    least_size: u64,
     /// The unconditional replies that the kernel is not yet known to have taken.
     unconditional_replies: Vec<UnconditionalReply>,
     /// Held by the request that is bringing the copy up to date.
@@ -82,6 +84,7 @@ impl KernelCopy {
     }
 
     pub(super) fn tell(&mut self, facts: Facts) -> u64 {
+        self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         self.changes += u64::from(self.told.replace(facts).is_some_and(|told| told != facts));
         self.changes
     }
@@ -104,12 +107,32 @@ impl KernelCopy {
     pub(crate) fn resize(&mut self, size: impl FnOnce(u64) -> u64) {
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
+            self.least_size = self.least_size.min(told.size);
         }
+    }
+
+    /// Records that the kernel is about to raise its size to `end`, and to zero the pages in between.
+    /// Nothing will show when it has, so the copy counts as out of date.
+    pub(crate) fn note_extending(&mut self, end: u64) {
+        self.least_size = self.least_size();
+        self.changes += u64::from(end > self.least_size);
+    }
+
+    /// Records a WRITE that ends at `end`. The kernel zeros no page below that from now on.
+    pub(crate) fn note_size_reached(&mut self, end: u64) {
+        self.least_size = self.least_size.max(end);
+    }
+
+    /// The least size that the copy can have.
+    pub(crate) fn least_size(&self) -> u64 {
+        let taken = self.told.filter(|_| self.has(self.changes));
+        self.least_size.max(taken.map_or(0, |told| told.size))
     }
 
     /// Records a READ that ended at `end`, inside a page. The kernel may or may not lower its size
     /// to that, so the copy counts as out of date.
     pub(crate) fn note_short_page(&mut self, end: u64) {
+        self.least_size = self.least_size().min(end);
         self.changes += u64::from(self.told.is_some_and(|told| told.size > end));
     }
 

@@ -4,6 +4,7 @@
 //! thread made it do so. Neither says who stored to them.
 
 use bytes::Bytes;
+use rustix::param::page_size;
 use tarn_fs::{Handle, Result};
 
 use super::Writes;
@@ -16,11 +17,22 @@ impl Writes {
         offset: u64,
         pages: Bytes,
     ) -> Result<()> {
-        file.write_calls.if_idle(self.filesystem.writes.commit_if_crowded(handle)).await?;
-        let (pages, _turn) = file.bypass.correct(offset, pages).await;
-        for part in self.nodes.padding(file.ino, |padding| padding.strip(offset, &pages)) {
-            let start = offset + part.start as u64;
-            self.filesystem.writes.write_back(handle, start, pages.slice(part)).await?;
+        let (ino, writes) = (file.ino, &self.filesystem.writes);
+        self.nodes.copy(ino, |copy| copy.note_size_reached(offset + pages.len() as u64));
+        file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
+        let (mut is_stored, _turn) = file.bypass.possible_stores(offset, pages.len()).await;
+        self.nodes.twins(ino, |twins| twins.find_stores(offset, &pages, &mut is_stored));
+        let has_stores: Vec<_> =
+            is_stored.chunks(page_size()).map(|page| page.contains(&true)).collect();
+        let mut from = 0;
+        for run in has_stores.chunk_by(|one, next| one == next) {
+            let (start, to) =
+                (offset + from as u64, pages.len().min(from + run.len() * page_size()));
+            if run[0] {
+                writes.write_back(handle, start, &pages[from..to], &is_stored[from..to]).await?;
+            }
+            self.nodes.twins(ino, |twins| twins.note_written_back(start, &pages[from..to]));
+            from = to;
         }
         Ok(())
     }

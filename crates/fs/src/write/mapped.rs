@@ -1,0 +1,120 @@
+//! Staging the stores that a shared mapping has made to some pages.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::{Writes, require_fits};
+use crate::filler::Beneath;
+use crate::open::OpenHandle;
+use crate::staged::{Edit, Staged};
+use crate::{Handle, Result};
+
+/// If the bytes between the stores cannot be read, up to this many stretches are staged one by one.
+const SEPARATE_STORES_MAX: usize = 256;
+
+impl Writes {
+    /// Stages those bytes of `pages` for which `is_stored` is true. The close of any handle that can
+    /// write commits them.
+    pub async fn write_back(
+        &self,
+        handle: Handle,
+        offset: u64,
+        pages: &[u8],
+        is_stored: &[bool],
+    ) -> Result<()> {
+        require_fits(offset, pages.len() as u64)?;
+        let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        self.context.require_writer(open.life)?;
+        let staged = self.stage_stores(&open, offset, pages, is_stored).await;
+        if open.has_staged() {
+            open.file.note_write_back();
+        }
+        staged
+    }
+
+    async fn stage_stores(
+        &self,
+        open: &OpenHandle,
+        offset: u64,
+        pages: &[u8],
+        is_stored: &[bool],
+    ) -> Result<()> {
+        let Some(last) = is_stored.iter().rposition(|it| *it) else { return Ok(()) };
+        let found = match is_stored.contains(&false) {
+            true => self.look_beneath(open, offset..offset + pages.len() as u64).await,
+            false => None,
+        };
+        let Some((beneath, current)) = found else {
+            let mut stores: Vec<_> =
+                stretches(is_stored, true).take(SEPARATE_STORES_MAX + 1).collect();
+            if stores.len() > SEPARATE_STORES_MAX {
+                stores.truncate(1);
+                stores[0].end = last + 1;
+            }
+            for store in stores {
+                let edit = Edit::Write(offset + store.start as u64, &pages[store]);
+                self.edit_in_turn(open, edit).await?;
+            }
+            return Ok(());
+        };
+        let mut merged = Vec::from(current);
+        merged.resize(merged.len().max(last + 1), 0);
+        for ((merged, byte), is_stored) in merged.iter_mut().zip(pages).zip(is_stored) {
+            *merged = if *is_stored { *byte } else { *merged };
+        }
+        let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]);
+        self.edit_in_turn(open, Edit::Write(offset, &merged)).await?;
+        open.file.staged.lock().filler.add(gaps, beneath);
+        Ok(())
+    }
+
+    /// The committed file under `pages`, and the bytes that a read of them gives after that.
+    async fn look_beneath(&self, open: &OpenHandle, pages: Range<u64>) -> Option<(Beneath, Bytes)> {
+        let file = &open.file;
+        if file.staged.lock().filler.is_unreadable {
+            return None;
+        }
+        let look = async {
+            let beneath =
+                self.context.inspect(|it| Beneath::find(it, file.ino, pages.clone())).await?;
+            Ok((beneath, self.reads.read_range(open, pages.clone(), None).await?))
+        };
+        let found: Result<_> = Box::pin(look).await;
+        file.staged.lock().filler.is_unreadable = found.is_err();
+        // A write on top of appends would fix their offsets.
+        let (beneath, excerpt) = found.ok().filter(|(_, excerpt)| !excerpt.is_floating)?;
+        Some((beneath, excerpt.bytes))
+    }
+}
+
+/// The stretches from `offset` that neither these stores nor any staged change have touched, as many
+/// as the filler has room for.
+fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>> {
+    let length = staged.kept(offset + is_stored.len() as u64).saturating_sub(offset);
+    if length == 0 {
+        return Vec::new();
+    }
+    let (mut is_written, pages) = (is_stored[..length as usize].to_vec(), offset..offset + length);
+    for (start, piece) in staged.positioned.overlapping(pages.clone()) {
+        let piece = start.max(pages.start)..(start + piece.length()).min(pages.end);
+        for written in staged.filler.gaps().gaps(&piece) {
+            is_written[(written.start - offset) as usize..(written.end - offset) as usize]
+                .fill(true);
+        }
+    }
+    // The filler that these pages hold now is about to be replaced.
+    let room = staged.filler.room() + staged.filler.gaps().overlapping(&pages).count();
+    let gaps = stretches(&is_written, false).take(room);
+    gaps.map(|gap| offset + gap.start as u64..offset + gap.end as u64).collect()
+}
+
+/// The stretches of `flags` that are all `wanted`.
+fn stretches(flags: &[bool], wanted: bool) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    flags.chunk_by(|one, next| one == next).filter_map(move |run| {
+        end += run.len();
+        (run[0] == wanted).then(|| end - run.len()..end)
+    })
+}

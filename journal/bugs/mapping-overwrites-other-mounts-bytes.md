@@ -1,0 +1,17 @@
+# A mapped page was written back whole, over another mount's bytes
+
+**How it showed.** One mount stored into a page through a mapping, and another wrote and synced a different byte of it. That byte went back
+to what it had been.
+
+**Cause.** The kernel writes pages back whole, and does not say which bytes were stored to.
+
+**Fix.** The daemon keeps a *twin* of each page that could be stored to, and only bytes that differ from it are stores (`nodes/twins.rs`).
+Staging just those would leave a linker's output in millions of fragments. So the gaps are filled from the file as it is then, and that
+*filler* gives way, in reads and in the commit, wherever the committed extents under it have changed (`filler.rs`).
+
+**Cost.** Twins take up to 64 MiB for a mount, and as much again for files' last pages. A file's filler is tracked in up to 16,384 stretches
+between commits. Beyond those bounds whole pages still win, which `large-mapping-overwrites-other-mounts-bytes` shows; lifting them needs a
+place on disk for both. A write-back reads the bytes that it replaces, so it can wait for the store. A store of the value that a byte
+already has changes nothing, not even the file's time.
+
+**Test.** `mapping-overwrites-other-mounts-bytes`.
