@@ -13,6 +13,7 @@ use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
 use self::savepoint::Savepoint;
+use crate::filler::Filler;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
@@ -29,6 +30,8 @@ pub(crate) struct Staged {
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
+    /// The part of `positioned` that nobody has written.
+    pub(crate) filler: Filler,
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
@@ -174,6 +177,7 @@ impl Staged {
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
         self.save_from(&edit);
+        self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
                 self.positioned.write(offset, data);
@@ -190,6 +194,14 @@ impl Staged {
             }
         }
         self.times = Some(Times { written: now, set: None });
+    }
+
+    /// Takes out filler, so that the committed bytes beneath it stay.
+    pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
+        for range in superseded {
+            self.positioned.remove(range.clone());
+            self.filler.remove(range);
+        }
     }
 
     /// A time that is set after a write must outlast that write's commit.
