@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::Ino;
+use tarn_format::{Ino, Key, Part};
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
+use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
@@ -82,6 +83,30 @@ impl Handles {
         Ok((handle, stat))
     }
 
+    /// Begins the close of a handle that is open for writing. That close answers for other mounts'
+    /// changes to the file too, so this mount must have them.
+    pub async fn catch_up(&self, handle: Handle) -> Result<()> {
+        let open = self.context.open.handle(handle)?;
+        // A commit brings them by itself.
+        if open.has_staged() || self.context.options.async_close {
+            return Ok(());
+        }
+        self.receive_changes(&open).await
+    }
+
+    /// Takes the leases on an inode, which come with every change to it that is not yet durable.
+    async fn receive_changes(&self, open: &OpenHandle) -> Result<()> {
+        let ino = open.file.ino;
+        let received = self.context.inspect(|transaction| {
+            transaction.get_bytes(&Key::first_of(ino))?;
+            if open.is_directory {
+                transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
+            }
+            Ok(())
+        });
+        received.await
+    }
+
     /// The second half of close: waits until the file's committed changes are durable, unless the
     /// mount's options or a rebuildable directory say otherwise.
     pub async fn settle(&self, handle: Handle) -> Result<()> {
@@ -111,9 +136,12 @@ impl Handles {
         Ok(self.context.mount.check_life(self.context.open.handle(handle)?.life)?)
     }
 
-    /// fsync, of a file or a directory: commits, whoever wrote, and waits.
+    /// fsync, of a file or a directory: commits, whoever wrote, and waits for every mount's changes.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
+        if !self.context.open.has_staged(open.file.ino) {
+            self.receive_changes(&open).await?;
+        }
         self.commits.commit_file(&open.file).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {

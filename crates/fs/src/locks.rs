@@ -2,6 +2,10 @@
 //!
 //! So they need no protocol of their own: they move with leases, survive a change of steward, and
 //! reach the next holder after everything that the last one wrote.
+//!
+//! An exclusive lock ends only once its mount's changes are stored. A program takes the end of its
+//! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
+//! stall with that work unsaved, the next holder would find it half done.
 
 mod table;
 
@@ -40,12 +44,19 @@ struct Manners {
     queues: bool,
 }
 
+/// What one owner holds on one file.
+struct Holding {
+    life: Life,
+    exclusive: Vec<FileLock>,
+    _stake: Stake,
+}
+
 /// `flock` and `fcntl` locks.
 pub struct FileLocks {
     context: Arc<Context>,
     commits: Arc<Commits>,
     /// The files on which each of this mount's owners holds some lock.
-    held: Mutex<BTreeMap<(Ino, u64), (Life, Stake)>>,
+    held: Mutex<BTreeMap<(Ino, u64), Holding>>,
 }
 
 impl FileLocks {
@@ -66,7 +77,7 @@ impl FileLocks {
     pub async fn try_lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
         if !request.exclusive && self.holds_lock(ino, request.owner) {
             // Going from exclusive to shared lets readers in, just as unlocking does.
-            self.commits.commit_inode(ino).await?;
+            self.prepare_to_give_up(ino, request).await?;
         }
         let obstacle = self.attempt_lock(ino, request, Manners::default()).await?;
         require(obstacle.is_none(), libc::EAGAIN)
@@ -102,18 +113,47 @@ impl FileLocks {
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
         let held = self.held.lock();
         held.range((ino, 0)..=(ino, u64::MAX))
-            .any(|(_, (life, _))| transaction.has_lapsed_since(*life))
+            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
     }
 
-    /// Commits the file's staged writes, then unlocks.
+    /// Waits for the store as [`Self::unlock`] would, if one of `owners` has an exclusive lock on the
+    /// file. It is for a close that may end such a lock only after it has returned.
+    pub async fn prepare_for_release(&self, ino: Ino, owners: &[u64]) -> Result<()> {
+        let is_exclusive = |owner: &u64| {
+            self.held.lock().get(&(ino, *owner)).is_some_and(|it| !it.exclusive.is_empty())
+        };
+        if owners.iter().any(is_exclusive) {
+            self.context.mount.store_changes().await?;
+        }
+        Ok(())
+    }
+
+    /// Commits the file's staged writes, and waits for the store if `request` ends an exclusive lock.
+    async fn prepare_to_give_up(&self, ino: Ino, request: LockRequest) -> Result<()> {
+        let committed = self.commits.commit_inode(ino).await;
+        let is_ended = |lock: &FileLock| {
+            lock.family == request.family
+                && lock.first <= request.last
+                && request.first <= lock.last
+        };
+        let ends_exclusive = (self.held.lock().get(&(ino, request.owner)))
+            .is_some_and(|holding| holding.exclusive.iter().any(is_ended));
+        if ends_exclusive {
+            self.context.mount.store_changes().await?;
+        }
+        committed
+    }
+
+    /// Commits the file's staged writes, and unlocks. If the lock is exclusive, it first waits until all
+    /// this mount's changes are stored.
     pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Result<()> {
-        let held = self.held.lock().get(&(ino, request.owner)).map(|(life, _)| *life);
+        let held = self.held.lock().get(&(ino, request.owner)).map(|holding| holding.life);
         let Some(life) = held else { return Ok(()) };
         // The lock goes even if that fails, or a file that cannot be saved would block everybody.
         // Programs do not try an unlock again, so neither step gives up during an outage.
-        let mut committed = self.commits.commit_inode(ino).await;
+        let mut committed = self.prepare_to_give_up(ino, request).await;
         while committed.is_err() && self.context.mount.outlast_outage().await {
-            committed = self.commits.commit_inode(ino).await;
+            committed = self.prepare_to_give_up(ino, request).await;
         }
         let unlock = |transaction: &mut Transaction<'_>| {
             let mut locks = Locks::load(transaction, ino, request)?;
@@ -168,10 +208,12 @@ impl FileLocks {
     fn store_locks(&self, transaction: &mut Transaction<'_>, ino: Ino, locks: Locks) -> Result<()> {
         locks.store(transaction, ino);
         let (mut held, key) = (self.held.lock(), (ino, locks.owner()));
-        require(held.get(&key).is_none_or(|(life, _)| *life == transaction.life()), libc::EIO)?;
-        let stake = transaction.confirm_with_lock(ino)?;
+        let life = transaction.life();
+        require(held.get(&key).is_none_or(|holding| holding.life == life), libc::EIO)?;
+        let _stake = transaction.confirm_with_lock(ino)?;
+        let exclusive = locks.exclusive_locks_of_owner();
         match locks.owner_holds_any() {
-            true => held.insert(key, (transaction.life(), stake)),
+            true => held.insert(key, Holding { life, exclusive, _stake }),
             false => held.remove(&key),
         };
         Ok(())

@@ -50,6 +50,12 @@ pub(crate) struct File {
     opened: usize,
 }
 
+impl File {
+    fn cover(self, before: usize) -> Cover {
+        Cover { ino: self.ino, opened: self.opened, before }
+    }
+}
+
 impl Client {
     pub(crate) fn new(
         process: Arc<Process>,
@@ -106,7 +112,7 @@ impl Client {
         let before = if self.async_close { 0 } else { before };
         let settle =
             async move |client: Self| client.filesystem.handles.settle(file.handle).await.map(done);
-        self.submit(Call::Settle(Cover { opened: file.opened, before }), settle).await.map(drop)
+        self.submit(Call::Settle(file.cover(before)), settle).await.map(drop)
     }
 
     pub(crate) async fn release(&self, file: File) {
@@ -131,7 +137,7 @@ impl Client {
     pub(crate) async fn sync(&self, file: File, before: usize) -> Result<()> {
         let sync =
             async move |client: Self| client.filesystem.handles.sync(file.handle).await.map(done);
-        self.submit(Call::Sync(Cover { opened: file.opened, before }), sync).await.map(drop)
+        self.submit(Call::Sync(file.cover(before)), sync).await.map(drop)
     }
 
     /// Opens a file, makes `edits`, waits for `dawdling`, and commits them.

@@ -50,6 +50,7 @@ pub(crate) enum Call {
 /// What a close or an fsync answers for, as positions in the history.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Cover {
+    pub(crate) ino: Ino,
     /// When its file was opened.
     pub(crate) opened: usize,
     /// All of the mount's changes before this one: those up to a file's commit, or all so far.

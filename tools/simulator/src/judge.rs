@@ -7,6 +7,7 @@ mod durability;
 mod lapses;
 mod locks;
 mod progress;
+mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,7 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
     let verdicts = [
         ("answers", answers::judge(chronicle)),
         ("durability", durability::judge(chronicle)),
+        ("sharing", sharing::judge(chronicle)),
         ("lapse", lapses::judge(chronicle)),
         ("directory times", directories::judge(chronicle)),
         ("locks", locks::judge(chronicle)),

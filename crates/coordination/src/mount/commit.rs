@@ -50,6 +50,23 @@ impl Mount {
         .await
     }
 
+    /// Waits until every change that this mount has made is durable, other than to locks. Free if
+    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out.
+    pub async fn store_changes(&self) -> Result<(), Unavailable> {
+        self.pass(|state| {
+            if !state.lost.is_empty() {
+                return Err(Unavailable::Lapsed);
+            }
+            let has_any = |writer: &Writer| writer.outbox.redo.has_changes_besides_locks();
+            if !state.writer.as_ref().is_some_and(has_any) {
+                return Ok(None);
+            }
+            let everything = self.shared.barrier_after_everything(state);
+            Ok(everything.map(|barrier| Barrier { sequence: 0, ..barrier }))
+        })
+        .await
+    }
+
     /// Succeeds only if this mount may still write, which takes a steward's recent word: a lane
     /// can be sealed without its writer knowing.
     pub async fn confirm_lease(&self) -> Result<(), Unavailable> {

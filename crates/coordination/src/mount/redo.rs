@@ -101,6 +101,11 @@ impl Redo {
         self.changes().next().is_some()
     }
 
+    /// Whether any of those changes does more than take or give up a lock.
+    pub(super) fn has_changes_besides_locks(&self) -> bool {
+        self.changes().any(|change| change.lock_change().is_none())
+    }
+
     /// The inodes that those changes concern.
     pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
         self.changes().flat_map(|change| change.record.changes.keys()).map(Key::ino)

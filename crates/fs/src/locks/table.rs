@@ -93,6 +93,11 @@ impl Locks {
         self.held.iter().any(|lock| same_owner(lock, &self.requested))
     }
 
+    pub(super) fn exclusive_locks_of_owner(&self) -> Vec<FileLock> {
+        let owned = self.held.iter().filter(|lock| same_owner(lock, &self.requested));
+        owned.filter(|lock| lock.exclusive).copied().collect()
+    }
+
     pub(super) fn conflict(&self) -> Option<FileLock> {
         let ours = &self.requested;
         let mut family = self.held.iter().filter(|lock| lock.family == ours.family);

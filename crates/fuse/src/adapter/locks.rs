@@ -89,6 +89,9 @@ impl Locks {
     }
 
     /// Closing any descriptor of a file ends its process's `fcntl` locks on that file.
+    ///
+    /// If it is the last descriptor, the open file's own locks end too. But the kernel does not say
+    /// so, and no program waits for the release, so the close must wait for the store in its place.
     pub(super) async fn unlock_at_close(
         &'static self,
         file: &OpenFile,
@@ -96,7 +99,9 @@ impl Locks {
         proof: Proof,
     ) -> Result<()> {
         file.lock_owners.lock().remove(&(owner, false));
-        self.unlock_all(file, owner, LockFamily::Range, proof).await
+        self.unlock_all(file, owner, LockFamily::Range, proof).await?;
+        let owners: Vec<_> = file.lock_owners.lock().keys().map(|(owner, _)| *owner).collect();
+        self.filesystem.locks.prepare_for_release(file.ino, &owners).await
     }
 
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore

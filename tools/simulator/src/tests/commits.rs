@@ -7,7 +7,7 @@ use tarn_format::{Ino, Kind};
 use tarn_store::Urgency;
 use tokio::time::{sleep, timeout};
 
-use super::{assert_sound, mount};
+use super::{assert_sound, make_file, mount};
 use crate::client::Finish;
 use crate::history::{Answer, Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
@@ -32,6 +32,37 @@ fn unlocking_commits_what_is_staged() {
         writer.edit(ino, edits, before_closing, Finish::Close).await.unwrap();
     });
     assert!(matches!(seen, Some(Answer::Stat { size: Some(5), .. })), "{seen:?}");
+}
+
+#[test]
+fn an_unlock_stores_what_its_mount_did_under_the_lock() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (other, holder) = (mount(world).await, mount(world).await);
+        let ino = make_file(&holder, "database").await;
+        make_file(&holder, "journal").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        holder.call(Call::Unlink((Ino::ROOT, "journal".into()))).await.unwrap();
+        holder.call(Call::Unlock(ino, 1)).await.unwrap();
+        world.kill(&world.node(holder.process.id).unwrap());
+        other.call(Call::Lookup((Ino::ROOT, "journal".into()))).await.unwrap_err();
+    });
+    assert_sound(&outcome);
+}
+
+#[test]
+fn an_unlock_with_nothing_to_store_does_not_wait() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let holder = mount(world).await;
+        let ino = make_file(&holder, "file").await;
+        holder.call(Call::Lock(ino, 1)).await.unwrap();
+        world.bucket.outages.lock().push((None, Outage::Laneless));
+        timeout(Duration::from_millis(500), holder.call(Call::Unlock(ino, 1)))
+            .await
+            .unwrap()
+            .unwrap();
+        world.kill(&world.node(holder.process.id).unwrap());
+    });
+    assert_sound(&outcome);
 }
 
 /// The file's last change is another mount's, but its close still answers for making it.

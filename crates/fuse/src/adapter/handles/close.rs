@@ -19,6 +19,10 @@ impl Handles {
         let proof = Proof::Thread(thread);
         *file.plain_end.lock() = None;
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
+        let caught_up = match file.access.writes && !is_in_batch {
+            true => self.filesystem.handles.catch_up(handle).await,
+            false => Ok(()),
+        };
         let committed = match file.access.writes {
             true => {
                 self.files.committing(&file, proof, self.filesystem.commits.commit(handle)).await
@@ -26,7 +30,7 @@ impl Handles {
             false => Ok(()),
         };
         let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
-        committed.and(unlocked)?;
+        committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             return self.filesystem.handles.settle_later(handle);
         }

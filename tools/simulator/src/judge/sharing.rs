@@ -1,0 +1,66 @@
+//! Work that another mount will build on is stored: a lock holder's, and whatever an fsync found.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tarn_format::Ino;
+
+use super::Verdict;
+use crate::chronicle::Chronicle;
+use crate::history::{Call, Event, Fact, Returned};
+
+pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
+    // The changes that are lost and have not been made again, by where their calls returned.
+    let mut lost = BTreeMap::new();
+    let (mut owners, mut sealed) = (BTreeMap::new(), BTreeSet::new());
+    let read_only_mounts = chronicle.read_only_mounts();
+    for (position, Event { process, fact, .. }) in chronicle.history.iter().enumerate() {
+        let returned = match fact {
+            Fact::Returned(returned) => returned,
+            Fact::Joined(writer) => {
+                owners.insert(writer, process);
+                continue;
+            }
+            Fact::Sealing(writer) => {
+                sealed.extend(owners.get(writer).copied());
+                continue;
+            }
+            Fact::Resumed => {
+                sealed.insert(process);
+                continue;
+            }
+            Fact::Revived => {
+                lost.retain(|_, (maker, _)| *maker != process);
+                continue;
+            }
+            _ => continue,
+        };
+        if let Some(batch) = returned.batch.filter(|_| !returned.call.is_locking()) {
+            let made = returned.repeats.unwrap_or(position);
+            match chronicle.survives(batch) {
+                true => lost.remove(&made),
+                false => lost.insert(made, (process, returned)),
+            };
+        }
+        let missing = lost.range(..returned.began.0).find(|(_, (maker, change))| {
+            match (&returned.call, &returned.answer) {
+                (Call::Unlock(..), Ok(_)) => returned.batch.is_some() && *maker == process,
+                // A sealed mount may have taken its change with it before the fsync could ask for it.
+                (Call::Sync(cover), Ok(_)) => {
+                    changes(change, cover.ino)
+                        && !sealed.contains(maker)
+                        && !read_only_mounts.contains(process)
+                }
+                _ => false,
+            }
+        });
+        if let Some((made, _)) = missing {
+            return Err((position, format!("it did not wait for #{made}, which is lost")));
+        }
+    }
+    Ok(())
+}
+
+/// Whether `change` is to the bytes, the attributes or the names of `ino`.
+fn changes(change: &Returned, ino: Ino) -> bool {
+    change.call.inodes().contains(&ino)
+}
