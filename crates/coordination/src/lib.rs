@@ -32,6 +32,7 @@ mod timing;
 pub use checkpoint::request_checkpoint;
 pub use config::Setup;
 pub use error::{MountError, Unavailable};
+pub use message::Use;
 pub use mount::{
     Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake, Tenure,
     Transaction, Vitals,

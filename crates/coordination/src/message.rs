@@ -34,7 +34,7 @@ use crate::lease::{Claim, Lease, Surrender, Turn};
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
-const PROTOCOL_VERSION: u32 = 11;
+const PROTOCOL_VERSION: u32 = 12;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +80,10 @@ pub(crate) struct Join {
     /// False for a read-only mount.
     pub(crate) may_store: bool,
     pub(crate) heartbeat: Heartbeat,
+    /// Present from when the mount resumes until it is no longer absent, as in [`Absence`].
+    pub(crate) resumed_after: Option<u64>,
+    /// The inodes that the mount has used for writing during each absence that it knows of.
+    pub(crate) written: Vec<(WriterId, Vec<Ino>)>,
     /// Present if the mount knows that it has been suspended, in which case it brings no leases or
     /// batches and asks to resume. The value is the last slot that it knew its lane to hold.
     #[serde(deserialize_with = "or_default")]
@@ -162,6 +166,13 @@ pub(crate) enum ToSteward {
     Leave,
     /// The sender has lapsed. It answers nothing more from cache, and will never use this id again.
     Forfeit,
+    /// The sender's programs have used these inodes while that writer was absent.
+    Used {
+        absent: WriterId,
+        uses: Vec<(Ino, Use)>,
+    },
+    /// The sender has made its lost changes again, and they are durable.
+    Redone,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -222,6 +233,8 @@ pub(crate) enum ToMount {
     /// The steward is leaving, and this is its successor.
     Redirect(Whereabouts),
     Goodbye,
+    /// Other mounts have used these inodes while the receiver was absent.
+    Used(Vec<(Ino, Use)>),
 }
 
 /// All that a mount needs to catch up.
@@ -269,6 +282,26 @@ pub(crate) struct Roster {
     /// Whether there may be *strays*: mounts that have been sealed but do not know it yet, and so
     /// still rely on their locks and caches.
     pub(crate) has_strays: bool,
+    pub(crate) absent: Vec<Absence>,
+}
+
+/// A writer that has been suspended, and has yet to store again the changes that it lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Absence {
+    pub(crate) writer: WriterId,
+    /// If it has resumed, the last of its batches that survived. It uses the later numbers again.
+    pub(crate) resumed_after: Option<u64>,
+    /// Whether it is known that it never will store them.
+    pub(crate) has_lapsed: bool,
+}
+
+/// How a program has used an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Use {
+    /// It has read the file, or listed the directory.
+    Read,
+    /// It has opened the file for writing, or is writing somewhere below the directory.
+    Write,
 }
 
 /// For a field that earlier builds do not send.

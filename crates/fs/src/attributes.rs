@@ -109,6 +109,9 @@ impl Inodes {
                     new.version = self.context.host.random();
                 }
                 inode::store(transaction, ino, &new);
+                if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
+                    transaction.note_dated(ino);
+                }
                 if let (Some(file), Some(_)) = (self.context.open.file(ino), modified) {
                     // Reading first means that nothing can fail once the staged time has been changed.
                     self.context.stat_in(transaction, ino)?;

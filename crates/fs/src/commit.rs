@@ -16,6 +16,7 @@ use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
 use crate::spill::Spiller;
 use crate::staged::Staged;
+use crate::uses::ClockTimes;
 use crate::{Errno, Handle, Result};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
@@ -27,11 +28,13 @@ pub struct Commits {
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
     are_rewrites_abandoned: AtomicBool,
+    pub(crate) clock_times: ClockTimes,
 }
 
 impl Commits {
     pub(crate) fn new(context: Arc<Context>, quotas: Arc<Quotas>, spiller: Arc<Spiller>) -> Self {
-        Self { context, quotas, spiller, are_rewrites_abandoned: AtomicBool::new(false) }
+        let (are_rewrites_abandoned, clock_times) = Default::default();
+        Self { context, quotas, spiller, are_rewrites_abandoned, clock_times }
     }
 
     /// The first half of close: if `handle` wrote, turns all the file's staged writes into one
@@ -89,6 +92,10 @@ impl Commits {
             let stamp = (self.context.host.random(), now);
             let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
             transaction.confirm()?;
+            if !staged.has_set_time() {
+                transaction.note_dated(file.ino);
+                self.clock_times.note(file.ino, attributes.modified);
+            }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Ino, Key, Part};
+use tarn_coordination::Use;
+use tarn_format::{Ino, Key, Kind, Part};
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -15,7 +16,7 @@ use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, orphans};
+use crate::{Errno, Handle, Result, orphans, uses};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -61,10 +62,18 @@ impl Handles {
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
+                // The kernel may have the bytes already, and then sends no read.
+                if stat.attributes.kind == Kind::File {
+                    transaction.note_use(ino, Use::Read);
+                }
                 return Ok((stat, transaction.life(), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
+            transaction.note_use(ino, Use::Write);
+            if let Some(directory) = self.rebuildable.directory_of(ino) {
+                uses::note_write_in(transaction, directory)?;
+            }
             Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
         let (mut stat, life, stake) = opened.await?;

@@ -35,6 +35,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod uses;
 mod watch;
 mod write;
 mod xattr;

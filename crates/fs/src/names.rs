@@ -5,6 +5,7 @@ pub(crate) mod rename;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_coordination::Use;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
 use crate::commit::Commits;
@@ -103,6 +104,7 @@ impl Names {
         }
         self.context
             .inspect(|transaction| {
+                transaction.note_use(directory, Use::Read);
                 let mut listing = Vec::new();
                 for (key, bytes) in transaction.scan(&range, limit)? {
                     let Entry { ino, kind } = transaction.decode(&key, &bytes)?;
@@ -143,6 +145,9 @@ impl Names {
                     version: 0,
                 };
                 inode::store(transaction, ino, &attributes);
+                if node.kind == Kind::File {
+                    transaction.note_dated(ino);
+                }
                 usage::tally(transaction, Usage::of(&attributes))?;
                 if node.kind == Kind::Symlink {
                     transaction.put_bytes(

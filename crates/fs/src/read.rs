@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_chunks::ReadError;
-use tarn_coordination::{ChunkSource, Transaction};
+use tarn_coordination::{ChunkSource, Transaction, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
@@ -100,6 +100,7 @@ impl Reads {
         loop {
             let planned = self.context.inspect(|transaction| {
                 let plan = self.plan(transaction, open, range.clone())?;
+                transaction.note_use(open.file.ino, Use::Read);
                 let upcoming = ahead
                     .clone()
                     .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))

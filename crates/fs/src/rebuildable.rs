@@ -116,6 +116,11 @@ impl Rebuildable {
         self.recent_names.note(entry, name);
     }
 
+    /// The directory in which `file` was last found, if that was lately.
+    pub(crate) fn directory_of(&self, file: Ino) -> Option<Ino> {
+        self.recent_names.of(file).map(|name| name.ino())
+    }
+
     /// Whether `file` has unsaved changes, and its only name is surely below a marked directory.
     ///
     /// This future may be dropped.

@@ -1,5 +1,6 @@
 //! Tests that script each call themselves.
 
+mod absences;
 mod commits;
 mod fast_log;
 mod forks;

@@ -240,6 +240,7 @@ impl Shared {
         if close_at.is_some_and(|at| at <= state.now || !state.is_in_touch()) {
             self.close_batch(state);
         }
+        self.report_if_redone(state);
         if state.should_offer() {
             self.offer_all(state);
         }
@@ -282,6 +283,23 @@ impl Shared {
             self.append_segment(now, writer, batches, role);
         }
         None
+    }
+
+    /// Ends this writer's absence, once the changes that it has made again are durable.
+    fn report_if_redone(&self, state: &mut State) {
+        let is_due = |writer: &Writer| !writer.is_suspended && writer.outbox.redo.is_unreported();
+        if state.session.is_none() || !state.writer.as_ref().is_some_and(is_due) {
+            return;
+        }
+        if state.writer.as_ref().is_some_and(|it| it.outbox.redo.last_batch.is_none()) {
+            self.close_batch(state);
+        }
+        let outbox = &mut state.writer.as_mut().expect("just seen").outbox;
+        let closed_through = outbox.open_id().sequence - 1;
+        if *outbox.redo.last_batch.get_or_insert(closed_through) <= outbox.sequence_through(0) {
+            outbox.redo.end_absence();
+            state.send(&ToSteward::Redone);
+        }
     }
 
     fn leave_if_ready(&self, state: &mut State) {

@@ -112,6 +112,7 @@ impl Shared {
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
             ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
@@ -244,6 +245,9 @@ impl Shared {
             .previews
             .retain(|batch| roster.members.iter().any(|(member, _)| *member == batch.writer));
         state.watches.clear();
+        if let Some(writer) = &state.writer {
+            state.uses.follow(&roster, writer);
+        }
         state.roster = roster;
     }
 }

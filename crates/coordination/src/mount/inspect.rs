@@ -51,6 +51,7 @@ impl Mount {
         let effects = transaction.effects;
         effects.is_plain_read().then(|| {
             session.holdings.note_reads(effects.leases.into_iter().map(|lease| lease.range.start));
+            state.uses.note(&effects.uses);
             outcome
         })
     }

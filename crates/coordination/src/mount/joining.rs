@@ -81,6 +81,8 @@ impl Shared {
             lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,
+            resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
+            written: state.uses.writes(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
@@ -112,6 +114,8 @@ impl Shared {
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
         if writer.is_suspended {
             writer.resume(&mut state.view, &welcome, &self.in_use.locked());
+        } else if writer.outbox.redo.is_pending() {
+            writer.outbox.redo.meanwhile.note_gap();
         }
         state.view.add_previews(welcome.previews);
         writer.note_checkpointed(&welcome.watermarks, &self.setup);
@@ -178,6 +182,9 @@ impl Writer {
         let missed = welcome.missed.as_ref().filter(|_| !self.outbox.redo.is_pending());
         self.outbox.restart(BatchId { writer: self.id, sequence: sequence + 1 });
         self.outbox.redo.resume(self.id, sequence, locked);
+        if missed.is_none() {
+            self.outbox.redo.meanwhile.note_gap();
+        }
         view.missed =
             missed.filter(|_| self.outbox.redo.is_pending()).map(|it| it.iter().cloned().collect());
         self.unannounced.retain(|(announced, _)| *announced <= sequence);

@@ -37,6 +37,7 @@ mod state;
 mod supervisor;
 mod ticker;
 mod transaction;
+mod uses;
 mod view;
 mod vitals;
 mod writer;

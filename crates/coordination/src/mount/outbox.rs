@@ -91,7 +91,7 @@ impl Outbox {
     /// Closes the open batch, if it holds anything.
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         self.close_at.take()?;
-        let Record { changes, chunks, freed_bytes } = std::mem::take(&mut self.open);
+        let Record { changes, chunks, freed_bytes, .. } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
             id: self.open_id,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tarn_format::{InlineChunk, Key};
+use tarn_format::{Attributes, InlineChunk, Ino, Key, Value};
 
 /// What one or more operations change.
 #[derive(Clone, Default)]
@@ -11,9 +11,21 @@ pub(super) struct Record {
     pub(super) changes: BTreeMap<Key, Option<Bytes>>,
     pub(super) chunks: Vec<(InlineChunk, Bytes)>,
     pub(super) freed_bytes: u64,
+    /// The files whose modification time stands for the moment of this change.
+    pub(super) dated: Vec<Ino>,
 }
 
 impl Record {
+    /// Edits the attributes that this gives `ino`, if it gives it any.
+    pub(super) fn edit_attributes(&mut self, ino: Ino, edit: impl FnOnce(&mut Attributes)) {
+        if let Some(Some(bytes)) = self.changes.get_mut(&Key::first_of(ino))
+            && let Ok(mut attributes) = Attributes::decode(bytes)
+        {
+            edit(&mut attributes);
+            *bytes = attributes.encode();
+        }
+    }
+
     /// Roughly the bytes of its keys and values.
     pub(super) fn metadata_bytes(&self) -> usize {
         let size = |(key, value): (&Key, &Option<Bytes>)| {

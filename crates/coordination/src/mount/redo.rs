@@ -5,13 +5,15 @@
 //! ones again, in order and before anything else, under ordinary leases. If the premises still
 //! hold, the result is as if the calls had been slow. If one does not, the mount lapses.
 
+mod meanwhile;
 pub(super) mod replay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId};
+use tarn_format::{Entry, FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId};
 
+use self::meanwhile::Meanwhile;
 use super::record::Record;
 use super::view::View;
 use crate::lease::Lease;
@@ -27,6 +29,11 @@ pub(super) struct Redo {
     pending: VecDeque<Step>,
     /// The other writers' tallies of each directory concerned, as they were at the suspension.
     tallies: BTreeMap<Ino, Option<Tallies>>,
+    pub(super) meanwhile: Meanwhile,
+    /// From when the writer resumes until it is no longer absent: the last batch that survived.
+    resumed_after: Option<u64>,
+    /// Once all the steps are taken, the batch that holds the last of them.
+    pub(super) last_batch: Option<u64>,
 }
 
 type Tallies = Vec<(Key, Bytes)>;
@@ -123,6 +130,19 @@ impl Redo {
         !self.pending.is_empty()
     }
 
+    pub(super) fn resumed_after(&self) -> Option<u64> {
+        self.resumed_after
+    }
+
+    /// Whether all the steps are taken, and the steward has yet to be told.
+    pub(super) fn is_unreported(&self) -> bool {
+        self.resumed_after.is_some() && !self.is_pending()
+    }
+
+    pub(super) fn end_absence(&mut self) {
+        (self.meanwhile, self.resumed_after, self.last_batch) = Default::default();
+    }
+
     /// Notes the other writers' tallies, for comparison on resuming. Call it while the `view` is
     /// still as it was before the suspension.
     pub(super) fn suspend(&mut self, view: &View, seat: Seat) {
@@ -139,6 +159,8 @@ impl Redo {
     /// `locked` are the files on which programs believe that they hold locks.
     pub(super) fn resume(&mut self, writer: WriterId, survived: u64, locked: &BTreeSet<Ino>) {
         self.note_durable(survived);
+        self.resumed_after.get_or_insert(survived);
+        self.last_batch = None;
         let mut lost: Vec<_> = self.logged.drain(..).map(|(_, change)| change).collect();
         self.logged_bytes = 0;
         let mut dropped = BTreeSet::new();
@@ -187,6 +209,7 @@ impl Redo {
             self.tallies.clear();
         }
         let Step::Repeat(change) = step else { return Some(Vec::new()) };
+        self.meanwhile.note_redone(&change);
         if change.lock_change().is_none() {
             tracing::trace!("made a lost change again");
         }
@@ -197,6 +220,22 @@ impl Redo {
 }
 
 impl Change {
+    /// The value that this found under `key`.
+    fn found(&self, key: &Key) -> Option<&Bytes> {
+        self.premises.iter().find_map(|premise| match premise {
+            Premise::Value(read, value) if read == key => value.as_ref(),
+            _ => None,
+        })
+    }
+
+    /// The names that this changes, each with what it referred to before and after.
+    fn names(&self) -> impl Iterator<Item = (&Key, Option<Entry>, Option<Entry>)> {
+        let entry = |bytes: Option<&Bytes>| Entry::decode(bytes?).ok();
+        let changes = self.record.changes.iter();
+        let names = changes.filter(|(key, _)| matches!(key.part(), Some(Part::Entry(_))));
+        names.map(move |(key, value)| (key, entry(self.found(key)), entry(value.as_ref())))
+    }
+
     /// If this changes a file's locks and nothing else: the file, and its locks before and after.
     fn lock_change(&self) -> Option<(Ino, &Option<Bytes>, &Option<Bytes>)> {
         let (key, after) = self.record.changes.first_key_value()?;

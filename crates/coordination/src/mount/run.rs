@@ -231,6 +231,11 @@ impl Shared {
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
         let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);
+        state.uses.note(if succeeded { &effects.uses } else { &[] });
+        if effects.writes {
+            // What a program writes may outlast this mount, and so must the word of what it has used.
+            state.uses.report(&session.sender);
+        }
         let record = effects.record;
         let has_changes = succeeded && !record.changes.is_empty();
         if has_changes {
@@ -245,6 +250,7 @@ impl Shared {
             if !writer.outbox.redo.is_pending() {
                 tracing::info!("this mount has made again all that it had not stored");
                 state.view.missed = None;
+                self.rearm.notify_one();
                 self.progress.notify_waiters();
             }
         }

@@ -14,6 +14,7 @@ use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::session::Session;
+use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
 use crate::MountError;
@@ -35,6 +36,7 @@ pub(super) struct State {
     /// What the last steward to welcome this mount said of its read leases, and its epoch.
     pub(super) read_lease_max: Option<(Epoch, Duration)>,
     pub(super) roster: Roster,
+    pub(super) uses: Uses,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
 
@@ -94,6 +96,7 @@ impl State {
             epoch: head.epoch,
             read_lease_max: None,
             roster: Roster::default(),
+            uses: Uses::default(),
             shares_lane: false,
             changed_at: None,
             lapse: None,

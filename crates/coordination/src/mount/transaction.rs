@@ -16,7 +16,7 @@ use super::record::Record;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
-use crate::message::Roster;
+use crate::message::{Roster, Use};
 
 /// The attempt cannot go on. Pass this up, and the operation will be run again or failed.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +58,7 @@ pub(super) struct Effects {
     pub(super) ends_tenure: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
+    pub(super) uses: Vec<(Ino, Use)>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
 }
 
@@ -177,6 +178,24 @@ impl Transaction<'_> {
         self.effects.changed_file.is_some()
     }
 
+    /// Notes that `file`'s modification time stands for the moment of this change, and is not one that
+    /// a program chose. If the change has to be made again after a suspension, that time may move with it.
+    pub fn note_dated(&mut self, file: Ino) {
+        self.effects.record.dated.push(file);
+    }
+
+    /// Whether another mount may yet make changes again that its programs were told of long ago.
+    pub fn is_anybody_absent(&self) -> bool {
+        self.roster.absent.iter().any(|it| !it.has_lapsed && it.writer != self.writer.id)
+    }
+
+    /// Notes that a program uses `ino` as it is now, which such a mount must respect.
+    pub fn note_use(&mut self, ino: Ino, how: Use) {
+        if self.is_anybody_absent() {
+            self.effects.uses.push((ino, how));
+        }
+    }
+
     /// Tells upkeep that about `bytes` of stored data have become useless.
     pub fn note_freed(&mut self, bytes: u64) {
         self.effects.record.freed_bytes += bytes;
@@ -223,9 +242,9 @@ impl Transaction<'_> {
     }
 
     /// Makes all the changes of an earlier transaction.
-    pub(super) fn repeat(&mut self, record: &Record) {
+    pub(super) fn repeat(&mut self, record: Record) {
         record.changes.keys().for_each(|key| self.lease(key, Mode::Exclusive));
-        (self.effects.writes, self.effects.record) = (true, record.clone());
+        (self.effects.writes, self.effects.record) = (true, record);
     }
 
     /// A future that ends when `key`, which has been read, may have changed, or a writer has gone.

@@ -73,6 +73,7 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
+        self.note_absences(writer, &join);
         self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, now) = (self.links_opened, self.now);
@@ -97,6 +98,7 @@ impl Steward {
             in_arrears: peer.recalled_at().is_some(),
             missed: (peer.missed.take())
                 .filter(|missed| join.suspended_at.is_some_and(|slot| missed.goes_back_to(slot))),
+            backlog: std::mem::take(&mut peer.backlog),
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
@@ -148,6 +150,7 @@ impl Steward {
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
+        self.peers[writer].send_uses();
         self.answer_heartbeat(writer);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
     }

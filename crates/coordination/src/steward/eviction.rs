@@ -88,6 +88,7 @@ impl Steward {
     pub(super) fn handle_forfeit(&mut self, writer: WriterId) {
         if !self.peers.is_host(writer) && !self.handover.has_successor() {
             self.seal(writer, "it has forfeited its id");
+            self.peers[writer].backlog.has_lapsed = true;
             self.peers[writer].valid_until = Moment::default();
         }
     }

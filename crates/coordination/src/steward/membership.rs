@@ -129,6 +129,7 @@ impl Steward {
             last_join: peer.last_join,
             is_gone: peer.is_gone,
             resumption: peer.resumption.take(),
+            backlog: std::mem::take(&mut peer.backlog),
             missed: peer
                 .record
                 .end

@@ -18,6 +18,7 @@
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
 //! [`admission`], [`eviction`] and [`suspension`].
 
+mod absence;
 mod admission;
 mod authority;
 mod chores;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tarn_format::{DurableBatch, LooseBatch, Member};
 use tarn_host::Moment;
 
+use super::absence::Backlog;
 use super::job::{Applicant, Running};
 use super::missed::Missed;
 use super::offers::Dependencies;
@@ -54,6 +55,7 @@ pub(super) struct Peer {
     pub(super) resumption: Option<Applicant>,
     /// What it has missed since it was suspended, until it is welcomed back.
     pub(super) missed: Option<Missed>,
+    pub(super) backlog: Backlog,
     pub(super) candidacy: Candidacy,
     pub(super) dependencies: Dependencies,
     /// The job that is summoning the writer, or reading its lane.
@@ -147,6 +149,7 @@ impl Peer {
             may_store: true,
             resumption: None,
             missed: None,
+            backlog: Backlog::default(),
             candidacy: Candidacy::default(),
             dependencies: Dependencies::default(),
             job: None,

@@ -98,6 +98,7 @@ impl Peers {
                 .map(|peer| (peer.record.writer, peer.record.address.clone()))
                 .collect(),
             has_strays,
+            absent: self.iter().filter_map(Peer::absence).collect(),
         }
     }
 

@@ -87,6 +87,8 @@ impl Rig {
             progress,
             lapse,
             suspended_at,
+            resumed_after: None,
+            written: Vec::new(),
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

@@ -64,6 +64,12 @@ impl Names {
                     return Ok(Attempt::Declined);
                 }
                 self.rebuildable.note_name(source, &to);
+                if source.kind == Kind::File {
+                    let file = (source.ino, &inode::load(transaction, source.ino)?);
+                    if self.commits.clock_times.is_being_saved(file, target.is_some(), now) {
+                        transaction.note_dated(source.ino);
+                    }
+                }
                 let mut moving = [source].into_iter().chain(exchanged);
                 match moving.find(|entry| {
                     !committed.contains(&entry.ino) && self.context.open.has_staged(entry.ino)

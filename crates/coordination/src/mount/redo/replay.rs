@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use tarn_format::{FileLock, Ino, Key, Part, Seat};
+use bytes::Bytes;
+use tarn_format::{Attributes, FileLock, Ino, Key, Part, Seat, Tally, Time, Value};
 
-use super::{Premise, Redo, Step, held, held_by, locks_of, tallies_of, without_seat};
+use super::{Change, Premise, Redo, Step, held, held_by, locks_of, tallies_of, without_seat};
 use crate::Unavailable;
+use crate::mount::record::Record;
 use crate::mount::shared::Shared;
 use crate::mount::state::State;
 use crate::mount::transaction::{Incomplete, Transaction};
@@ -30,7 +32,7 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
         let mut writer = None;
         let step = shared.run(is_due, |transaction| {
             writer = Some(transaction.writer());
-            transaction.writer.outbox.redo.step(transaction)
+            transaction.writer.outbox.redo.step(transaction, shared.setup.host.wall_clock_ns())
         });
         let reason = match step.await {
             Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
@@ -47,7 +49,7 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
 
 impl Redo {
     /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
-    fn step(&self, transaction: &mut Transaction<'_>) -> Result<(), Setback> {
+    fn step(&self, transaction: &mut Transaction<'_>, now: Time) -> Result<(), Setback> {
         let writer = transaction.writer();
         match self.pending.front() {
             None => {}
@@ -77,13 +79,51 @@ impl Redo {
                 for premise in &change.premises {
                     holds &= self.holds(premise, transaction)?;
                 }
-                transaction.repeat(&change.record);
-                if !holds {
+                let record = self.bring_up_to_date(change, transaction, now)?;
+                transaction.repeat(record);
+                if !holds || self.meanwhile.is_undone_by(change) {
                     return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
                 }
             }
         }
         Ok(())
+    }
+
+    /// What `change` writes this time. That differs from the first time only in its times.
+    fn bring_up_to_date(
+        &self,
+        change: &Change,
+        reader: &mut Transaction<'_>,
+        now: Time,
+    ) -> Result<Record, Incomplete> {
+        let mut record = change.record.clone();
+        for (key, value) in &change.record.changes {
+            match (key.part(), value, change.found(key)) {
+                (Some(Part::Attributes), _, Some(then)) if self.meanwhile.is_redated(key.ino()) => {
+                    let then: Attributes = reader.decode(key, then)?;
+                    let Some(current) = reader.get::<Attributes>(key)? else { continue };
+                    record.edit_attributes(key.ino(), |attributes| {
+                        if attributes.modified == then.modified {
+                            attributes.modified = current.modified;
+                        }
+                        attributes.changed = attributes.changed.max(current.changed);
+                    });
+                }
+                // Others may have been shown the first time as a preview, and then the directory
+                // without the change. So that time must not come back.
+                (Some(Part::Tally(seat)), Some(value), _) if key.ino() != Ino(0) => {
+                    let Tally { subdirectories, version, .. } = reader.decode(key, value)?;
+                    let current = reader.get::<Tally>(key)?.filter(|it| it.version == version);
+                    let mut tally =
+                        Tally { subdirectories, version, ..current.unwrap_or_default() };
+                    tally.note_change(seat, now, &reader.tallies(key.ino())?);
+                    record.changes.insert(key.clone(), Some(tally.encode()));
+                }
+                _ => {}
+            }
+        }
+        self.meanwhile.redate(change, &mut record, now);
+        Ok(record)
     }
 
     fn holds(&self, premise: &Premise, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
@@ -97,6 +137,9 @@ impl Redo {
         Ok(match (key.part(), was_untouched) {
             // Only this writer's own steps can have changed the queue or the counter.
             (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
+            (Some(Part::Attributes), _) if self.meanwhile.is_redated(key.ino()) => {
+                without_times(&now) == without_times(then)
+            }
             _ if now != *then => false,
             (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
             // The steward does not know which names were made and removed during the suspension. So
@@ -121,6 +164,11 @@ impl From<Unavailable> for Setback {
     fn from(why: Unavailable) -> Self {
         Self::Unavailable(why)
     }
+}
+
+fn without_times(value: &Option<Bytes>) -> Option<Attributes> {
+    let attributes = Attributes::decode(value.as_ref()?).ok()?;
+    Some(Attributes { modified: 0, changed: 0, ..attributes })
 }
 
 fn edit_locks(

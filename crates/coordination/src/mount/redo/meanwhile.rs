@@ -1,0 +1,104 @@
+//! What programs on other mounts did with the tree while it lacked this writer's changes.
+//!
+//! Those changes had returned, so nothing that began afterwards may suffer from their coming late. A
+//! change conflicts if it would take a name from a file that has been opened for writing, or move a
+//! directory below which something has been written. And new bytes are dated afresh if the old ones
+//! have been read, so that whatever was built from those is older.
+
+use std::collections::BTreeSet;
+
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Time, Value};
+
+use super::Change;
+use crate::message::Use;
+use crate::mount::record::Record;
+
+#[derive(Default)]
+pub(in crate::mount) struct Meanwhile {
+    uses: BTreeSet<(Ino, Use)>,
+    /// Whether a steward that knew of some uses has gone, or they were lost on their way.
+    is_incomplete: bool,
+    /// The inodes that have been made again. Nobody else can have used them.
+    remade: BTreeSet<Ino>,
+    /// The names under which others have read what is no longer there.
+    stale_names: BTreeSet<Key>,
+    /// The files whose times differ from those that the later changes found.
+    redated: BTreeSet<Ino>,
+}
+
+impl Meanwhile {
+    pub(in crate::mount) fn note_uses(&mut self, uses: Vec<(Ino, Use)>) {
+        self.uses.extend(uses);
+    }
+
+    pub(in crate::mount) fn note_gap(&mut self) {
+        self.is_incomplete = true;
+    }
+
+    /// Whether `change` would take away what another mount has written, or is about to.
+    pub(super) fn is_undone_by(&self, change: &Change) -> bool {
+        let is_moved = |entry: Entry| change.names().any(|(_, _, new)| new == Some(entry));
+        change.names().filter_map(|(_, old, _)| old).any(|old| match old.kind {
+            Kind::Directory => is_moved(old) && self.may_have_had(old.ino, Use::Write),
+            // A commit shows in the premises, and a mount that still has the file open tells each steward.
+            _ => self.uses.contains(&(old.ino, Use::Write)),
+        })
+    }
+
+    pub(super) fn is_redated(&self, ino: Ino) -> bool {
+        self.redated.contains(&ino)
+    }
+
+    /// Dates from `now` the files that `change` would otherwise make look too old.
+    pub(super) fn redate(&self, change: &Change, record: &mut Record, now: Time) {
+        for ino in self.outdated_by(change) {
+            record.edit_attributes(ino, |attributes| {
+                (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
+            });
+        }
+    }
+
+    pub(super) fn note_redone(&mut self, change: &Change) {
+        let outdated: Vec<_> = self.outdated_by(change).collect();
+        self.redated.extend(outdated);
+        let stale: Vec<_> = self.stale_names_of(change).collect();
+        for (name, successor) in stale {
+            self.stale_names.insert(name.clone());
+            self.uses.extend(successor.map(|file| (file, Use::Read)));
+        }
+        let keys = change.record.changes.keys();
+        let inodes = keys.filter(|key| key.part() == Some(Part::Attributes));
+        self.remade.extend(inodes.filter(|key| change.found(key).is_none()).map(Key::ino));
+    }
+
+    fn outdated_by(&self, change: &Change) -> impl Iterator<Item = Ino> {
+        change.record.dated.iter().copied().filter(|&ino| {
+            let key = Key::first_of(ino);
+            let stamp = |bytes: &bytes::Bytes| {
+                Attributes::decode(bytes).ok().map(|it| (it.version, it.modified))
+            };
+            let after = change.record.changes.get(&key).and_then(Option::as_ref);
+            let is_rewritten =
+                change.found(&key).is_some_and(|it| stamp(it) != after.and_then(stamp));
+            (is_rewritten && self.may_have_had(ino, Use::Read))
+                || self.stale_names_of(change).any(|(_, successor)| successor == Some(ino))
+        })
+    }
+
+    /// The names in `change` whose old meaning others have relied on, each with the file that it now names.
+    fn stale_names_of<'a>(
+        &self,
+        change: &'a Change,
+    ) -> impl Iterator<Item = (&'a Key, Option<Ino>)> {
+        let stale = change.names().filter(|(name, old, _)| {
+            // That a name is absent is learnt by listing its directory.
+            let seen = old.map_or(name.ino(), |entry| entry.ino);
+            self.stale_names.contains(name) || self.may_have_had(seen, Use::Read)
+        });
+        stale.map(|(name, _, new)| (name, new.filter(|it| it.kind == Kind::File).map(|it| it.ino)))
+    }
+
+    fn may_have_had(&self, ino: Ino, how: Use) -> bool {
+        self.uses.contains(&(ino, how)) || (self.is_incomplete && !self.remade.contains(&ino))
+    }
+}

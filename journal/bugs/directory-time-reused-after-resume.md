@@ -1,0 +1,12 @@
+# A directory showed one time both without a file and with it
+
+**How it showed.** A mount created a file and stalled during its close. Another had been shown the directory's new time, and then listed it
+without the file. After the resumption the file was there under that same time, and Python's importer never found it.
+
+**Cause.** A tally is shown as a preview ahead of its batch, and the redo repeated that tally unchanged.
+
+**Fix.** A redone change takes a new step in its directories' tallies, from the present time (`Redo::bring_up_to_date`).
+
+**Cost.** None.
+
+**Test.** `directory-time-reused-after-resume`.
