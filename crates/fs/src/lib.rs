@@ -38,6 +38,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod uses;
 mod watch;
 mod write;
 mod xattr;
