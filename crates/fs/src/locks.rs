@@ -28,9 +28,7 @@ use crate::errno::require;
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
-/// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
-const QUEUE_AFTER: Duration = Duration::from_millis(250);
-/// How long a free lock is kept for a waiter in the queue, who may have been interrupted or paused.
+/// How long a free lock is kept for a waiter in the queue, who may have been paused.
 const DEFERENCE: Duration = Duration::from_millis(250);
 
 /// How one attempt at a lock treats the queue.
@@ -60,6 +58,9 @@ pub struct FileLocks {
 }
 
 impl FileLocks {
+    /// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
+    pub const QUEUE_AFTER: Duration = Duration::from_millis(250);
+
     pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>) -> Self {
         Self { context, commits, held: Mutex::default() }
     }
@@ -83,7 +84,8 @@ impl FileLocks {
         require(obstacle.is_none(), libc::EAGAIN)
     }
 
-    /// Waits for a lock. May be dropped, which is how it is interrupted.
+    /// Waits for a lock. May be dropped, which is how it is interrupted, and must then be
+    /// followed by [`Self::leave_queue`].
     ///
     /// It commits nothing, so an owner that already holds a lock calls [`Self::try_lock`] first.
     pub async fn lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
@@ -98,10 +100,23 @@ impl FileLocks {
             deferring = earlier.or(is_queued.then(|| (obstacle, self.context.host.now())));
             let _ = timeout(if is_queued { DEFERENCE } else { SUSPICION }, change).await;
             let now = self.context.host.now();
-            manners.queues = now >= began + QUEUE_AFTER;
+            manners.queues = now >= began + Self::QUEUE_AFTER;
             manners.overtakes = deferring.filter(|(_, since)| now >= *since + DEFERENCE).unzip().0;
         }
         Ok(())
+    }
+
+    /// Gives up the place in the queue of a wait that has ended without the lock. If that fails,
+    /// later waiters overtake it in time.
+    pub async fn leave_queue(&self, ino: Ino, request: LockRequest) {
+        let leave = |transaction: &mut Transaction<'_>| -> Result<()> {
+            let mut locks = Locks::load(transaction, ino, request)?;
+            if locks.dequeue_requested() {
+                locks.store(transaction, ino);
+            }
+            Ok(())
+        };
+        let _ = self.context.mount.transact(leave).await;
     }
 
     /// Whether `owner` holds a lock on the file. Free, so close can ask every time.

@@ -131,6 +131,11 @@ impl Locks {
         self.queue.extract_if(.., |queued| same_owner(queued, waiter)).count() > 0
     }
 
+    /// Returns whether the request had a place in the queue.
+    pub(super) fn dequeue_requested(&mut self) -> bool {
+        self.dequeue(&{ self.requested })
+    }
+
     pub(super) fn remove_requested(&mut self) {
         let cut = self.requested;
         let remains = |lock: FileLock| match same_holder(&lock, &cut) && overlap(&lock, &cut) {

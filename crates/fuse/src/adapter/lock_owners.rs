@@ -2,53 +2,91 @@
 //!
 //! The kernel names the owner of a `flock` or an `F_OFD_SETLK` after the address of its open file,
 //! which the next open may reuse, and it sends RELEASE without waiting. So a new handle can lock
-//! under the name of a dead one whose release is still to come, and must not lose the lock to it.
+//! under the name of a dead one whose release is still to come. That release must end the dead
+//! handle's locks, and only those.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tarn_format::Ino;
-use tarn_fs::Handle;
+use rangemap::RangeMap;
+use tarn_format::{Ino, LockFamily};
+use tarn_fs::{Handle, LockRequest};
 
-/// The handle that last locked a file under one owner's name. A release holds this mutex while it
-/// unlocks.
-pub(super) type LastLocker = tokio::sync::Mutex<Handle>;
+/// The kernel's name for an owner, and whether it uses `flock`.
+pub(super) type OwnerName = (u64, bool);
+
+/// What has been locked in one file under one name.
+#[derive(Default)]
+pub(super) struct Owner {
+    /// The handle through which each stretch was last locked.
+    lockers: Mutex<RangeMap<u64, Handle>>,
+    /// How many releases there have been. Each holds this mutex while it unlocks.
+    pub(super) releases: tokio::sync::Mutex<u64>,
+}
 
 #[derive(Default)]
-pub(super) struct LockOwners(Mutex<BTreeMap<(Ino, u64), Weak<LastLocker>>>);
+pub(super) struct LockOwners(Mutex<BTreeMap<(Ino, OwnerName), Weak<Owner>>>);
 
 impl LockOwners {
-    /// Makes `owner`'s locks on `ino` belong to `handle`, once any release of them has finished.
-    pub(super) async fn take_over(&self, ino: Ino, owner: u64, handle: Handle) -> Arc<LastLocker> {
-        let locker = {
-            let mut owners = self.0.lock();
-            owners.get(&(ino, owner)).and_then(Weak::upgrade).unwrap_or_else(|| {
-                if owners.len().is_power_of_two() {
-                    owners.retain(|_, locker| locker.strong_count() > 0);
-                }
-                let locker = Arc::new(LastLocker::new(handle));
-                owners.insert((ino, owner), Arc::downgrade(&locker));
-                locker
-            })
-        };
-        *locker.lock().await = handle;
-        locker
+    /// The owner of `request`. It is remembered for as long as somebody holds the result.
+    pub(super) fn of(&self, ino: Ino, request: LockRequest) -> Arc<Owner> {
+        let (mut owners, key) = (self.0.lock(), (ino, name_of(request)));
+        owners.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if owners.len().is_power_of_two() {
+                owners.retain(|_, owner| owner.strong_count() > 0);
+            }
+            let owner = Arc::default();
+            owners.insert(key, Arc::downgrade(&owner));
+            owner
+        })
+    }
+
+    /// Notes that `request` is about to unlock.
+    pub(super) fn note_unlock(&self, ino: Ino, request: LockRequest) {
+        let owner = self.0.lock().get(&(ino, name_of(request))).and_then(Weak::upgrade);
+        owner.inspect(|owner| owner.lockers.lock().remove(stretch_of(request)));
     }
 
     /// Waits for the releases of `ino`'s locks that are under way. False if there were none.
     pub(super) async fn await_releases(&self, ino: Ino) -> bool {
-        let lockers: Vec<_> = self
+        let owners: Vec<_> = self
             .0
             .lock()
-            .range((ino, 0)..=(ino, u64::MAX))
-            .filter_map(|(_, locker)| locker.upgrade())
+            .range((ino, (0, false))..=(ino, (u64::MAX, true)))
+            .filter_map(|(_, owner)| owner.upgrade())
             .collect();
         let mut has_waited = false;
-        for locker in lockers.iter().filter(|locker| locker.try_lock().is_err()) {
-            drop(locker.lock().await);
+        for owner in owners.iter().filter(|owner| owner.releases.try_lock().is_err()) {
+            drop(owner.releases.lock().await);
             has_waited = true;
         }
         has_waited
     }
+}
+
+impl Owner {
+    /// Notes that `request` has been granted through `handle`.
+    pub(super) fn note_lock(&self, request: LockRequest, handle: Handle) {
+        self.lockers.lock().insert(stretch_of(request), handle);
+    }
+
+    /// The stretches that the release of `handle` unlocks: all that no other handle has locked.
+    pub(super) fn ended_by(&self, handle: Handle) -> Vec<Range<u64>> {
+        let mut others = self.lockers.lock().clone().into_iter().collect::<Vec<_>>();
+        others.retain(|(_, locker)| *locker != handle);
+        RangeMap::from_iter(others).gaps(&EVERYTHING).collect()
+    }
+}
+
+/// Every byte that can be locked.
+pub(super) const EVERYTHING: Range<u64> = 0..1 << 63;
+
+pub(super) fn name_of(request: LockRequest) -> OwnerName {
+    (request.owner, request.family == LockFamily::Whole)
+}
+
+fn stretch_of(request: LockRequest) -> Range<u64> {
+    request.first..request.last + 1
 }

@@ -1,10 +1,13 @@
 //! `flock` and `fcntl` locks.
 
+use std::ops::Range;
+
 use tarn_format::{FileLock, Ino, LockFamily};
-use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
+use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
+use tokio::time::Instant;
 
 use super::lmdb::Lmdb;
-use super::lock_owners::LockOwners;
+use super::lock_owners::{EVERYTHING, LockOwners, name_of};
 use super::lock_waits::LockWaits;
 use super::open_files::{OpenFile, OpenFiles};
 use super::sqlite::Sqlite;
@@ -63,21 +66,7 @@ impl Locks {
         if may_be_joining {
             self.lmdb.prepare_to_share(file.ino, request).await;
         }
-        let locker = self.lock_owners.take_over(file.ino, request.owner, handle).await;
-        file.lock_owners
-            .lock()
-            .insert((request.owner, request.family == LockFamily::Whole), locker);
-        match locking {
-            Locking::Wait(id) => self.wait_for_lock(id, &file, request, proof).await?,
-            _ => match self.try_lock(&file, request, proof).await {
-                // The conflicting lock may belong to a file that its program has already closed,
-                // and whose release is still under way.
-                Err(Errno(libc::EAGAIN)) if self.lock_owners.await_releases(file.ino).await => {
-                    self.try_lock(&file, request, proof).await?;
-                }
-                outcome => outcome?,
-            },
-        }
+        self.lock((handle, &file), request, locking, proof).await?;
         if may_be_joining
             && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino, request)).await
         {
@@ -111,7 +100,7 @@ impl Locks {
         proof: Proof,
     ) -> Result<()> {
         file.lock_owners.lock().remove(&(owner, false));
-        self.unlock_all(file, owner, LockFamily::Range, proof).await?;
+        self.unlock_stretch(file, owner, LockFamily::Range, EVERYTHING, proof).await?;
         let owners: Vec<_> = file.lock_owners.lock().keys().map(|(owner, _)| *owner).collect();
         self.filesystem.locks.prepare_for_release(file.ino, &owners).await
     }
@@ -120,13 +109,51 @@ impl Locks {
     /// outlast a close: those of `flock` and `F_OFD_SETLK`.
     pub(super) async fn unlock_at_release(&'static self, file: &OpenFile, handle: Handle) {
         let owners = std::mem::take(&mut *file.lock_owners.lock());
-        for ((owner, is_whole), locker) in owners {
+        for ((name, is_whole), owner) in owners {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
-            let last_locker = locker.lock().await;
-            if *last_locker == handle {
+            let mut releases = owner.releases.lock().await;
+            *releases += 1;
+            for stretch in owner.ended_by(handle) {
                 // No caller waits for a release, and the filesystem has already logged any failure.
-                let _ = self.unlock_all(file, owner, family, Proof::Released(handle)).await;
+                let _ =
+                    self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
             }
+        }
+    }
+
+    /// Takes a lock, and notes that it was taken through `handle`.
+    async fn lock(
+        &'static self,
+        (handle, file): (Handle, &OpenFile),
+        request: LockRequest,
+        locking: Locking,
+        proof: Proof,
+    ) -> Result<()> {
+        let owner = self.lock_owners.of(file.ino, request);
+        let mut releases_before = *owner.releases.lock().await;
+        loop {
+            let outcome = match locking {
+                Locking::Wait(id) => self.wait_for_lock(id, file, request, proof).await,
+                _ => match self.try_lock(file, request, proof).await {
+                    // The conflicting lock may belong to a file that its program has already closed,
+                    // and whose release is still under way.
+                    Err(Errno(libc::EAGAIN)) if self.lock_owners.await_releases(file.ino).await => {
+                        self.try_lock(file, request, proof).await
+                    }
+                    outcome => outcome,
+                },
+            };
+            // This comes after the wait, during which another thread may have closed the descriptor.
+            // Only the release can end the lock then. One that has failed may be in doubt.
+            file.lock_owners.lock().insert(name_of(request), owner.clone());
+            outcome?;
+            let releases = owner.releases.lock().await;
+            if *releases == releases_before {
+                owner.note_lock(request, handle);
+                return Ok(());
+            }
+            // The release of an earlier handle with this name may have taken the new lock with it.
+            releases_before = *releases;
         }
     }
 
@@ -153,6 +180,17 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
+        // Linux gives up a `flock` before it waits to convert it. Two programs that share the lock would
+        // otherwise wait for each other. This is not part of the wait, since an unlock must run to its end.
+        let is_upgrade = request.family == LockFamily::Whole
+            && request.exclusive
+            && self.filesystem.locks.holds_lock(file.ino, request.owner);
+        if is_upgrade {
+            match self.try_lock(file, request, proof).await {
+                Err(Errno(libc::EAGAIN)) => Box::pin(self.unlock(file, request, proof)).await?,
+                outcome => return outcome,
+            }
+        }
         let wait = async {
             if self.filesystem.locks.holds_lock(file.ino, request.owner) {
                 match self.try_lock(file, request, proof).await {
@@ -162,28 +200,34 @@ impl Locks {
             }
             self.filesystem.locks.lock(file.ino, request).await
         };
-        self.lock_waits.interruptibly(id, wait).await
+        let (began, ino) = (Instant::now(), file.ino);
+        let outcome = self.lock_waits.interruptibly(id, wait).await;
+        if outcome.is_err() && began.elapsed() >= FileLocks::QUEUE_AFTER {
+            // The signal is not kept waiting for this, which may need a lease from another mount.
+            tokio::spawn(self.filesystem.locks.leave_queue(ino, request));
+        }
+        outcome
     }
 
-    async fn unlock_all(
+    async fn unlock_stretch(
         &'static self,
         file: &OpenFile,
         owner: u64,
         family: LockFamily,
+        stretch: Range<u64>,
         proof: Proof,
     ) -> Result<()> {
         if !self.filesystem.locks.holds_lock(file.ino, owner) {
             return Ok(());
         }
-        let last = i64::MAX as u64;
         let request = LockRequest {
             owner,
             pid: 0,
             family,
             exclusive: false,
             excludes_other_mounts: false,
-            first: 0,
-            last,
+            first: stretch.start,
+            last: stretch.end - 1,
         };
         self.unlock(file, request, proof).await
     }
@@ -194,6 +238,7 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
+        self.lock_owners.note_unlock(file.ino, request);
         let handed_over = self.sqlite.hand_over_database(file.ino, request, proof).await;
         let handed_over =
             handed_over.and(self.lmdb.hand_over_database(file.ino, request, proof).await);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 
-use super::lock_owners::LastLocker;
+use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
 use crate::nodes::Access;
 use crate::own_calls::OwnCalls;
@@ -17,8 +17,8 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
-    /// The owners that have taken a lock through this handle, each with whether it used `flock`.
-    pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
+    /// The owners that have taken a lock through this handle.
+    pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.

@@ -1,0 +1,11 @@
+# Two upgrades of a `flock` waited for each other
+
+**How it showed.** Two programs held a shared `flock`, and both asked for an exclusive one. Neither ever got it, though both do on a local disk.
+
+**Cause.** Tarn kept the shared lock during the wait, as is right for `fcntl`. Linux gives a `flock` up first.
+
+**Fix.** If a blocking upgrade of a `flock` meets a conflict, the shared lock is given up before the wait.
+
+**Cost.** None. As on a local disk, an upgrade that is interrupted leaves no lock.
+
+**Test.** `flock-upgrade-deadlocks`.

@@ -1,0 +1,12 @@
+# Waiters that had given up kept a free lock
+
+**How it showed.** After 64 programs had each waited for a lock and given up, `flock -w 5` timed out although nobody held the lock.
+
+**Cause.** A wait that was interrupted kept its place in the stored queue. The next waiter left the lock to each such place for a quarter of a second.
+
+**Fix.** A wait that ends without the lock leaves the queue. That is done in the background, so that a signal does not wait for a lease. The places of a
+mount that has died or been suspended never counted.
+
+**Cost.** One transaction for each wait that is given up after a quarter of a second.
+
+**Test.** `waiters-that-gave-up-keep-a-free-lock`.
