@@ -3,8 +3,9 @@
 The call may overwrite the program's own uncommitted bytes, append, have several buffers, or go through the kernel's pages. Its thread
 may be killed by a signal or by another thread's `exit`. But a call that stops at a bad address returns a short count, and is kept.
 """
-import os
 import subprocess
+import time
+from pathlib import Path
 
 MIB = 1 << 20
 WRITER = r"""
@@ -63,8 +64,8 @@ def run(rig):
         else:
             rig.pause("slow")
             child.stdin.write(b"\n")
-            while (a / how).stat().st_size < 2 * MIB:
-                pass
+            while not is_awaiting_a_page(child.pid):
+                time.sleep(0.01)
             expected = b"0123456789earlier" if how == "append" else b"earlier789"
         child.stdin.write(b"\n") if "exit" in how else child.terminate()
         while "bad" not in how and not is_dying(child.pid):
@@ -76,6 +77,10 @@ def run(rig):
         for mount in a, b:
             found = (mount / how).read_bytes()
             rig.expect(found in (expected, whole), f"{how}: the file has {len(found)} bytes, which begin {found[:20]}")
+
+
+def is_awaiting_a_page(process):
+    return any("filemap_fault" in stack.read_text() for stack in Path(f"/proc/{process}/task").glob("*/stack"))
 
 
 def is_dying(process):
