@@ -18,6 +18,9 @@ use crate::rejection::{Rejection, classify};
 use crate::transport::Age;
 use crate::{ConfigError, S3Config, VolumeUrl};
 
+/// The MD5 digest of no bytes.
+const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
+
 /// One volume's objects in an S3-compatible store.
 #[derive(Clone)]
 pub struct S3Backend {
@@ -88,6 +91,16 @@ impl S3Backend {
         let (version, age) = describe(&result.map_err(|error| self.classify(error))?)?;
         Ok(Object { bytes: Bytes::new(), version, age })
     }
+
+    /// An empty object is a seal, and has no checksum to tell it from a reply that has lost its
+    /// body. But only an empty object has no first byte.
+    async fn confirm_emptiness(&self, path: &Path) -> Result<(), RequestError> {
+        match self.client.get_opts(path, GetOptions::new().with_range(Some(0..1))).await {
+            Err(error) if is_past_the_end(&error) => Ok(()),
+            Err(error) => Err(self.classify(error)),
+            Ok(_) => Err(RequestError::Unknown("the reply lacks the object's bytes".into())),
+        }
+    }
 }
 
 fn is_past_the_end(error: &object_store::Error) -> bool {
@@ -133,6 +146,9 @@ impl Backend for S3Backend {
             return Err(RequestError::Unknown(
                 "the reply is not of the length that it says".into(),
             ));
+        }
+        if bytes.is_empty() && version.0.trim_matches('"') != E_TAG_OF_NOTHING {
+            self.confirm_emptiness(&path).await?;
         }
         Ok(Object { bytes, version, age })
     }

@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::executor::block_on;
+use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{Certificate, ClientOptions, RetryConfig};
 use reqsign_aws_core::SharedConfig;
+use reqwest::Certificate;
 
 use crate::credentials::{self, Credentials};
+use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
 use crate::transport::Connector;
-
-/// Below the 20 seconds after which S3 closes an idle connection, so that we never race it.
-const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(18);
-const IDLE_CONNECTIONS_MAX: usize = 256;
 
 // The variables that give each setting. The first that is set wins.
 const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
@@ -86,7 +83,7 @@ impl S3Config {
     /// Adds the region, the endpoint and the CA bundle of the selected profile. Variables come
     /// first.
     pub(crate) fn completed_from_profile(&self) -> Result<Self, ConfigError> {
-        let context = credentials::context(self.variables.clone(), ClientOptions::new());
+        let context = credentials::context(self.variables.clone(), None);
         let profile = block_on(SharedConfig::new().load(&context))
             .map_err(|error| ConfigError::Invalid(error.to_string()))?;
         let mut completed = self.clone();
@@ -105,7 +102,7 @@ impl S3Config {
         if self.has_keys() {
             return Ok(None);
         }
-        let context = credentials::context(self.variables.clone(), self.trust()?);
+        let context = credentials::context(self.variables.clone(), self.roots()?);
         Ok(Some(Credentials::new(context)))
     }
 
@@ -144,7 +141,7 @@ impl S3Config {
         bucket: &str,
         credentials: Option<Arc<Credentials>>,
     ) -> Result<AmazonS3, ConfigError> {
-        let mut builder = AmazonS3Builder::new().with_client_options(self.client_options()?);
+        let mut builder = AmazonS3Builder::new();
         for (name, value) in self.variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if let Ok(setting) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(setting, value);
@@ -160,48 +157,36 @@ impl S3Config {
         builder
             .with_bucket_name(bucket)
             .with_region(self.region())
-            .with_http_connector(Connector)
+            .with_http_connector(self.connector()?)
             // A hidden retry would report our own write as somebody else's.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
             .map_err(|error| ConfigError::Invalid(root_cause(&error)))
     }
 
-    fn client_options(&self) -> Result<ClientOptions, ConfigError> {
+    fn connector(&self) -> Result<Connector, ConfigError> {
         let endpoint = self.endpoint();
         let is_plain = match endpoint.split_once("://") {
             Some(("http", _)) => true,
             Some(("https", _)) => false,
             _ => return Err(ConfigError::Scheme(endpoint)),
         };
-        let allow_http = self.first_of(&["AWS_ALLOW_HTTP"]).unwrap_or("").to_ascii_lowercase();
-        if is_plain && !["true", "1", "yes", "on"].contains(&allow_http.as_str()) {
+        if is_plain && !self.first_of(&["AWS_ALLOW_HTTP"]).is_some_and(is_yes) {
             return Err(ConfigError::Unencrypted(endpoint));
         }
-        let options = match is_plain {
-            // Loading the system's roots takes up to 36 ms.
-            true => ClientOptions::new().with_no_system_certificates(true),
-            false => self.trust()?,
-        };
-        Ok(options
-            .with_timeout_disabled()
-            // A swamped store is slow to accept, and it is for the caller to say when to give up.
-            .with_connect_timeout_disabled()
-            .with_pool_idle_timeout(IDLE_CONNECTION_LIFETIME)
-            .with_pool_max_idle_per_host(IDLE_CONNECTIONS_MAX))
+        // Loading the system's roots takes up to 36 ms.
+        Ok(Connector(if is_plain { Some(Vec::new()) } else { self.roots()? }))
     }
 
-    /// A client that trusts the CA bundle alone, as AWS's own do, or else the system's roots.
-    fn trust(&self) -> Result<ClientOptions, ConfigError> {
-        let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(ClientOptions::new()) };
+    fn roots(&self) -> Result<Roots, ConfigError> {
+        let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(None) };
         let unusable = |why: String| ConfigError::Bundle(path.to_owned(), why);
         let bundle = std::fs::read(path).map_err(|error| unusable(error.kind().to_string()))?;
         let roots = Certificate::from_pem_bundle(&bundle).unwrap_or_default();
         if roots.is_empty() {
             return Err(unusable("it holds no certificate in PEM form".to_owned()));
         }
-        let options = ClientOptions::new().with_no_system_certificates(true);
-        Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
+        Ok(Some(roots))
     }
 }
 

@@ -7,11 +7,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
+use crate::http_client::{PlainClient, Roots};
 use crate::rejection::NoCredentials;
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::aws::AwsCredential;
-use object_store::client::HttpClient;
+use object_store::client::HttpService;
 use object_store::{ClientOptions, CredentialProvider};
 use reqsign_aws_core::DefaultCredentialProvider;
 use reqsign_command_execute_tokio::TokioCommandExecute;
@@ -35,14 +36,14 @@ type Latest = Option<Result<Arc<AwsCredential>, NoCredentials>>;
 /// The access that the sources of credentials need, given these environment variables.
 pub(crate) fn context(
     variables: impl IntoIterator<Item = (String, String)>,
-    trust: ClientOptions,
+    roots: Roots,
 ) -> Context {
     let mut env = StaticEnv { envs: variables.into_iter().collect(), home_dir: None };
     env.home_dir = env.envs.get("HOME").map(Into::into).or_else(std::env::home_dir);
     Context::new()
         .with_env(env)
         .with_file_read(Files)
-        .with_http_send(Http { trust, client: OnceCell::new() })
+        .with_http_send(Http { roots, client: OnceCell::new() })
         .with_command_execute(TokioCommandExecute)
         .with_crypto(RustCryptoProvider)
 }
@@ -149,8 +150,8 @@ impl FileRead for Files {
 /// A client that is built only if a source needs one.
 #[derive(Debug)]
 struct Http {
-    trust: ClientOptions,
-    client: OnceCell<HttpClient>,
+    roots: Roots,
+    client: OnceCell<PlainClient>,
 }
 
 impl HttpSend for Http {
@@ -159,11 +160,11 @@ impl HttpSend for Http {
         request: http::Request<Bytes>,
     ) -> reqsign_core::Result<http::Response<Bytes>> {
         let connect = || async {
-            let options = self.trust.clone().with_allow_http(true);
-            crate::transport::plain_client(options.with_connect_timeout(CONNECT_DEADLINE))
+            let options = ClientOptions::new().with_allow_http(true);
+            PlainClient::new(&options, self.roots.clone(), Some(CONNECT_DEADLINE))
         };
         let client = self.client.get_or_try_init(connect).await.map_err(failure)?;
-        let response = client.execute(request.map(Into::into)).await.map_err(failure)?;
+        let response = client.call(request.map(Into::into)).await.map_err(failure)?;
         let (parts, body) = response.into_parts();
         Ok(http::Response::from_parts(parts, body.bytes().await.map_err(failure)?))
     }

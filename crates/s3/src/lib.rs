@@ -1,8 +1,10 @@
 //! A volume in an S3-compatible store: its name ([`VolumeUrl`]) and its requests ([`S3Backend`]).
 
+mod answer;
 mod backend;
 mod config;
 mod credentials;
+mod http_client;
 mod rejection;
 mod transport;
 mod url;

@@ -1,21 +1,21 @@
 //! The HTTP client under `object_store`. It keeps what that library would throw away: the status
-//! and code of a rejection, and the store's own clock.
+//! and code of a rejection, and the store's own clock. It lets through only the store's answers.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use http::header::{CONNECTION, DATE, ETAG, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
-    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
-    HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
+use crate::answer::Question;
+use crate::http_client::{PlainClient, Roots};
 use crate::rejection::Rejection;
 
 /// A server that has run out of descriptors fails every request until its clients hang up. So after
@@ -27,39 +27,19 @@ const SPARING_REQUESTS: u32 = 8;
 pub(crate) struct Age(pub(crate) Duration);
 
 #[derive(Debug)]
-pub(crate) struct Connector;
+pub(crate) struct Connector(pub(crate) Roots);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = plain_client(options.clone())?;
+        let client = PlainClient::new(options, self.0.clone(), None)
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Transport { client, sparing: AtomicU32::new(0) }))
-    }
-}
-
-/// A client that passes on every response as it is.
-pub(crate) fn plain_client(options: ClientOptions) -> object_store::Result<HttpClient> {
-    ReqwestConnector::default().connect(&options.with_dns_resolver(Arc::new(Resolver)))
-}
-
-/// The library's own would panic on a machine that has run out of threads.
-#[derive(Debug)]
-struct Resolver;
-
-impl DnsResolver for Resolver {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let address = format!("{host}:0");
-        Box::pin(async move {
-            let mut found = tarn_host::blocking::resolve(&address).await?;
-            // This spreads the connections over the store's servers.
-            fastrand::shuffle(&mut found);
-            Ok(found.iter().map(SocketAddr::ip).collect())
-        })
     }
 }
 
 #[derive(Debug)]
 struct Transport {
-    client: HttpClient,
+    client: PlainClient,
     /// How many more requests are to close their connection.
     sparing: AtomicU32,
 }
@@ -70,7 +50,8 @@ impl HttpService for Transport {
         if self.sparing.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        let mut response = self.client.execute(request).await?;
+        let question = Question::of(&request);
+        let response = self.client.call(request).await?;
         if response.status() == StatusCode::INTERNAL_SERVER_ERROR {
             self.sparing.store(SPARING_REQUESTS, Relaxed);
         }
@@ -80,11 +61,24 @@ impl HttpService for Transport {
             let rejection = Rejection::parse(status, &String::from_utf8_lossy(&body));
             return Err(HttpError::new(HttpErrorKind::Unknown, rejection));
         }
+        let mut response = checked(&question, response).await?;
         if let Some(age) = age(response.headers()) {
             response.extensions_mut().insert(age);
         }
         unquote_e_tag_of_ceph(response.headers_mut());
         Ok(response)
+    }
+}
+
+async fn checked(question: &Question, response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (parts, body) = response.into_parts();
+    let (read, body) = match question.needs_body() {
+        true => body.bytes().await.map(|read| (read.clone(), read.into()))?,
+        false => (Bytes::new(), body),
+    };
+    match question.check(parts.status, &parts.headers, &read) {
+        Ok(()) => Ok(HttpResponse::from_parts(parts, body)),
+        Err(why) => Err(HttpError::new(HttpErrorKind::Unknown, why)),
     }
 }
 

@@ -4,4 +4,5 @@ mod contract;
 mod credentials;
 mod faults;
 mod fixture;
+mod gateway;
 mod https;
