@@ -38,7 +38,7 @@ struct Known {
 enum Hold {
     Nothing,
     Base(Arc<Known>),
-    /// They are damaged, so nothing is known to be safe to delete.
+    /// They are damaged or cannot be read, so nothing is known to be safe to delete.
     Everything,
 }
 
@@ -110,8 +110,10 @@ impl Pins {
             return Ok(Hold::Base(known.clone()));
         }
         let mut hold = Hold::Nothing;
+        let mut unread = Vec::new();
         for key in keys {
             let Some(stored) = self.store.read_if_present(&key.to_string()).await? else {
+                unread.push(key);
                 continue;
             };
             match Pin::decode(key, &stored.bytes) {
@@ -125,6 +127,13 @@ impl Pins {
                     hold = Hold::Everything;
                 }
             }
+        }
+        // A pin that was listed and then not found has gone only if a new listing agrees.
+        if !unread.is_empty()
+            && let Some(key) = list_pins(&self.store).await?.iter().find(|it| unread.contains(it))
+        {
+            tracing::warn!("object {key} is listed, but cannot be read");
+            hold = Hold::Everything;
         }
         Ok(hold)
     }

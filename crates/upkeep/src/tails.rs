@@ -27,7 +27,7 @@ pub struct Tails {
 /// Why tails end too soon. Unless the head has changed since, something has been lost.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Flaw {
-    /// A later slot, or the head, says that this one was filled.
+    /// A listing, a later slot or the head says that this one was filled.
     #[error("object {0} is missing")]
     Missing(ObjectId),
     /// A segment is not as it was written.
@@ -156,7 +156,8 @@ impl Lane {
         volume: VolumeId,
         reads_max: usize,
     ) -> Result<(), StoreError> {
-        let (mut slots, writer) = (self.slots(store).await?, self.member.writer);
+        let (sizes, writer) = (self.sizes(store).await?, self.member.writer);
+        let mut slots: Vec<_> = sizes.keys().copied().collect();
         if self.flaw.is_none() && self.beyond.as_ref() == Some(&slots) {
             return Ok(());
         }
@@ -169,8 +170,14 @@ impl Lane {
         let mut settled_slot = self.member.end.map_or(0, |end| end.last_slot);
         (self.flaw, self.beyond) = (None, None);
         while let Some((slot, body)) = bodies.try_next().await? {
-            let Some(body) = body.filter(|body| !body.is_empty()) else { continue };
             let (object, is_next) = (self.object(slot), slot == self.reached + 1);
+            let Some(body) = body.filter(|body| !body.is_empty()) else {
+                if is_next && sizes[&slot] > 0 {
+                    // The listing had a segment here, so this is not where the lane ends.
+                    settled_slot = settled_slot.max(slot);
+                }
+                continue;
+            };
             match segment::decode(volume, object, &body) {
                 Ok(segment) if is_next => {
                     self.read.push((object, body, segment.batches));
@@ -189,11 +196,11 @@ impl Lane {
         Ok(())
     }
 
-    /// The slots after `reached` that may be part of the lane.
-    async fn slots(&self, store: &Store) -> Result<Vec<u64>, StoreError> {
+    /// The slots after `reached` that may be part of the lane, with their objects' sizes.
+    async fn sizes(&self, store: &Store) -> Result<BTreeMap<u64, u64>, StoreError> {
         let last_slot = self.member.end.map_or(u64::MAX, |end| end.last_slot);
         if self.reached >= last_slot {
-            return Ok(Vec::new());
+            return Ok(BTreeMap::new());
         }
         let prefix = ObjectId::lane_prefix(self.member.writer);
         let listing = store.list(&prefix, Some(&self.object(self.reached).to_string())).await?;
@@ -201,6 +208,6 @@ impl Lane {
             Some(ObjectId::Segment { slot, .. }) if slot <= last_slot => Some(slot),
             _ => None,
         };
-        Ok(listing.iter().filter_map(|listed| slot(&listed.key)).collect())
+        Ok(listing.iter().filter_map(|listed| Some((slot(&listed.key)?, listed.size))).collect())
     }
 }
