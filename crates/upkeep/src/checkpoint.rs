@@ -1,22 +1,18 @@
 //! Checkpointing: durable batches become a run, and the bytes that travelled with them a pack.
 
-use std::slice;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use tarn_chunks::ReadError;
 use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
 use tarn_index::Merge;
 use tokio::task::coop::consume_budget;
+use tokio::time::sleep;
 
 use crate::chunk::LiveChunk;
 use crate::liveness::{Fact, Liveness};
 use crate::moving::{self, Changes};
-use crate::policy::{self, UPLOADS_MAX};
+use crate::policy::{self, REREAD_PAUSES, UPLOADS_MAX};
 use crate::{Output, Revision, Upkeep, UpkeepError};
-
-/// How many chunks are tried at once when some of them cannot be read.
-const SALVAGES_MAX: usize = 32;
 
 impl Upkeep {
     /// Adds `batches`, in order, to the index, and moves their chunks out of their segments.
@@ -37,15 +33,14 @@ impl Upkeep {
             consume_budget().await;
         }
         if changes.is_empty() {
-            return Ok(Revision { manifest, garbage: Vec::new() });
+            return Ok(Revision::keeping(manifest));
         }
 
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
         let inline = sift(&mut changes, &mut manifest.totals)?;
-        for load in moving::loads(&inline) {
-            let fetched = self.fetch_what_remains(load).await?;
-            moving::pack(fetched, &mut output, &mut changes).await?;
-        }
+        let stranded = self.move_inline(inline, &mut output, &mut changes).await?;
+        // This makes a compaction due, which tries them again.
+        manifest.totals.postponed_packs += stranded.len() as u64;
         let packs = output.close_packs().await?;
         manifest.totals.new_packs += packs.len() as u64;
         manifest.totals.stored_bytes += output.packed_bytes();
@@ -64,39 +59,39 @@ impl Upkeep {
         }
         manifest.runs.extend(output.flush().await?);
         output.keep();
-        Ok(Revision { manifest, garbage: merged.iter().map(|run| run.contents.object).collect() })
+        let garbage = merged.iter().map(|run| run.contents.object).collect();
+        Ok(Revision { manifest, garbage, stranded })
     }
 
-    /// The frames of `load`, less any that the store has lost: those must not stop all
-    /// checkpointing. Their places keep pointing at the segment, so reading them fails and names
-    /// it.
-    async fn fetch_what_remains(
+    /// Moves `chunks` into packs, and returns the segments of any that cannot be read.
+    ///
+    /// Those must not stop all checkpointing, so their places keep pointing at their segments. But
+    /// a fork does not inherit segments, and a fast log may be emptied, so they get several tries.
+    async fn move_inline(
         &self,
-        load: &[LiveChunk],
-    ) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
-        match moving::fetch(&self.reader, load).await {
-            Err(ReadError::Missing(_) | ReadError::Damaged(..)) => {}
-            outcome => return outcome,
-        }
-        let fetch_one = |chunk: LiveChunk| async move {
-            (chunk.ino, moving::fetch(&self.reader, slice::from_ref(&chunk)).await)
-        };
-        let mut attempts = stream::iter(load.to_vec()).map(fetch_one).buffered(SALVAGES_MAX);
-        let mut fetched = Vec::new();
-        while let Some((ino, outcome)) = attempts.next().await {
-            match outcome {
-                Ok(frames) => fetched.extend(frames),
-                Err(error @ ReadError::Store(_)) => return Err(error),
-                // A successor deletes the segments that it has checkpointed, and this checkpoint
-                // then comes to nothing.
-                Err(error) => tracing::error!(
-                    %ino,
-                    %error,
-                    "part of a file is lost, unless this steward has just been replaced"
-                ),
+        chunks: Vec<LiveChunk>,
+        output: &mut Output,
+        changes: &mut Changes,
+    ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
+        let mut unread = moving::salvage(&self.reader, &chunks, output, changes).await?;
+        for pause in REREAD_PAUSES {
+            if unread.is_empty() {
+                break;
             }
+            sleep(pause).await;
+            let chunks: Vec<_> = unread.into_iter().map(|(chunk, _)| chunk).collect();
+            unread = moving::salvage(&self.reader, &chunks, output, changes).await?;
         }
-        Ok(fetched)
+        for (LiveChunk { ino, .. }, error) in &unread {
+            // A successor deletes the segments that it has checkpointed, and this checkpoint then
+            // comes to nothing.
+            tracing::error!(
+                %ino,
+                %error,
+                "part of a file is lost, unless this steward has just been replaced"
+            );
+        }
+        Ok(unread.iter().map(|(chunk, _)| chunk.place.object).collect())
     }
 }
 

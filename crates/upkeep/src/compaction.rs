@@ -55,6 +55,11 @@ impl Upkeep {
             let fetched = fetched.inspect_err(|error| self.avoid_next_time(error))?;
             moving::pack(fetched, &mut output, &mut changes).await?;
         }
+        // Once its last chunk has been moved, a later compaction finds the segment as a leak.
+        let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
+        let stranded = survey.occupancy.keys().copied().filter(is_segment).collect();
+        let chunks = self.chunks_in(&stranded, &survey.head, &condemned).await?;
+        moving::salvage(&self.reader, &chunks, &mut output, &mut changes).await?;
         changes.extend(output.close_packs().await?);
         let inodes = self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
         let runs = output.flush().await?;
@@ -163,6 +168,7 @@ impl Compacted {
             freed_bytes: since(|totals| totals.freed_bytes),
             new_packs: since(|totals| totals.new_packs),
             sealed_lanes: since(|totals| totals.sealed_lanes),
+            postponed_packs: since(|totals| totals.postponed_packs),
             ..self.totals
         };
         // A hint that holds more bytes than the volume is mostly copies of deleted files.
@@ -170,6 +176,6 @@ impl Compacted {
         let outgrown = hint.take_if(|table| table.offset > totals.live_bytes);
         let garbage = self.garbage.into_iter().chain(outgrown.map(|table| table.object)).collect();
         self.output.keep();
-        Revision { manifest: Manifest { runs, totals, hint }, garbage }
+        Revision { manifest: Manifest { runs, totals, hint }, garbage, stranded: BTreeSet::new() }
     }
 }

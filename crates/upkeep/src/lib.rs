@@ -62,6 +62,16 @@ pub struct Revision {
     pub manifest: Manifest,
     /// What only the old one used. A checkpoint's segments are not included.
     pub garbage: Vec<ObjectId>,
+    /// The checkpointed segments that the new one still refers to, since some of their chunks could
+    /// not be read. They are not garbage.
+    pub stranded: BTreeSet<ObjectId>,
+}
+
+impl Revision {
+    /// A revision that changes no run.
+    pub fn keeping(manifest: Manifest) -> Self {
+        Self { manifest, garbage: Vec::new(), stranded: BTreeSet::new() }
+    }
 }
 
 /// One steward's upkeep. Cheap to clone. One checkpoint and one compaction may run at the same

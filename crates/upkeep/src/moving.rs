@@ -1,8 +1,10 @@
 //! Moving chunks into new packs, a pack's worth at a time.
 
 use std::collections::BTreeMap;
+use std::slice;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Key, Part, Value};
 use tarn_store::Urgency;
@@ -11,6 +13,9 @@ use tokio::task::coop::consume_budget;
 use crate::chunk::LiveChunk;
 use crate::policy::PACK_BYTES;
 use crate::{Output, UpkeepError};
+
+/// How many chunks are tried at once when some of them cannot be read.
+const SALVAGES_MAX: usize = 32;
 
 /// Changes to the index, in key order.
 pub(crate) type Changes = BTreeMap<Key, Option<Bytes>>;
@@ -54,4 +59,45 @@ pub(crate) async fn pack(
         consume_budget().await;
     }
     Ok(())
+}
+
+/// Moves those of `chunks` that can be read, and returns the others, each with the reason.
+pub(crate) async fn salvage(
+    reader: &Reader,
+    chunks: &[LiveChunk],
+    output: &mut Output,
+    changes: &mut Changes,
+) -> Result<Vec<(LiveChunk, ReadError)>, UpkeepError> {
+    let mut unread = Vec::new();
+    for load in loads(chunks) {
+        let fetched = match fetch(reader, load).await {
+            Err(ReadError::Missing(_) | ReadError::Damaged(..)) => {
+                fetch_each(reader, load, &mut unread).await
+            }
+            outcome => outcome,
+        };
+        pack(fetched?, output, changes).await?;
+    }
+    Ok(unread)
+}
+
+async fn fetch_each(
+    reader: &Reader,
+    load: &[LiveChunk],
+    unread: &mut Vec<(LiveChunk, ReadError)>,
+) -> Result<Vec<(LiveChunk, Bytes)>, ReadError> {
+    let fetch_one = |chunk: LiveChunk| async move {
+        let outcome = fetch(reader, slice::from_ref(&chunk)).await;
+        (chunk, outcome)
+    };
+    let mut attempts = stream::iter(load.to_vec()).map(fetch_one).buffered(SALVAGES_MAX);
+    let mut fetched = Vec::new();
+    while let Some((chunk, outcome)) = attempts.next().await {
+        match outcome {
+            Ok(frames) => fetched.extend(frames),
+            Err(error @ ReadError::Store(_)) => return Err(error),
+            Err(error) => unread.push((chunk, error)),
+        }
+    }
+    Ok(fetched)
 }

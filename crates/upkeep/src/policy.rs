@@ -1,5 +1,7 @@
 //! When upkeep does how much. Nothing here can cost data, only time and space.
 
+use std::time::Duration;
+
 use tarn_format::{Manifest, ObjectId, Run};
 use tarn_index::{levels, stored_bytes};
 
@@ -7,6 +9,9 @@ use tarn_index::{levels, stored_bytes};
 pub(crate) const PACK_BYTES: u64 = 8 << 20;
 /// How many packs a mount's upkeep sends at once.
 pub(crate) const UPLOADS_MAX: usize = 3;
+/// How long a checkpoint waits before each further try at the chunks that it could not read.
+pub(crate) const REREAD_PAUSES: [Duration; 3] =
+    [Duration::from_millis(500), Duration::from_secs(1), Duration::from_secs(2)];
 
 /// A level this small is always merged into the next.
 const LEVEL_BYTES_MIN: u64 = 16 << 10;

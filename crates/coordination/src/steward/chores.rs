@@ -18,7 +18,7 @@ use self::checkpointing::Checkpointing;
 use self::collection::{Collections, Pass};
 use self::compaction::{Compaction, must_spare_orphans};
 pub(super) use self::context::Context;
-use self::garbage::GarbageList;
+use self::garbage::{GarbageList, slots_except};
 use self::requests::Requests;
 use super::job::{Action, Finished};
 use super::ledger::Ledger;
@@ -202,7 +202,7 @@ impl Chores {
 
     fn stage(
         &mut self,
-        Revision { manifest, garbage: objects }: Revision,
+        Revision { manifest, garbage: objects, stranded }: Revision,
         batches: usize,
         watermarks: Vec<Watermark>,
         context: &mut Context,
@@ -210,9 +210,8 @@ impl Chores {
         let mut slots = Vec::new();
         for watermark in &watermarks {
             let record = &mut context.peers[watermark.writer].record;
-            if watermark.slot > record.checkpointed_slot {
-                slots.push((watermark.writer, record.checkpointed_slot + 1..watermark.slot + 1));
-            }
+            let checkpointed = record.checkpointed_slot + 1..watermark.slot + 1;
+            slots.extend(slots_except(watermark.writer, checkpointed, &stranded));
             (record.checkpointed_slot, record.checkpointed_sequence) =
                 (watermark.slot, watermark.sequence);
         }

@@ -150,7 +150,7 @@ impl Driver {
             }
             Job::Checkpoint { manifest, tail, watermarks, frozen_runs } => {
                 let revision = match tail.is_empty() {
-                    true => Ok(Revision { manifest, garbage: Vec::new() }),
+                    true => Ok(Revision::keeping(manifest)),
                     false => upkeep.checkpoint(&manifest, &tail, frozen_runs).await,
                 };
                 Event::Chore(Finished::Checkpoint { revision, batches: tail.len(), watermarks })

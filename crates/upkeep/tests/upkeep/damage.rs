@@ -2,6 +2,7 @@
 
 use tarn_chunks::ReadError;
 use tarn_format::{Ino, ObjectId};
+use tarn_upkeep::Upkeep;
 
 use crate::world::World;
 
@@ -22,6 +23,28 @@ async fn lost_inline_chunks_do_not_stop_checkpointing() {
         error => panic!("{error}"),
     });
     assert_eq!(lost.collect::<Vec<_>>(), [(Ino(3), segments[1]), (Ino(4), segments[2])]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chunk_that_a_checkpoint_could_not_read_is_moved_once_it_can_be() {
+    let mut world = World::new();
+    let [_, segment] = [2, 3].map(|ino| {
+        world.write(Ino(ino), 0, 1000);
+        world.last_segment()
+    });
+    let original = world.backend.snapshot()[&segment.to_string()].clone();
+    world.backend.overwrite(&segment.to_string(), vec![0; original.len()].into());
+    world.checkpoint_sparingly().await;
+    assert!(Upkeep::compaction_is_due(&world.head.manifest));
+    world.head.members.clear();
+    world.compact().await;
+    assert!(world.objects().contains_key(&segment));
+
+    world.backend.overwrite(&segment.to_string(), original);
+    world.compact().await;
+    world.compact().await;
+    assert!(!world.objects().contains_key(&segment));
+    assert!(world.verify().await.is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -136,6 +136,15 @@ impl World {
         self.try_checkpoint().await.unwrap();
     }
 
+    /// Checkpoints as a steward does, sparing the segments that are stranded.
+    pub(crate) async fn checkpoint_sparingly(&mut self) {
+        let batches = mem::take(&mut self.uncheckpointed);
+        let mut revision = self.upkeep.checkpoint(&self.head.manifest, &batches, 0).await.unwrap();
+        let segments = batches.iter().map(|durable| durable.segment);
+        revision.garbage.extend(segments.filter(|segment| !revision.stranded.contains(segment)));
+        self.accept(revision).await;
+    }
+
     pub(crate) async fn try_checkpoint(&mut self) -> Result<(), UpkeepError> {
         let batches = mem::take(&mut self.uncheckpointed);
         let checkpointed =
@@ -171,7 +180,7 @@ impl World {
         self.finish_compaction(compacted).await;
     }
 
-    async fn accept(&mut self, Revision { manifest, garbage }: Revision) {
+    async fn accept(&mut self, Revision { manifest, garbage, .. }: Revision) {
         self.head.manifest = manifest;
         let keys: Vec<_> = garbage.iter().map(ToString::to_string).collect();
         self.store.delete(&keys).await.unwrap();

@@ -2,9 +2,10 @@
 //!
 //! Names are never reused, so a deposed steward that wakes and carries on does no harm.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
-use tarn_format::{Garbage, Head};
+use tarn_format::{Garbage, Head, ObjectId, WriterId};
 use tarn_host::Moment;
 
 use crate::steward::job::{Actions, Job, Running};
@@ -77,4 +78,16 @@ impl GarbageList {
         self.deleting = None;
         self.lots[0].due = Some(at);
     }
+}
+
+/// The stretches of `writer`'s `slots` that lie between the segments that are `kept`.
+pub(super) fn slots_except(
+    writer: WriterId,
+    slots: Range<u64>,
+    kept: &BTreeSet<ObjectId>,
+) -> Vec<(WriterId, Range<u64>)> {
+    let gaps = slots.clone().filter(|&slot| kept.contains(&ObjectId::Segment { writer, slot }));
+    let mut start = slots.start;
+    let stretch = |gap: u64| (writer, std::mem::replace(&mut start, gap + 1)..gap);
+    gaps.chain([slots.end]).map(stretch).filter(|(_, stretch)| !stretch.is_empty()).collect()
 }
