@@ -77,7 +77,8 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Makes everything durable, and gives back the leases.
+    /// Makes everything durable, and gives back the leases. With a fast log, it fails if it may be
+    /// leaving changes there that no mount will checkpoint.
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
@@ -96,8 +97,25 @@ impl Mount {
         let left = self.shared.until(|state| state.writer.is_none().then_some(()));
         if timeout(deadline, left).await.is_err() {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
+            if self.depends_on_fast_log() {
+                tracing::error!(
+                    "the latest changes are only in the fast log; `tarn gc` moves them"
+                );
+                return saved.and(Err(Unavailable::Unreachable));
+            }
         }
         saved
+    }
+
+    fn depends_on_fast_log(&self) -> bool {
+        let setup = &self.shared.setup;
+        let is_checkpointed = |state: &mut State| {
+            state.view.switch_index(setup);
+            state.view.is_all_checkpointed()
+        };
+        setup.may_store
+            && setup.store.fast_log().is_some()
+            && !self.shared.with_state(is_checkpointed)
     }
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.

@@ -112,6 +112,10 @@ impl View {
         self.weight >= UNCHECKPOINTED_BYTES_MAX
     }
 
+    pub(super) fn is_all_checkpointed(&self) -> bool {
+        self.weights.is_empty()
+    }
+
     pub(super) fn has_applied(&self, batch: BatchId) -> bool {
         is_within(&self.applied, batch)
     }

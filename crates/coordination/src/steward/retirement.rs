@@ -156,8 +156,9 @@ impl Steward {
         }
         let must_checkpoint = !self.with_chores(|_, context| context.is_all_checkpointed());
         if must_checkpoint && self.chores.has_failed {
-            // Everything is durable, so this costs only a slower resume.
-            return self.say_goodbye();
+            // Everything is durable, so giving up costs only a slower resume. But a volume at rest
+            // must not depend on a fast log, so then the chores go on trying at their own pace.
+            return if self.renewal.head().log.is_some() { Ok(()) } else { self.say_goodbye() };
         }
         if must_checkpoint
             || (!self.retirement().has_compacted && self.chores.compaction_is_due(&self.peers))

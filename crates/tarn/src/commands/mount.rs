@@ -124,7 +124,8 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
 
     let saved = filesystem.unmount().await.map_err(|_| {
         Failure::new(format!("{} is unmounted, but some changes could not be saved", args.url))
-            .hint("Whatever close or fsync confirmed is safe. The mount's log has the reason.")
+            .hint("Whatever close or fsync confirmed is stored, though perhaps only in the volume's fast log, \
+             if it has one. The mount's log has the reason.")
     });
     if let Some(hold) = hold
         && let Err(error) = hold.release().await
