@@ -27,6 +27,7 @@ pub struct S3Backend {
     client: AmazonS3,
     /// None if the keys are in the environment.
     credentials: Option<Arc<Credentials>>,
+    config: Arc<S3Config>,
     endpoint: String,
     bucket: String,
     /// Ends in a slash, which is what keeps `ws-1` out of `ws-10`.
@@ -41,12 +42,13 @@ impl S3Backend {
 
     /// Reaches `url` as `config` says. No request is made yet.
     pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
-        let config = config.completed_from_profile()?;
-        let credentials = config.credentials()?.map(Arc::new);
+        let config = config.with_files_read()?;
+        let credentials = config.credentials().map(Arc::new);
         Ok(Self {
             client: config.client(url.bucket(), credentials.clone())?,
             credentials,
             endpoint: config.endpoint(),
+            config: Arc::new(config),
             bucket: url.bucket().to_owned(),
             prefix: format!("{}/", url.volume()),
         })
@@ -56,7 +58,7 @@ impl S3Backend {
     pub fn relative(&self, url: &VolumeUrl) -> Result<Self, ConfigError> {
         match url.bucket() == self.bucket {
             true => Ok(Self { prefix: format!("{}/", url.volume()), ..self.clone() }),
-            false => Self::from_env(url),
+            false => Self::new(url, &self.config),
         }
     }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::executor::block_on;
+use http::uri::Authority;
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use reqsign_aws_core::SharedConfig;
@@ -44,6 +45,8 @@ pub enum ConfigError {
 #[derive(Clone)]
 pub struct S3Config {
     variables: BTreeMap<String, String>,
+    /// The CA bundle, once it and the profile have been [read](Self::with_files_read).
+    roots: Option<Roots>,
 }
 
 impl S3Config {
@@ -59,7 +62,8 @@ impl S3Config {
         variables: impl IntoIterator<Item = (impl Into<String>, impl Into<String>)>,
     ) -> Self {
         let variables = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
-        Self { variables: variables.filter(|(_, value)| !value.is_empty()).collect() }
+        let variables = variables.filter(|(_, value)| !value.is_empty()).collect();
+        Self { variables, roots: None }.without_passwords()
     }
 
     /// The settings for a volume's fast log: these, with each `TARN_LOG_X` in place of `AWS_X`.
@@ -77,12 +81,16 @@ impl S3Config {
             }
         }
         variables.extend(overrides);
-        Self { variables }
+        Self { variables, roots: None }
     }
 
-    /// Adds the region, the endpoint and the CA bundle of the selected profile. Variables come
-    /// first.
-    pub(crate) fn completed_from_profile(&self) -> Result<Self, ConfigError> {
+    /// Adds the region, the endpoint and the CA bundle of the selected profile, where variables do
+    /// not give them, and reads that bundle. Making a client from the result reads neither again, so
+    /// a daemon may do that even if they have since been hidden by its own mount.
+    pub fn with_files_read(&self) -> Result<Self, ConfigError> {
+        if self.roots.is_some() {
+            return Ok(self.clone());
+        }
         let context = credentials::context(self.variables.clone(), None);
         let profile = block_on(SharedConfig::new().load(&context))
             .map_err(|error| ConfigError::Invalid(error.to_string()))?;
@@ -94,16 +102,37 @@ impl S3Config {
                 completed.variables.insert(names[0].to_owned(), value.to_owned());
             }
         }
-        Ok(completed)
+        // A store that is reached by plain HTTP, with keys at hand, needs no bundle.
+        let is_needed = !(completed.has_keys() && completed.endpoint().starts_with("http://"));
+        completed.roots = Some(if is_needed { completed.read_roots()? } else { None });
+        Ok(completed.without_passwords())
+    }
+
+    /// A user's name and password in an endpoint are never sent, since a request is signed instead.
+    /// But libraries and errors would quote them.
+    fn without_passwords(mut self) -> Self {
+        for (_, url) in self.variables.iter_mut().filter(|(name, _)| name.contains("_ENDPOINT")) {
+            let start = url.find("://").map_or(0, |scheme| scheme + "://".len());
+            // A password may hold a slash, so an @ is part of the path only after a proper host.
+            let authority = url[start..].split('/').next().unwrap_or_default();
+            let is_host = authority.parse::<Authority>().is_ok_and(|it| match it.port() {
+                Some(port) => format!("{}:{port}", it.host()) == authority,
+                None => it.host() == authority,
+            });
+            if let Some(at) = url.rfind('@').filter(|at| !is_host && *at >= start) {
+                url.replace_range(start..=at, "");
+            }
+        }
+        self
     }
 
     /// Where keys come from, unless they are among the variables.
-    pub(crate) fn credentials(&self) -> Result<Option<Credentials>, ConfigError> {
+    pub(crate) fn credentials(&self) -> Option<Credentials> {
         if self.has_keys() {
-            return Ok(None);
+            return None;
         }
-        let context = credentials::context(self.variables.clone(), self.roots()?);
-        Ok(Some(Credentials::new(context)))
+        let context = credentials::context(self.variables.clone(), self.roots());
+        Some(Credentials::new(context))
     }
 
     /// The files that are read again whenever keys are renewed.
@@ -175,10 +204,14 @@ impl S3Config {
             return Err(ConfigError::Unencrypted(endpoint));
         }
         // Loading the system's roots takes up to 36 ms.
-        Ok(Connector(if is_plain { Some(Vec::new()) } else { self.roots()? }))
+        Ok(Connector(if is_plain { Some(Vec::new()) } else { self.roots() }))
     }
 
-    fn roots(&self) -> Result<Roots, ConfigError> {
+    fn roots(&self) -> Roots {
+        self.roots.clone().flatten()
+    }
+
+    fn read_roots(&self) -> Result<Roots, ConfigError> {
         let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(None) };
         let unusable = |why: String| ConfigError::Bundle(path.to_owned(), why);
         let bundle = std::fs::read(path).map_err(|error| unusable(error.kind().to_string()))?;
@@ -193,6 +226,20 @@ impl S3Config {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_endpoint_loses_its_password_and_nothing_else() {
+        for (given, kept) in [
+            ("https://user:secret@host:9000/path", "https://host:9000/path"),
+            ("https://user:se/cr@et@host", "https://host"),
+            ("https://token@[::1]:9000", "https://[::1]:9000"),
+            ("user:secret@host", "host"),
+            ("https://host:9000/a@b", "https://host:9000/a@b"),
+        ] {
+            let config = S3Config::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
+            assert_eq!(config.for_fast_log().endpoint(), kept);
+        }
+    }
 
     #[test]
     fn a_fast_log_inherits_only_the_settings_that_it_does_not_give() {

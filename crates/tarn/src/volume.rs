@@ -67,8 +67,13 @@ impl Volume {
             let relative = backend.relative(&url).map_err(|error| error.to_string())?;
             Ok(Arc::new(relative) as Arc<dyn Backend>)
         };
+        // The log is first reached when the volume is mounted, perhaps over these settings' files.
+        let for_log = S3Config::from_env().for_fast_log().with_files_read();
+        let for_log = for_log.map_err(|error| error.to_string());
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
-            .reaching_logs(Box::new(move |log| connect_to_log(&log.directory(&volume_url))));
+            .reaching_logs(Box::new(move |log| {
+                connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
+            }));
         Ok(Self { host, store, is_snapshot: false, url: url.to_string(), endpoint })
     }
 
@@ -125,8 +130,8 @@ impl Volume {
     }
 }
 
-fn connect_to_log(directory: &str) -> Result<Arc<dyn Backend>, String> {
+fn connect_to_log(directory: &str, config: &S3Config) -> Result<Arc<dyn Backend>, String> {
     let url = directory.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
-    let backend = S3Backend::new(&url, &S3Config::from_env().for_fast_log());
+    let backend = S3Backend::new(&url, config);
     Ok(Arc::new(backend.map_err(|error| error.to_string())?))
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use tarn_testbed::{Testbed, VOLUME};
 
@@ -25,6 +25,21 @@ fn no_key_is_in_the_fullest_log_or_a_command_line() {
     for private in ["log", "cache"] {
         let path = mount.path().with_file_name(private);
         assert_eq!(fs::metadata(path).unwrap().mode() & 0o077, 0, "{private}");
+    }
+}
+
+#[test]
+fn a_password_in_an_endpoint_is_neither_logged_nor_quoted() {
+    let testbed = Testbed::with_volume(TARN);
+    let endpoint = testbed.endpoint().replace("://", "://user:hunter2@");
+    for allow_http in ["true", "false"] {
+        let mut command = testbed.tarn();
+        command.args(["status", VOLUME]).env("AWS_ENDPOINT_URL", &endpoint);
+        let output = command.env("AWS_ALLOW_HTTP", allow_http).env("RUST_LOG", "trace").output();
+        let Output { status, stderr, .. } = output.unwrap();
+        let said = String::from_utf8(stderr).unwrap();
+        assert_eq!(status.success(), allow_http == "true", "{said}");
+        assert!(said.contains("127.0.0.1") && !said.contains("hunter2"), "{said}");
     }
 }
 
