@@ -9,6 +9,7 @@ named the segment, but the steward listed every checkpointed slot as garbage.
 times. Every compaction tries them again, and one is due at once. When the last has been moved, the segment is collected as a leak.
 
 A fork does not inherit segments. So one that is made while a segment is stranded cannot read those chunks, even if its parent later can.
+A fork that reads the lanes itself, and finds a chunk damaged, now fails.
 
 **Cost.** A checkpoint that meets a lost or damaged chunk takes 3.5 s longer, and each compaction makes one more pass over the index for as long as
 a file has such a chunk. The format is unchanged.

@@ -17,12 +17,12 @@ use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
-    Ancestor, Base, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part, Phase,
-    Pin, PinKey, Place, Value, WriterId,
+    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part,
+    Phase, Pin, PinKey, Place, Value, WriterId,
 };
 use tarn_host::Network;
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
-use tarn_upkeep::{Tails, Upkeep};
+use tarn_upkeep::{Revision, Tails, Upkeep};
 
 use crate::create::check_vacant;
 use crate::head::{read_head, swap_head};
@@ -302,8 +302,13 @@ impl Claim {
         let reader = Reader::new(host.clone(), segments, None, head.volume, cache);
         let upkeep = Upkeep::new(host.clone(), self.store.clone(), reader, epoch);
         let batches: Vec<_> = uncheckpointed(head, tails).cloned().collect();
-        let mut manifest =
-            upkeep.checkpoint(&head.manifest, &batches, head.manifest.runs.len()).await?.manifest;
+        let Revision { mut manifest, stranded, .. } =
+            upkeep.checkpoint(&head.manifest, &batches, head.manifest.runs.len()).await?;
+        // A fork inherits no segment, so it would lack those chunks even if the parent does not.
+        if let Some(&segment) = stranded.first() {
+            let why = Damaged("a chunk in it fails its checksum");
+            return Err(VolumeError::Damaged(Problem::Damaged(segment, why)));
+        }
         // These would have every fork compact at once, for work that only the parent can do.
         (manifest.totals.sealed_lanes, manifest.totals.postponed_packs) = (0, 0);
         Ok(manifest)

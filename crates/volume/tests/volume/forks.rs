@@ -47,3 +47,16 @@ async fn each_of_ten_thousand_forks_adds_one_pin_and_replaces_nothing() {
     destroy(at("s3://bucket/0")).await.unwrap();
     assert_eq!(snapshot.list("pin", None).await.unwrap().len(), FORKS - 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_fails_rather_than_lack_a_chunk_that_arrived_damaged() {
+    let fixture = Fixture::sample().await;
+    let writer = fixture.register();
+    let stored = fixture.append(writer, 1, &[fixture.overwrite(writer, 1, 1, b"in tail ")]);
+    let mut body = fixture.get(stored[0].segment).to_vec();
+    body[stored[0].payload_offset as usize] ^= 1;
+    fixture.put(stored[0].segment, body);
+    let at = endpoint(&fixture);
+    let error = fork(at(TEMPLATE), at("s3://bucket/fork"), None, None).await.unwrap_err();
+    assert!(error.to_string().contains("a chunk in it fails its checksum"), "{error}");
+}
