@@ -14,6 +14,11 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// The bytes of its chunks' frames.
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.chunks.iter().map(|(_, frame)| frame.len()).sum()
+    }
+
     /// Roughly the bytes of its keys and values.
     pub(super) fn metadata_bytes(&self) -> usize {
         let size = |(key, value): (&Key, &Option<Bytes>)| {

@@ -21,7 +21,7 @@ use super::view::Generation;
 use crate::Unavailable;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
-use crate::timing::{COMPLAINT, OPERATION_DEADLINE, PIN};
+use crate::timing::{CHECKPOINTING, COMPLAINT, OPERATION_DEADLINE, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
@@ -34,6 +34,8 @@ enum Lack {
     ReadLease,
     Room,
     Checkpoint,
+    /// The attempt would add this many bytes to lanes that hold too many already.
+    Backlog(usize),
     /// The attempt needs the read leases of sealed mounts to have run out.
     Quiet,
     Blocks(Box<(Index, Miss)>, Generation),
@@ -84,10 +86,18 @@ impl Shared {
         let shared = self;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
         let (mut first_look, mut turns) = (None, 0);
+        let mut may_be_slowed = true;
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                let outcome = shared.attempt(state, is_ready(state), look, &pins, &mut operation);
+                let outcome = shared.attempt(
+                    state,
+                    is_ready(state),
+                    may_be_slowed,
+                    look,
+                    &pins,
+                    &mut operation,
+                );
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
@@ -119,6 +129,13 @@ impl Shared {
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
                     shared.wait_for_steward(look, |state| !state.view.is_full()).await?
+                }
+                Lack::Backlog(bytes) => {
+                    // A slow checkpoint slows writers down, but is no reason to fail them.
+                    let has_shrunk =
+                        |state: &mut State| (!state.view.is_backlogged_for(bytes)).then_some(());
+                    let _ = timeout(CHECKPOINTING, shared.until(has_shrunk)).await;
+                    may_be_slowed = false;
                 }
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
@@ -177,6 +194,7 @@ impl Shared {
         self: &Arc<Self>,
         state: &mut State,
         is_ready: bool,
+        may_be_slowed: bool,
         look: Look,
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -215,6 +233,8 @@ impl Shared {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
+        } else if may_be_slowed && state.view.is_backlogged_for(effects.record.chunk_bytes()) {
+            Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {

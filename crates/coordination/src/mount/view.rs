@@ -4,6 +4,7 @@
 //! write to it needed a lease, and the lease came after the write before.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Add;
 
 use bytes::Bytes;
 use tarn_chunks::Reader;
@@ -22,6 +23,12 @@ use crate::previews::{Preview, Previews};
 /// Writers wait for a checkpoint while the uncheckpointed changes weigh this much. Every mount
 /// holds them in memory, and a newcomer is sent them in one message.
 const UNCHECKPOINTED_BYTES_MAX: usize = 32 << 20;
+/// Commits of file bytes wait for a checkpoint while the lanes hold this many. A resuming mount
+/// waits until they have been moved, a new steward reads them all, and a fast log puts them at risk.
+const BACKLOG_BYTES_MAX: usize = 64 << 20;
+/// A commit of less than this waits only at twice that backlog, so that a large copy does not hold
+/// up an editor.
+const SMALL_COMMIT_BYTES: usize = 64 << 10;
 /// What holding a change in memory costs, besides its key and value.
 const CHANGE_OVERHEAD_BYTES: usize = 96;
 
@@ -37,8 +44,8 @@ pub(super) struct View {
     pub(super) next: Option<NextIndex>,
     overlay: BTreeMap<Key, (Option<Bytes>, BatchId)>,
     /// What each of the overlay's batches weighs, overwritten changes included, and their sum.
-    weights: BTreeMap<BatchId, usize>,
-    weight: usize,
+    weights: BTreeMap<BatchId, Weight>,
+    weight: Weight,
     /// The last batch of each writer that is in the view.
     pub(super) applied: BTreeMap<WriterId, u64>,
     /// The highest stamp that has been seen or used.
@@ -49,6 +56,21 @@ pub(super) struct View {
     /// While lost changes are being made again: every key that others have changed without
     /// [leaving a trace](leaves_no_trace) since the suspension, if those are known.
     pub(super) missed: Option<BTreeSet<Key>>,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Default)]
+struct Weight {
+    metadata: usize,
+    chunks: usize,
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { metadata: self.metadata + other.metadata, chunks: self.chunks + other.chunks }
+    }
 }
 
 pub(super) struct NextIndex {
@@ -72,7 +94,7 @@ impl View {
             next: None,
             overlay,
             weights: BTreeMap::new(),
-            weight: 0,
+            weight: Weight::default(),
             applied,
             stamp: 0,
             frames,
@@ -101,7 +123,7 @@ impl View {
                 uncheckpointed.map(|(key, value)| (key.clone(), value.clone())).collect();
             setup.discard(std::mem::replace(&mut self.overlay, uncheckpointed).into_iter());
             self.weights.retain(|batch, _| !is_within(&checkpointed, *batch));
-            self.weight = self.weights.values().sum();
+            self.weight = self.weights.values().copied().fold(Weight::default(), Add::add);
             (self.index, self.totals, self.generation) =
                 (index, totals, Generation(self.generation.0 + 1));
         }
@@ -109,7 +131,16 @@ impl View {
 
     /// Whether writers should wait for a checkpoint.
     pub(super) fn is_full(&self) -> bool {
-        self.weight >= UNCHECKPOINTED_BYTES_MAX
+        self.weight.metadata >= UNCHECKPOINTED_BYTES_MAX
+    }
+
+    /// Whether a transaction that would add `bytes` of chunks to the lanes should wait for one.
+    pub(super) fn is_backlogged_for(&self, bytes: usize) -> bool {
+        match bytes {
+            0 => false,
+            1..SMALL_COMMIT_BYTES => self.weight.chunks >= 2 * BACKLOG_BYTES_MAX,
+            _ => self.weight.chunks >= BACKLOG_BYTES_MAX,
+        }
     }
 
     pub(super) fn is_all_checkpointed(&self) -> bool {
@@ -155,9 +186,12 @@ impl View {
         self.applied.insert(batch.id.writer, batch.id.sequence);
         self.stamp = self.stamp.max(batch.stamp);
         self.previews.fulfil(batch);
-        let weight = batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES;
+        let weight = Weight {
+            metadata: batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES,
+            chunks: batch.chunks.iter().map(|chunk| chunk.length as usize).sum(),
+        };
         self.weights.insert(batch.id, weight);
-        self.weight += weight;
+        self.weight = self.weight + weight;
     }
 
     pub(super) fn write(&mut self, batch: BatchId, changes: impl Iterator<Item = Change>) {
