@@ -10,12 +10,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore, PutMode, UpdateVersion, collect_bytes};
+use object_store::{
+    GetOptions, GetResult, ObjectStore, PutMode, PutOptions, UpdateVersion, collect_bytes,
+};
 use tarn_store::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
 use crate::credentials::Credentials;
 use crate::rejection::{Rejection, classify};
 use crate::transport::Age;
+use crate::upload::{UploadWatch, in_pieces};
 use crate::{ConfigError, S3Config, VolumeUrl};
 
 /// The MD5 digest of no bytes.
@@ -161,13 +164,26 @@ impl Backend for S3Backend {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
+        self.put_watched(key, body, condition, &|| {}).await
+    }
+
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
         let mode = match condition {
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Version(e_tag)) => {
                 PutMode::Update(UpdateVersion { e_tag: Some(e_tag), version: None })
             }
         };
-        match self.client.put_opts(&self.path(key)?, body.into(), mode.into()).await {
+        let (path, watch, mut options) =
+            (self.path(key)?, UploadWatch::default(), PutOptions::from(mode));
+        options.extensions.insert(watch.clone());
+        match watch.follow(self.client.put_opts(&path, in_pieces(&body), options), progress).await {
             Ok(result) => version(result.e_tag),
             Err(error) => Err(match self.classify(error) {
                 // S3 answers `If-Match` on a missing key with 404, and others with 412.

@@ -16,6 +16,8 @@ use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, NoProxy, Proxy, redirect};
 
+use crate::upload::UploadWatch;
+
 /// Below the 20 seconds after which S3 closes an idle connection, so that we never race it.
 const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(18);
 const IDLE_CONNECTIONS_MAX: usize = 256;
@@ -66,7 +68,11 @@ impl PlainClient {
 #[async_trait]
 impl HttpService for PlainClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let request = request.map(reqwest::Body::wrap);
+        let request = match request.extensions().get::<UploadWatch>().cloned() {
+            Some(watch) => request
+                .map(|body| reqwest::Body::wrap(body.inspect_frame(move |_| watch.note_piece()))),
+            None => request.map(reqwest::Body::wrap),
+        };
         let response = self.0.execute(request.try_into().map_err(failure)?).await;
         let response = http::Response::from(response.map_err(failure)?);
         Ok(response.map(|body| HttpResponseBody::new(body.map_err(failure))))

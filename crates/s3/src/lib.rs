@@ -7,6 +7,7 @@ mod credentials;
 mod http_client;
 mod rejection;
 mod transport;
+mod upload;
 mod url;
 
 pub use backend::S3Backend;

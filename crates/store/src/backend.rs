@@ -62,7 +62,8 @@ pub enum RequestError {
     Unknown(String),
 }
 
-/// Called whenever part of a reply arrives, whatever the reply says.
+/// Called whenever part of a reply arrives, whatever the reply says, or part of a long upload
+/// leaves.
 pub type Progress<'a> = &'a (dyn Fn() + Sync);
 
 /// An object store, one attempt at a time: no retries and no deadlines.
@@ -88,6 +89,18 @@ pub trait Backend: Send + Sync + 'static {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError>;
+
+    /// The same, for a caller that must tell a slow upload from a lost one. By default it hears
+    /// nothing before the outcome.
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        _progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
+        self.put(key, body, condition).await
+    }
 
     /// Lists, in order, the keys under the directory `prefix` that sort after `after`.
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError>;

@@ -18,7 +18,9 @@ pub use self::probe::ProbeError;
 pub(crate) use self::probe::is_probe;
 use crate::meter::{Meter, size_of};
 use crate::turnstile::Turnstiles;
-use crate::{Backend, Condition, Health, Listed, Object, RequestError, StoreError, Version};
+use crate::{
+    Backend, Condition, Health, Listed, Object, Progress, RequestError, StoreError, Version,
+};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const KEYS_PER_DELETE: usize = 1000;
@@ -129,11 +131,14 @@ impl Bucket {
         let size = body.len() as u64;
         let hedge_delay = self.meter.readings.lock().writes.hedge_delay(size);
         let copies_sent = AtomicU32::new(0);
+        let has_progressed = &AtomicBool::new(false);
+        let progress = || has_progressed.store(true, Ordering::Relaxed);
         let send = || {
             copies_sent.fetch_add(1, Ordering::Relaxed);
-            self.create_once(key, &body)
+            self.create_once(key, &body, &progress)
         };
-        let operation = Operation { key, size, urgency, hedge_delay, has_progressed: None };
+        let operation =
+            Operation { key, size, urgency, hedge_delay, has_progressed: Some(has_progressed) };
         match self.persist(operation, send).await {
             // A refusal speaks only for its own copy: an earlier one may have landed.
             Err(StoreError::Refused(why)) if copies_sent.load(Ordering::Relaxed) > 1 => {
@@ -143,13 +148,21 @@ impl Bucket {
         }
     }
 
-    async fn create_once(&self, key: &str, body: &Bytes) -> Result<Created, RequestError> {
-        let found = match self.meter.put(key, body.clone(), Condition::Absent).await {
-            Ok(_) => return Ok(Created::Won),
-            // What is in the way may be an earlier copy of this very write.
-            Err(RequestError::ConditionFailed) => self.meter.get(key, None).await,
-            Err(error) => Err(error),
-        };
+    async fn create_once(
+        &self,
+        key: &str,
+        body: &Bytes,
+        progress: Progress<'_>,
+    ) -> Result<Created, RequestError> {
+        let found =
+            match self.meter.put_watched(key, body.clone(), Condition::Absent, progress).await {
+                Ok(_) => return Ok(Created::Won),
+                // What is in the way may be an earlier copy of this very write.
+                Err(RequestError::ConditionFailed) => {
+                    self.meter.get_watched(key, None, progress).await
+                }
+                Err(error) => Err(error),
+            };
         match found {
             Ok(object) if object.bytes == body => Ok(Created::Won),
             Ok(object) => Ok(Created::Taken(object.bytes)),

@@ -190,6 +190,16 @@ impl Backend for HeadWatcher {
         self.backend.put(key, body, condition).await
     }
 
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
+        self.backend.put_watched(key, body, condition, progress).await
+    }
+
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
         self.backend.list(prefix, after).await
     }

@@ -235,6 +235,16 @@ impl Backend for Meter {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
+        self.put_watched(key, body, condition, &|| {}).await
+    }
+
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
         let size = body.len() as u64;
         {
             let usage = &mut self.readings.lock().usage;
@@ -242,8 +252,8 @@ impl Backend for Meter {
             usage.bytes_written += size;
         }
         let sent_at = self.host.now();
-        let version =
-            self.watch(Limit::Writes, size, self.backend.put(key, body, condition)).await?;
+        let request = self.backend.put_watched(key, body, condition, progress);
+        let version = self.watch(Limit::Writes, size, request).await?;
         let took = self.note_success(sent_at, size);
         self.readings.lock().writes.record(took, size);
         Ok(version)

@@ -131,6 +131,16 @@ impl Backend for Router {
         self.own.put(key, body, condition).await
     }
 
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
+        self.own.put_watched(key, body, condition, progress).await
+    }
+
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
         self.own.list(prefix, after).await
     }

@@ -1,7 +1,8 @@
 //! Sends copies of a request until one gets a verdict.
 //!
 //! A retry, a hedge and a missed deadline are all the same event here: it is time for another
-//! copy. None is sent while a reply is arriving, however slowly, since it could only compete.
+//! copy. None is sent while a reply is arriving or an upload is leaving, however slowly, since it
+//! could only compete.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -33,7 +34,7 @@ pub(super) struct Operation<'a> {
     pub(super) size: u64,
     pub(super) urgency: Urgency,
     pub(super) hedge_delay: Option<Duration>,
-    /// Set whenever part of a reply arrives.
+    /// Set whenever part of a reply arrives, or of an upload leaves.
     pub(super) has_progressed: Option<&'a AtomicBool>,
 }
 

@@ -217,3 +217,10 @@ async fn failures_beside_a_silent_copy_do_not_stretch_the_deadline() {
     let (store, _) = scripted(silence().chain(failures).chain(silence()));
     read(&store, Foreground).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_is_still_leaving_is_neither_copied_nor_given_up() {
+    let (store, _) = scripted([Trickling(100_000)]);
+    let created = store.create("key", vec![0; 4 << 20].into(), Foreground).await;
+    assert_eq!((created.unwrap(), store.usage().puts), (Created::Won, 1));
+}

@@ -24,7 +24,7 @@ pub(crate) enum Fate {
     Answered(u64),
     /// It has no effect, and this error comes after so many milliseconds.
     Failed(u64, RequestError),
-    /// The same as `Answered`, but a piece of the reply comes every 100 ms.
+    /// The same as `Answered`, but a piece of the reply comes, or of the upload leaves, every 100 ms.
     Trickling(u64),
     /// It takes effect, but the reply is lost.
     ReplyLost,
@@ -91,7 +91,17 @@ impl Backend for Scripted {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
-        self.play(&|| {}, self.objects.put(key, body, condition)).await
+        self.put_watched(key, body, condition, &|| {}).await
+    }
+
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
+        self.play(progress, self.objects.put(key, body, condition)).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
