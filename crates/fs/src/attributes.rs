@@ -122,11 +122,17 @@ impl Inodes {
 
     async fn truncate_by_name(&self, ino: Ino, size: u64) -> Result<()> {
         let (handle, _) = self.handles.open(ino, OpenMode { write: true, truncate: false }).await?;
+        let file = self.context.open.handle(handle)?.file.clone();
         let truncated = async {
+            // By itself, a truncation that fails can be taken back.
+            self.commits.commit_file(&file).await?;
             self.writes.truncate(handle, size).await?;
             self.commits.commit(handle).await
         };
         let truncated = truncated.await;
+        if truncated.is_err() {
+            self.commits.take_back(handle).await;
+        }
         self.context.open.remove(handle);
         truncated
     }

@@ -28,12 +28,16 @@ impl BatchTag {
     const RANGE: Range<u64> = 1 << 62..1 << 63;
 }
 
+#[derive(Default)]
 struct Batch {
     /// `None` once it is ending.
     tag: Option<BatchTag>,
     /// The handles, open for writing, that members have closed and the kernel has not yet released.
     /// They can still hold writes: stores through a mapping, or those of a commit that failed.
     unreleased: BTreeSet<Handle>,
+    /// The handles that members have opened for writing, and that are not yet released. If pages of a
+    /// mapping are refused, the kernel fails the close by itself, and this mount never hears of it.
+    opened: BTreeSet<Handle>,
     has_lost_writes: bool,
 }
 
@@ -57,7 +61,7 @@ impl Batches {
         let mut batches = self.running.lock();
         require(!batches.contains_key(&directory), libc::EBUSY)?;
         require(batches.len() < BATCHES_MAX, libc::EAGAIN)?;
-        let batch = Batch { tag: Some(tag), unreleased: BTreeSet::new(), has_lost_writes: false };
+        let batch = Batch { tag: Some(tag), ..Batch::default() };
         batches.insert(directory, batch);
         Ok(tag)
     }
@@ -77,6 +81,18 @@ impl Batches {
         batch.map(|batch| batch.unreleased.extend(writes.then_some(handle))).is_some()
     }
 
+    /// Has the batch of the process that has just opened `handle` for writing, if it is in one, answer
+    /// for that handle's losses. `opener` is called only while there is a batch.
+    pub fn note_open(&self, handle: Handle, opener: impl FnOnce() -> Option<BatchTag>) {
+        if self.running.lock().is_empty() {
+            return;
+        }
+        let Some(tag) = opener() else { return };
+        if let Some(batch) = self.running.lock().values_mut().find(|it| it.tag == Some(tag)) {
+            batch.opened.insert(handle);
+        }
+    }
+
     /// The first step of ending a batch: its members' closes are durable again from now on.
     ///
     /// The caller must see the writes of the returned handles committed, and then confirm the batch.
@@ -94,8 +110,14 @@ impl Batches {
         self.context.mount.confirm_lease().await?;
         // Committed changes are lost only by a lapse, which lasts until the mount begins a new life.
         self.context.mount.check_life(life)?;
-        let batch = self.running.lock().remove(&directory).ok_or(Errno(libc::EINVAL))?;
-        require(!batch.has_lost_writes, libc::EIO)
+        // Locked to the end, so that each handle is either still open or has told the batch.
+        let mut batches = self.running.lock();
+        let batch = batches.remove(&directory).ok_or(Errno(libc::EINVAL))?;
+        let has_lost_writes = |handle: &Handle| {
+            self.context.open.handle(*handle).is_ok_and(|it| it.losses.lock().has_lost_writes())
+        };
+        let mut handles = batch.unreleased.union(&batch.opened);
+        require(!batch.has_lost_writes && !handles.any(has_lost_writes), libc::EIO)
     }
 
     /// Ends the batch that was begun on `handle`, and fails any that answers for writes that it lost.
@@ -103,7 +125,8 @@ impl Batches {
         let mut batches = self.running.lock();
         batches.remove(&handle);
         for batch in batches.values_mut() {
-            batch.has_lost_writes |= batch.unreleased.remove(&handle) && has_lost_writes;
+            let answers = batch.unreleased.remove(&handle) | batch.opened.remove(&handle);
+            batch.has_lost_writes |= answers && has_lost_writes;
         }
     }
 }

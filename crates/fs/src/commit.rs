@@ -11,7 +11,8 @@ use tarn_format::{Identity, Ino, frame};
 use self::record::{Prepared, write_record};
 use crate::context::Context;
 use crate::errno::require;
-use crate::open::OpenFile;
+use crate::losses::Loss;
+use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
 use crate::spill::Spiller;
@@ -40,6 +41,37 @@ impl Commits {
         let open = self.context.open.handle(handle)?;
         // A reader's close must not publish what somebody else is still writing.
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
+    }
+
+    /// Whether any handle but `open` answers for the file's staged writes.
+    pub(crate) fn has_other_owner(&self, open: &Arc<OpenHandle>) -> bool {
+        let handles = self.context.open.handles_of(open.file.ino);
+        handles.iter().any(|other| !Arc::ptr_eq(other, open) && other.has_staged())
+    }
+
+    /// Discards what has been staged through `handle` alone, for a call that is about to fail.
+    pub(crate) async fn take_back(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
+        let _turn = open.file.turn.lock().await;
+        if open.has_staged() && !self.has_other_owner(&open) {
+            self.discard(&open.file);
+        }
+    }
+
+    /// Discards the file's staged writes, and records the loss. The caller has its turn.
+    pub(crate) fn lose(&self, file: &OpenFile) {
+        tracing::error!("inode {} has lost writes that could not be saved", file.ino);
+        self.context.open.note_loss(file.ino, Loss::Discarded);
+        self.discard(file);
+    }
+
+    /// Discards the file's staged writes. The caller has its turn.
+    fn discard(&self, file: &OpenFile) {
+        let mut staged = file.staged.lock();
+        *staged = Staged::new(staged.life);
+        file.round.fetch_add(1, Ordering::Relaxed);
+        drop(staged);
+        *file.charge.lock() = None;
     }
 
     /// Whether [`Self::commit`] would have anything to do.

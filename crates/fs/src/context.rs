@@ -59,8 +59,8 @@ impl Context {
             inode::apply_tallies(transaction, ino, &mut attributes)?;
             return Ok(Stat { ino, attributes });
         }
-        // The kernel's pages may hold writes that a lapse has lost.
-        attributes.version ^= transaction.lapses();
+        // The kernel's pages may hold writes that have been lost, by a lapse or otherwise.
+        attributes.version ^= transaction.lapses() + self.open.losses.count(ino);
         if let Some(file) = self.open.file(ino) {
             let staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {

@@ -87,6 +87,7 @@ impl Handles {
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
         self.settle_inode(open.file.ino).await?;
+        open.losses.lock().check_close()?;
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.context.mount.check_life(open.life)?)
     }
@@ -108,7 +109,9 @@ impl Handles {
     /// The second half of a close that does not wait: the file's changes go to the store shortly.
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
-        Ok(self.context.mount.check_life(self.context.open.handle(handle)?.life)?)
+        let open = self.context.open.handle(handle)?;
+        open.losses.lock().check_close()?;
+        Ok(self.context.mount.check_life(open.life)?)
     }
 
     /// fsync, of a file or a directory: commits, whoever wrote, and waits.
@@ -122,20 +125,32 @@ impl Handles {
         self.context.mount.settle(open.file.ino).await?;
         self.context.mount.confirm_lease().await?;
         let mount = &self.context.mount;
-        Ok(mount.check_life(open.life).and(mount.report_loss(open.file.ino))?)
+        mount.check_life(open.life)?;
+        let lapse = mount.report_loss(open.file.ino);
+        self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
     }
 
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
         // Stores through a mapping can arrive after the last close.
-        if self.commits.has_staged(handle) {
-            match self.commits.commit(handle).await {
-                Ok(()) => self.context.mount.hurry(Duration::ZERO),
-                Err(_) => tracing::error!("a file was closed with writes that could not be saved"),
-            }
+        let has_staged = open.has_staged();
+        let has_failed = has_staged && self.commits.commit(handle).await.is_err();
+        if has_staged && !has_failed {
+            self.context.mount.hurry(Duration::ZERO);
         }
-        self.batches.note_release(handle, self.commits.has_staged(handle));
+        // Left staged with no owner, these writes would hide what other mounts commit, and then
+        // replace it. The turn is kept to the end, or two owners could each leave them to the other.
+        let turn = if has_failed { Some(open.file.turn.lock().await) } else { None };
+        let is_unsaved = has_failed && open.has_staged();
+        if is_unsaved && !self.commits.has_other_owner(&open) {
+            self.commits.lose(&open.file);
+        }
+        let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
+        self.batches.note_release(handle, has_lost_writes);
         self.context.open.remove(handle);
+        drop(turn);
+        drop(open);
         self.quotas.trim_reservation().await;
     }
 }

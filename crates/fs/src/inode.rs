@@ -16,7 +16,7 @@ pub struct Stat {
     /// Its number.
     pub ino: Ino,
     /// Its attributes. Committed bytes are unchanged for as long as `version` is, and a commit
-    /// by this mount changes it too, as does a lapse.
+    /// by this mount changes it too, as does a lapse or a loss of writes.
     pub attributes: Attributes,
 }
 

@@ -8,7 +8,7 @@
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones. `limits` and `write::crowding` bound the work of
-//! a call, and `quota` the size of the volume.
+//! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
@@ -23,6 +23,7 @@ mod inode;
 mod limits;
 mod lineage;
 mod locks;
+mod losses;
 mod names;
 mod open;
 mod orphans;

@@ -1,6 +1,6 @@
 //! Open files and their handles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -10,6 +10,7 @@ use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
+use crate::losses::{HandleLosses, Loss, Losses};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -22,7 +23,7 @@ pub(crate) struct OpenFile {
     pub(crate) staged: Mutex<Staged>,
     /// Held by whoever adds to `staged` or commits it, through any wait.
     pub(crate) turn: tokio::sync::Mutex<()>,
-    /// Counts from 1, and rises with each commit.
+    /// Counts from 1, and rises whenever the staged writes are committed or discarded.
     pub(crate) round: AtomicU64,
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
@@ -40,6 +41,7 @@ pub(crate) struct OpenHandle {
     pub(crate) wrote_in: AtomicU64,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
     pub(crate) read_unsaved: Mutex<Option<u64>>,
+    pub(crate) losses: Mutex<HandleLosses>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
     pub(crate) whole_in: Mutex<Option<Generation>>,
@@ -49,13 +51,16 @@ pub(crate) struct OpenHandle {
 }
 
 #[derive(Default)]
-pub(crate) struct OpenFiles(Mutex<Tables>);
+pub(crate) struct OpenFiles {
+    tables: Mutex<Tables>,
+    pub(crate) losses: Losses,
+}
 
 #[derive(Default)]
 struct Tables {
     handles: BTreeMap<Handle, Arc<OpenHandle>>,
-    /// With the number of handles on each.
-    files: BTreeMap<Ino, (Arc<OpenFile>, usize)>,
+    /// With the handles on each.
+    files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
     handles_issued: u64,
 }
 
@@ -93,7 +98,7 @@ impl OpenFiles {
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
-        let (ino, mut tables) = (stat.ino, self.0.lock());
+        let (ino, mut tables) = (stat.ino, self.tables.lock());
         require(tables.handles.len() < HANDLES_MAX, libc::ENFILE)?;
         if stake.is_some() {
             tables.prepare_to_write(ino, life)?;
@@ -108,8 +113,11 @@ impl OpenFiles {
                 charge: Mutex::default(),
             })
         };
-        let (file, handles) = tables.files.entry(ino).or_insert_with(|| (new_file(), 0));
-        *handles += 1;
+        tables.handles_issued += 1;
+        let handle = Handle(tables.handles_issued);
+        let (file, handles) =
+            tables.files.entry(ino).or_insert_with(|| (new_file(), BTreeSet::new()));
+        handles.insert(handle);
         file.largest_size.fetch_max(stat.attributes.size, Ordering::Relaxed);
         let open = OpenHandle {
             file: file.clone(),
@@ -117,29 +125,54 @@ impl OpenFiles {
             life,
             wrote_in: AtomicU64::new(0),
             read_unsaved: Mutex::default(),
+            losses: Mutex::default(),
             stream: Mutex::default(),
             whole_in: Mutex::default(),
             stake,
             _in_use: in_use,
         };
-        tables.handles_issued += 1;
-        let handle = Handle(tables.handles_issued);
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)
     }
 
     pub(crate) fn remove(&self, handle: Handle) {
-        let mut tables = self.0.lock();
+        let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
-        *handles -= 1;
-        if *handles == 0 {
+        handles.remove(&handle);
+        if handles.is_empty() {
             tables.files.remove(&open.file.ino);
         }
     }
 
+    /// The handles on `ino`.
+    pub(crate) fn handles_of(&self, ino: Ino) -> Vec<Arc<OpenHandle>> {
+        let tables = self.tables.lock();
+        let handles = tables.files.get(&ino).into_iter().flat_map(|(_, handles)| handles);
+        handles.map(|handle| tables.handles[handle].clone()).collect()
+    }
+
+    /// Records that `ino` has lost writes. If they are staged, call it before discarding them.
+    pub(crate) fn note_loss(&self, ino: Ino, loss: Loss) {
+        self.losses.note(ino);
+        for open in self.handles_of(ino) {
+            let is_own = match loss {
+                Loss::Discarded => open.has_staged(),
+                // The kernel writes pages back through any handle, whoever stored to them.
+                Loss::Refused(_) => open.stake.is_some(),
+            };
+            open.losses.lock().note(loss, is_own);
+        }
+    }
+
+    /// Fails if the file has lost writes that an fsync through `open` must report.
+    pub(crate) fn report_loss(&self, open: &OpenHandle) -> Result<()> {
+        let is_unreported = self.losses.take(open.file.ino);
+        open.losses.lock().report().and(require(!is_unreported, libc::EIO))
+    }
+
     pub(crate) fn handle(&self, handle: Handle) -> Result<Arc<OpenHandle>> {
-        self.0.lock().handles.get(&handle).cloned().ok_or(Errno(libc::EBADF))
+        self.tables.lock().handles.get(&handle).cloned().ok_or(Errno(libc::EBADF))
     }
 
     pub(crate) fn writable(&self, handle: Handle) -> Result<Arc<OpenHandle>> {
@@ -148,11 +181,11 @@ impl OpenFiles {
     }
 
     pub(crate) fn file(&self, ino: Ino) -> Option<Arc<OpenFile>> {
-        self.0.lock().files.get(&ino).map(|(file, _)| file.clone())
+        self.tables.lock().files.get(&ino).map(|(file, _)| file.clone())
     }
 
     pub(crate) fn files(&self) -> Vec<Arc<OpenFile>> {
-        self.0.lock().files.values().map(|(file, _)| file.clone()).collect()
+        self.tables.lock().files.values().map(|(file, _)| file.clone()).collect()
     }
 
     pub(crate) fn has_staged(&self, ino: Ino) -> bool {

@@ -10,10 +10,11 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
+use crate::losses::Loss;
 use crate::quota::Quotas;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Handle, Result, inode};
+use crate::{Errno, Handle, Result, inode};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -45,12 +46,21 @@ impl Writes {
                 let open = self.context.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
                 self.context.require_writer(open.life)?;
+                open.losses.lock().check_write()?;
                 self.admit_edit(&open.file, 0..0).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
                 open.note_write();
                 self.spiller.bound_memory(&open.file).await
             }
+        }
+    }
+
+    /// Records that pages of a mapping could not be staged. The program that stored to them is in no
+    /// call that could fail, and the kernel tells only whoever next happens to read or close the file.
+    pub fn note_refused(&self, handle: Handle, errno: Errno) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
         }
     }
 
@@ -78,6 +88,7 @@ impl Writes {
         let file = &open.file;
         let _turn = file.turn.lock().await;
         self.context.require_writer(open.life)?;
+        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }

@@ -7,6 +7,7 @@ use std::future::ready;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
 
+use super::ioctls::batch_tag;
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
 use super::set_id::SetId;
@@ -178,6 +179,9 @@ impl Handles {
             bypass,
         };
         self.files.insert(handle, file)?;
+        if access.writes {
+            self.filesystem.batches.note_open(handle, || batch_tag(open.caller.thread));
+        }
         self.cache.drop_old_pages(&stat).await;
         Ok(Opened { handle, is_direct, stat })
     }

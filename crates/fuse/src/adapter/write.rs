@@ -73,12 +73,17 @@ impl Writes {
         }
         let make_room = self.filesystem.writes.commit_if_crowded(handle);
         if is_from_mapping {
-            file.write_calls.if_idle(make_room).await?;
+            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
+            file.write_calls.if_idle(make_room).await.inspect_err(refused)?;
             let length = data.len() as u32;
             let (data, _turn) = file.bypass.correct(offset, data).await;
             for part in self.nodes.padding(ino, |padding| padding.strip(offset, &data)) {
                 let position = Position::At(offset + part.start as u64);
-                self.filesystem.writes.write(handle, position, data.slice(part)).await?;
+                self.filesystem
+                    .writes
+                    .write(handle, position, data.slice(part))
+                    .await
+                    .inspect_err(refused)?;
             }
             return Ok(length);
         }

@@ -1,0 +1,137 @@
+//! The record of writes that were accepted, and will never be saved.
+//!
+//! A write is lost if it is still staged when its last writer goes, if its commit is refused, or if it is a
+//! store through a mapping whose page cannot be staged. Often no call is waiting to be told. So each
+//! loss is recorded here, and fails:
+//!
+//! - the next fsync through each handle that was open on the file, and the file's first through any other;
+//! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
+//!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
+//! - the batch that answers for such a handle.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tarn_format::Ino;
+
+use crate::limits::LOST_RANGES_MAX;
+use crate::{Errno, Result};
+
+/// How many counts of losses a mount keeps. Files share them, which only costs cached pages.
+const COUNTS: usize = 32;
+
+/// How writes were lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Loss {
+    /// All that was staged has been thrown away.
+    Discarded,
+    /// Pages of a mapping could not be staged.
+    Refused(Errno),
+}
+
+/// The losses of one mount's files, which outlast their handles.
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// The inode numbers of the files with a loss that no fsync has reported.
+    unreported: Mutex<RangeSet<u64>>,
+    counts: [AtomicU64; COUNTS],
+}
+
+/// The losses of a file while one handle has been open on it.
+#[derive(Default)]
+pub(crate) struct HandleLosses {
+    /// One that no fsync through this handle has reported.
+    unreported: Option<Loss>,
+    /// The same, if it may have taken this handle's writes.
+    own: Option<Loss>,
+    /// Whether any ever may have.
+    has_lost_writes: bool,
+}
+
+impl Loss {
+    fn errno(self) -> Errno {
+        match self {
+            Self::Discarded => Errno(libc::EIO),
+            Self::Refused(errno) => errno,
+        }
+    }
+}
+
+impl Losses {
+    pub(crate) fn note(&self, ino: Ino) {
+        self.counts[ino.0 as usize % COUNTS].fetch_add(1, Ordering::Relaxed);
+        let mut unreported = self.unreported.lock();
+        unreported.insert(ino.0..ino.0.saturating_add(1));
+        bound(&mut unreported);
+    }
+
+    /// A number that rises with each loss of `ino`.
+    pub(crate) fn count(&self, ino: Ino) -> u64 {
+        self.counts[ino.0 as usize % COUNTS].load(Ordering::Relaxed)
+    }
+
+    /// Forgets the losses of `ino`, and returns whether any had not been reported.
+    pub(crate) fn take(&self, ino: Ino) -> bool {
+        let mut unreported = self.unreported.lock();
+        let has_any = unreported.contains(&ino.0);
+        if has_any {
+            unreported.remove(ino.0..ino.0 + 1);
+            bound(&mut unreported);
+        }
+        has_any
+    }
+}
+
+/// Joins the two nearest ranges if there are too many. A file between them then fails an fsync for
+/// nothing, which is better than forgetting a loss.
+fn bound(inodes: &mut RangeSet<u64>) {
+    if inodes.len() > LOST_RANGES_MAX {
+        let gaps = inodes.iter().zip(inodes.iter().skip(1)).map(|(low, high)| low.end..high.start);
+        let narrowest = gaps.min_by_key(|gap| gap.end - gap.start);
+        inodes.extend(narrowest);
+    }
+}
+
+impl HandleLosses {
+    pub(crate) fn note(&mut self, loss: Loss, is_own: bool) {
+        self.unreported = Some(loss);
+        if is_own && self.own != Some(Loss::Discarded) {
+            (self.own, self.has_lost_writes) = (Some(loss), true);
+        }
+    }
+
+    pub(crate) fn has_lost_writes(&self) -> bool {
+        self.has_lost_writes
+    }
+
+    /// Fails a write that would otherwise be committed without those that came before it.
+    pub(crate) fn check_write(&self) -> Result<()> {
+        if self.own == Some(Loss::Discarded) { Err(Loss::Discarded.errno()) } else { Ok(()) }
+    }
+
+    pub(crate) fn check_close(&self) -> Result<()> {
+        self.own.map_or(Ok(()), |loss| Err(loss.errno()))
+    }
+
+    /// Fails, once, if there has been a loss.
+    pub(crate) fn report(&mut self) -> Result<()> {
+        self.own = None;
+        self.unreported.take().map_or(Ok(()), |loss| Err(loss.errno()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_losses_fits_and_none_is_forgotten() {
+        let losses = Losses::default();
+        let inodes = (1..LOST_RANGES_MAX as u64 * 2).map(|number| Ino(number * number * 2));
+        inodes.clone().for_each(|ino| losses.note(ino));
+        assert_eq!(losses.unreported.lock().len(), LOST_RANGES_MAX);
+        assert!(inodes.rev().all(|ino| losses.take(ino)));
+        assert!(losses.unreported.lock().len() <= LOST_RANGES_MAX);
+    }
+}
