@@ -36,6 +36,7 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod uses;
 mod watch;
 mod write;
 mod xattr;
