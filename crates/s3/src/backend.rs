@@ -10,13 +10,19 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore, PutMode, UpdateVersion, collect_bytes};
+use object_store::{
+    GetOptions, GetResult, ObjectStore, PutMode, PutOptions, UpdateVersion, collect_bytes,
+};
 use tarn_store::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
 
 use crate::credentials::Credentials;
 use crate::rejection::{Rejection, classify};
 use crate::transport::Age;
+use crate::upload::{UploadWatch, in_pieces};
 use crate::{ConfigError, S3Config, VolumeUrl};
+
+/// The MD5 digest of no bytes.
+const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
 
 /// One volume's objects in an S3-compatible store.
 #[derive(Clone)]
@@ -24,6 +30,7 @@ pub struct S3Backend {
     client: AmazonS3,
     /// None if the keys are in the environment.
     credentials: Option<Arc<Credentials>>,
+    config: Arc<S3Config>,
     endpoint: String,
     bucket: String,
     /// Ends in a slash, which is what keeps `ws-1` out of `ws-10`.
@@ -38,12 +45,13 @@ impl S3Backend {
 
     /// Reaches `url` as `config` says. No request is made yet.
     pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
-        let config = config.completed_from_profile()?;
-        let credentials = config.credentials()?.map(Arc::new);
+        let config = config.with_files_read()?;
+        let credentials = config.credentials().map(Arc::new);
         Ok(Self {
             client: config.client(url.bucket(), credentials.clone())?,
             credentials,
             endpoint: config.endpoint(),
+            config: Arc::new(config),
             bucket: url.bucket().to_owned(),
             prefix: format!("{}/", url.volume()),
         })
@@ -53,7 +61,7 @@ impl S3Backend {
     pub fn relative(&self, url: &VolumeUrl) -> Result<Self, ConfigError> {
         match url.bucket() == self.bucket {
             true => Ok(Self { prefix: format!("{}/", url.volume()), ..self.clone() }),
-            false => Self::from_env(url),
+            false => Self::new(url, &self.config),
         }
     }
 
@@ -87,6 +95,16 @@ impl S3Backend {
         }
         let (version, age) = describe(&result.map_err(|error| self.classify(error))?)?;
         Ok(Object { bytes: Bytes::new(), version, age })
+    }
+
+    /// An empty object is a seal, and has no checksum to tell it from a reply that has lost its
+    /// body. But only an empty object has no first byte.
+    async fn confirm_emptiness(&self, path: &Path) -> Result<(), RequestError> {
+        match self.client.get_opts(path, GetOptions::new().with_range(Some(0..1))).await {
+            Err(error) if is_past_the_end(&error) => Ok(()),
+            Err(error) => Err(self.classify(error)),
+            Ok(_) => Err(RequestError::Unknown("the reply lacks the object's bytes".into())),
+        }
     }
 }
 
@@ -134,6 +152,9 @@ impl Backend for S3Backend {
                 "the reply is not of the length that it says".into(),
             ));
         }
+        if bytes.is_empty() && version.0.trim_matches('"') != E_TAG_OF_NOTHING {
+            self.confirm_emptiness(&path).await?;
+        }
         Ok(Object { bytes, version, age })
     }
 
@@ -143,13 +164,26 @@ impl Backend for S3Backend {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
+        self.put_watched(key, body, condition, &|| {}).await
+    }
+
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
         let mode = match condition {
             Condition::Absent => PutMode::Create,
             Condition::Unchanged(Version(e_tag)) => {
                 PutMode::Update(UpdateVersion { e_tag: Some(e_tag), version: None })
             }
         };
-        match self.client.put_opts(&self.path(key)?, body.into(), mode.into()).await {
+        let (path, watch, mut options) =
+            (self.path(key)?, UploadWatch::default(), PutOptions::from(mode));
+        options.extensions.insert(watch.clone());
+        match watch.follow(self.client.put_opts(&path, in_pieces(&body), options), progress).await {
             Ok(result) => version(result.e_tag),
             Err(error) => Err(match self.classify(error) {
                 // S3 answers `If-Match` on a missing key with 404, and others with 412.
