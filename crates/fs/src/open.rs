@@ -10,6 +10,7 @@ use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
+use crate::quota::Rewrite;
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -29,6 +30,7 @@ pub(crate) struct OpenFile {
     pub(crate) largest_size: AtomicU64,
     /// What it holds that the quota's tallies do not show.
     pub(crate) charge: Mutex<Option<Charge>>,
+    pub(crate) rewrite: Mutex<Option<Rewrite>>,
 }
 
 pub(crate) struct OpenHandle {
@@ -106,6 +108,7 @@ impl OpenFiles {
                 round: AtomicU64::new(1),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
+                rewrite: Mutex::default(),
             })
         };
         let (file, handles) = tables.files.entry(ino).or_insert_with(|| (new_file(), 0));

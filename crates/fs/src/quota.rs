@@ -6,6 +6,8 @@
 //! learn of large charges through a *reservation*. None of this takes a lease, so mounts that fill a
 //! volume together can overshoot a little.
 
+mod rewrites;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +16,8 @@ use std::time::Duration;
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
+pub(crate) use self::rewrites::Rewrite;
+use self::rewrites::Rewrites;
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
@@ -51,11 +55,12 @@ struct Charges {
 pub struct Quotas {
     context: Arc<Context>,
     charges: Charges,
+    rewrites: Rewrites,
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context, charges: Charges::default() }
+        Self { context, charges: Charges::default(), rewrites: Rewrites::default() }
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
@@ -117,10 +122,25 @@ impl Quotas {
         };
         let bytes = charge_after(file, &committed, position, length);
         let growth = bytes.saturating_sub(file.charge.lock().as_ref().map_or(0, |it| it.bytes));
-        let fits = growth == 0 || space.quota.allows_bytes(space.bytes.saturating_add(growth));
-        require(fits, libc::EDQUOT)?;
+        if let Some(limit) = space.quota.bytes.filter(|_| growth > 0) {
+            let allocated = bytes.saturating_add(Usage::of(&committed).bytes as u64);
+            let rewrite = file.rewrite.lock().filter(|it| allocated <= it.bytes);
+            let used = space.bytes.saturating_add(growth);
+            require(self.rewrites.admit(rewrite, used, limit, step(limit)), libc::EDQUOT)?;
+        }
         self.charges.set(file, bytes);
         self.reserve_if_grown(space.quota).await;
+        Ok(())
+    }
+
+    /// Notes that a truncation of `file` is about to be staged, which may begin a rewrite.
+    pub(crate) async fn note_truncation(&self, file: &OpenFile) -> Result<()> {
+        if let Some((space, committed)) = self.space_and_attributes(file.ino).await? {
+            let mut rewrite = file.rewrite.lock();
+            if rewrite.is_none_or(|it| it.bytes <= committed.allocated) {
+                *rewrite = Some(self.rewrites.begin(committed.allocated, space.bytes));
+            }
+        }
         Ok(())
     }
 
@@ -152,8 +172,7 @@ impl Quotas {
 
     async fn reserve_if_grown(&self, quota: Quota) {
         let Some(limit) = quota.bytes else { return };
-        let step = RESERVATION_STEP_BYTES_MIN.max(limit / RESERVATION_STEPS);
-        if self.charges.total.load(Relaxed) >= self.charges.reserved.load(Relaxed) + step {
+        if self.charges.total.load(Relaxed) >= self.charges.reserved.load(Relaxed) + step(limit) {
             Box::pin(self.reserve()).await;
         }
     }
@@ -180,6 +199,11 @@ impl Quotas {
         });
         Ok(found.await?)
     }
+}
+
+/// How much a mount may add to a volume of this `limit` before it tells the others.
+fn step(limit: u64) -> u64 {
+    RESERVATION_STEP_BYTES_MIN.max(limit / RESERVATION_STEPS)
 }
 
 /// How much `file` would hold beyond what is tallied, with one more write staged. That is exact for a file

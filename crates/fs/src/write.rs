@@ -81,6 +81,9 @@ impl Writes {
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
+        if let Edit::Truncate(_) = edit {
+            self.quotas.note_truncation(file).await?;
+        }
         self.admit_edit(file, edit.replaces()).await?;
         if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {
             let committed =

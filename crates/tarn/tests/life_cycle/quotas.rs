@@ -221,3 +221,34 @@ fn an_import_counts_and_a_fork_starts_with_its_parents_quota_and_use() {
     fork.run("head -c 2M /dev/zero >d");
     assert_refused(fs::write(parent.join("d"), mebibytes(6)));
 }
+
+/// Opens a file as a shell does for `>`, which commits the truncation.
+fn redirect(mount: &Mount<'_>, name: &str) -> File {
+    let file = File::create(mount.join(name)).unwrap();
+    file.try_clone().unwrap()
+}
+
+#[test]
+fn the_room_of_a_truncated_file_is_not_given_out_twice() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let mount = testbed.mount();
+    mount.run("head -c 4M /dev/zero | tee one >two; head -c 4K /dev/zero >small");
+    quota(&testbed, VOLUME, &["5MiB"]);
+    // Rewrites that overlap all fit, however far over its limit the volume is.
+    for mut file in ["one", "two"].map(|name| redirect(&mount, name)) {
+        file.write_all(&mebibytes(4)).unwrap();
+        assert_refused(file.write(b"1"));
+    }
+
+    let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
+    fs::write(mount.join("other"), mebibytes(5)).unwrap();
+    small.write_all(&[7; 4096]).unwrap();
+    for _ in 0..8 {
+        for file in [&mut one, &mut two] {
+            file.set_len(file.metadata().unwrap().len()).unwrap();
+            let _ = file.write(&[7; 256 << 10]);
+            file.sync_all().unwrap();
+        }
+    }
+    assert!(found(&mount).0 <= 6 * MIB);
+}

@@ -1,0 +1,59 @@
+//! Letting a file that has been truncated be filled again, however full the volume is.
+//!
+//! A shell commits the truncation of `echo text > file` before it writes, so the write looks like growth.
+//! The room that a truncation frees is anybody's at once, and must not be given out twice. So a rewrite
+//! may take the volume back to where it was only as long as nothing else here has grown.
+
+use parking_lot::Mutex;
+
+/// What an open file held before it was truncated.
+#[derive(Clone, Copy)]
+pub(crate) struct Rewrite {
+    pub(super) bytes: u64,
+    /// The [`Level::growths`] at that time.
+    growths: u64,
+}
+
+/// What all of a mount's rewrites share.
+#[derive(Default)]
+pub(super) struct Rewrites(Mutex<Level>);
+
+#[derive(Default)]
+struct Level {
+    /// Counts the writes that may have taken room which a truncation had freed.
+    growths: u64,
+    /// The most that the volume has held at any truncation since the last of those.
+    bytes: u64,
+}
+
+impl Rewrites {
+    /// Notes that a file of `bytes` is being truncated, in a volume that holds `used`.
+    pub(super) fn begin(&self, bytes: u64, used: u64) -> Rewrite {
+        let mut level = self.0.lock();
+        level.bytes = level.bytes.max(used);
+        Rewrite { bytes, growths: level.growths }
+    }
+
+    /// Whether a write may make the volume hold `used`. `rewrite` is given if it leaves its file no
+    /// larger than before, and then it has `leeway` for what others have written meanwhile.
+    pub(super) fn admit(
+        &self,
+        rewrite: Option<Rewrite>,
+        used: u64,
+        limit: u64,
+        leeway: u64,
+    ) -> bool {
+        let mut level = self.0.lock();
+        let limit = match rewrite {
+            Some(rewrite) if rewrite.growths == level.growths => {
+                return used <= limit.max(level.bytes).saturating_add(leeway);
+            }
+            Some(_) => limit.saturating_add(leeway),
+            None => limit,
+        };
+        if used <= limit {
+            *level = Level { growths: level.growths + 1, bytes: 0 };
+        }
+        used <= limit
+    }
+}
