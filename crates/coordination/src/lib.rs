@@ -33,8 +33,8 @@ pub use checkpoint::request_checkpoint;
 pub use config::Setup;
 pub use error::{MountError, Unavailable};
 pub use mount::{
-    Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake, Tenure,
-    Transaction, Vitals,
+    Alert, Alerts, ChunkSource, Feed, FindHeld, Generation, InUse, Incomplete, Life, Mount, Stake,
+    Tenure, Transaction, Vitals,
 };
 pub use status::{Leases, MountState, Mounted, Suspension, VolumeStatus};
 pub use timing::Timing;

@@ -1,5 +1,8 @@
 //! What every kind of operation needs: the mount's transactions, and its open files.
 
+use std::any::Any;
+use std::sync::{Arc, OnceLock};
+
 use tarn_coordination::{Life, Mount, Transaction};
 use tarn_format::{Ino, Kind, Time};
 use tarn_host::HostRef;
@@ -7,7 +10,7 @@ use tarn_host::HostRef;
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
 use crate::open::OpenFiles;
-use crate::{Errno, Result};
+use crate::{Errno, References, Result};
 
 /// How a mount behaves.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,12 +28,20 @@ pub(crate) struct Context {
     pub(crate) options: Options,
     pub(crate) mount: Mount,
     pub(crate) open: OpenFiles,
+    pub(crate) references: OnceLock<Arc<dyn References>>,
 }
 
 impl Context {
     /// Fails unless this mount may write, and has not lapsed since `life`.
     pub(crate) fn require_writer(&self, life: Life) -> Result<()> {
         Ok(self.mount.check_lease().and(self.mount.check_life(life))?)
+    }
+
+    /// See [`References::note_unlinked`].
+    pub(crate) fn note_unlinked(&self, ino: Ino, charge: Option<Arc<dyn Any + Send + Sync>>) {
+        if let Some(references) = self.references.get() {
+            references.note_unlinked(ino, charge);
+        }
     }
 
     /// Runs an operation that only reads.

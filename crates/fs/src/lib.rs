@@ -30,6 +30,7 @@ mod pieces;
 mod quota;
 mod read;
 mod rebuildable;
+mod references;
 mod spill;
 mod spilled;
 mod staged;
@@ -62,6 +63,7 @@ pub use names::{Listed, Names, NewNode};
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
+pub use references::References;
 pub use staged::Position;
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -97,8 +99,9 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let context = Arc::new(Context { host, options, mount, open: Default::default() });
-        let quotas = Arc::new(Quotas::new(context.clone()));
+        let (open, references) = Default::default();
+        let context = Arc::new(Context { host, options, mount, open, references });
+        let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
         let writes = Arc::new(Writes::new(
@@ -174,6 +177,12 @@ impl Filesystem {
     /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
     pub fn alerts(&self) -> Alerts {
         self.context.mount.alerts()
+    }
+
+    /// From now on, what `references` hold is kept as if it were open. Call it at most once.
+    pub fn heed(&self, references: Arc<dyn References>) {
+        let _ = self.context.references.set(references.clone());
+        self.context.mount.spare_also(Box::new(move |orphans| references.among(orphans)));
     }
 
     /// What the volume held at its last checkpoint.

@@ -10,7 +10,7 @@ use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
-use crate::quota::Rewrite;
+use crate::quota::{Nameless, Rewrite};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -28,8 +28,9 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
-    /// What it holds that the quota's tallies do not show.
+    /// What its staged writes add to the volume.
     pub(crate) charge: Mutex<Option<Charge>>,
+    pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
     pub(crate) rewrite: Mutex<Option<Rewrite>>,
 }
 
@@ -108,6 +109,7 @@ impl OpenFiles {
                 round: AtomicU64::new(1),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
+                nameless: Mutex::default(),
                 rewrite: Mutex::default(),
             })
         };

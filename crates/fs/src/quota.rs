@@ -1,21 +1,24 @@
 //! Counting what a volume uses, and refusing to let it grow beyond its quota.
 //!
-//! What is committed is counted by the transaction that commits it, in its seat's tally. What an open
-//! file holds beyond that, because it is only staged or has lost its last name, is that file's *charge*.
+//! What is committed is counted by the transaction that commits it, in its seat's tally. What a
+//! file in use holds beyond that, because it is only staged or has lost its last name, is that file's *charge*.
 //! A write is refused before it is staged, so a close never fails for want of room. The other mounts
 //! learn of large charges through a *reservation*. None of this takes a lease, so mounts that fill a
 //! volume together can overshoot a little.
 
+mod nameless;
 mod rewrites;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tarn_coordination::{Incomplete, Transaction};
-use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey, Reservation, Usage};
+use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reservation};
 
+pub(crate) use self::nameless::Nameless;
+use self::nameless::NamelessFiles;
 pub(crate) use self::rewrites::Rewrite;
 use self::rewrites::Rewrites;
 use crate::context::Context;
@@ -23,7 +26,7 @@ use crate::errno::require;
 use crate::open::OpenFile;
 use crate::staged::Position;
 use crate::usage::{self, Charge};
-use crate::{Result, inode};
+use crate::{Errno, Result, inode};
 
 /// A mount reserves again once its charges have grown by this part of the quota,
 const RESERVATION_STEPS: u64 = 1000;
@@ -54,17 +57,21 @@ struct Charges {
 /// The volume's quota, and what this mount's open files add to its use.
 pub struct Quotas {
     context: Arc<Context>,
+    this: Weak<Self>,
     charges: Charges,
+    nameless: NamelessFiles,
     rewrites: Rewrites,
 }
 
 impl Quotas {
-    pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self { context, charges: Charges::default(), rewrites: Rewrites::default() }
+    pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
+        let (charges, nameless, rewrites) = Default::default();
+        Arc::new_cyclic(|this| Self { context, this: this.clone(), charges, nameless, rewrites })
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
+        self.outlast_removals().await;
         Ok(self.context.mount.glimpse(|transaction| self.space_in(transaction)).await?)
     }
 
@@ -117,13 +124,30 @@ impl Quotas {
         position: Position,
         length: u64,
     ) -> Result<()> {
-        let Some((space, committed)) = self.space_and_attributes(file.ino).await? else {
+        match self.try_to_admit(file, position, length).await {
+            Err(Errno(libc::EDQUOT)) => {
+                Box::pin(self.outlast_removals()).await;
+                Box::pin(self.try_to_admit(file, position, length)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_to_admit(&self, file: &OpenFile, position: Position, length: u64) -> Result<()> {
+        let Some((mut space, committed)) = self.space_and_attributes(file.ino).await? else {
             return Ok(());
         };
+        if committed.links == 0 {
+            // Another mount may have removed it.
+            if !self.is_charged_nameless(file.ino) {
+                space.bytes = space.bytes.saturating_add(committed.allocated);
+            }
+            self.charge_nameless(file.ino, committed.allocated);
+        }
         let bytes = charge_after(file, &committed, position, length);
         let growth = bytes.saturating_sub(file.charge.lock().as_ref().map_or(0, |it| it.bytes));
         if let Some(limit) = space.quota.bytes.filter(|_| growth > 0) {
-            let allocated = bytes.saturating_add(Usage::of(&committed).bytes as u64);
+            let allocated = bytes.saturating_add(committed.allocated);
             let rewrite = file.rewrite.lock().filter(|it| allocated <= it.bytes);
             let used = space.bytes.saturating_add(growth);
             require(self.rewrites.admit(rewrite, used, limit, step(limit)), libc::EDQUOT)?;
@@ -144,30 +168,34 @@ impl Quotas {
         Ok(())
     }
 
-    /// Charges a file that is open here, and may just have lost its last name, for what it still holds.
+    /// Charges a file that may just have lost its last name, for as long as it is held here.
     pub(crate) async fn charge_if_unlinked(&self, ino: Ino) {
-        if let Some(file) = self.context.open.file(ino)
-            && let Ok(Some((space, committed @ Attributes { links: 0, .. }))) =
-                self.space_and_attributes(ino).await
-        {
-            self.charges.set(&file, charge_after(&file, &committed, Position::End, 0));
-            self.reserve_if_grown(space.quota).await;
+        match self.space_and_attributes(ino).await {
+            Ok(Some((space, Attributes { kind: Kind::File, links: 0, allocated, .. }))) => {
+                self.charge_nameless(ino, allocated);
+                self.reserve_if_grown(space.quota).await;
+            }
+            _ => self.context.note_unlinked(ino, None),
         }
     }
 
     /// Notes that `file`'s staged writes have been committed, and have left it with `attributes`.
     pub(crate) fn note_commit(&self, file: &OpenFile, attributes: &Attributes) {
-        let was_charged = file.charge.lock().take().is_some();
-        if was_charged && attributes.links == 0 {
-            self.charges.set(file, attributes.allocated);
+        let charge = file.charge.lock().take();
+        if attributes.links == 0 && (charge.is_some() || self.is_charged_nameless(file.ino)) {
+            self.charge_nameless(file.ino, attributes.allocated);
         }
     }
 
     /// Gives back whatever part of this mount's reservation it no longer needs.
     pub(crate) async fn trim_reservation(&self) {
-        if self.charges.total.load(Relaxed) < self.charges.reserved.load(Relaxed) {
+        if self.has_reserved_too_much() {
             Box::pin(self.reserve()).await;
         }
+    }
+
+    fn has_reserved_too_much(&self) -> bool {
+        self.charges.total.load(Relaxed) < self.charges.reserved.load(Relaxed)
     }
 
     async fn reserve_if_grown(&self, quota: Quota) {
@@ -206,7 +234,7 @@ fn step(limit: u64) -> u64 {
     RESERVATION_STEP_BYTES_MIN.max(limit / RESERVATION_STEPS)
 }
 
-/// How much `file` would hold beyond what is tallied, with one more write staged. That is exact for a file
+/// How much `file` would hold beyond what is committed, with one more write staged. That is exact for a file
 /// without holes. In any other, a write that only replaces bytes may count until it is committed.
 fn charge_after(file: &OpenFile, committed: &Attributes, position: Position, length: u64) -> u64 {
     let staged = file.staged.lock();
@@ -215,7 +243,7 @@ fn charge_after(file: &OpenFile, committed: &Attributes, position: Position, len
         Position::End => staged.size(committed.size).saturating_add(length),
     };
     let allocated = size.min(committed.allocated.saturating_add(staged.data_bytes() + length));
-    allocated.saturating_sub(Usage::of(committed).bytes as u64)
+    allocated.saturating_sub(committed.allocated)
 }
 
 impl Charges {

@@ -44,6 +44,7 @@ use crate::namespace::Namespace;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
+use crate::references::KernelReferences;
 use crate::replay::Replay;
 
 /// The parts that answer requests. Each depends only on those above it.
@@ -70,6 +71,7 @@ impl Adapter {
         own_calls: OwnCalls,
     ) -> Self {
         let cache = leak(KernelCache { filesystem, nodes: Nodes::new(), notifier, own_calls });
+        cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
         let files = leak(OpenFiles::new(&cache.own_calls));

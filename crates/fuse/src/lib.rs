@@ -13,6 +13,7 @@
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
+//! | `references` | It would go on using an unlinked inode that nobody has opened, after that was reclaimed. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
@@ -34,6 +35,7 @@ mod nodes;
 mod notifier;
 mod own_calls;
 mod readers;
+mod references;
 mod rename_race;
 mod replay;
 mod requests;

@@ -5,7 +5,9 @@ mod directories;
 mod family;
 mod padding;
 mod receipts;
+mod unlinked;
 
+use std::any::Any;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -47,6 +49,11 @@ struct Node {
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
+    is_file: bool,
+    /// A name of it has been removed through this mount.
+    is_unlinked: bool,
+    /// What it counts for against the quota, once it has no name.
+    charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
@@ -313,6 +320,7 @@ impl Nodes {
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
         node.is_directory = stat.attributes.kind == Kind::Directory;
+        node.is_file = stat.attributes.kind == Kind::File;
         node.copy.tell((&stat.attributes).into())
     }
 

@@ -97,6 +97,10 @@ impl Notifier {
         self.send_apart(INVALIDATE_ENTRY, body).await;
     }
 
+    pub(crate) fn can_prune(&self) -> bool {
+        rustix::io::write(&self.device, &message(PRUNE, &[0; 16])).is_ok()
+    }
+
     /// Has the kernel evict those of `nodes` that nothing is using, as it would if memory were short.
     pub(crate) async fn prune(self: &Arc<Self>, nodes: &[NodeId]) {
         let mut body = [&(nodes.len() as u32).to_ne_bytes()[..], &[0; 12]].concat();
@@ -121,9 +125,7 @@ impl Notifier {
     }
 
     fn send(&self, code: i32, body: &[u8]) {
-        let length = (16 + body.len() as u32).to_ne_bytes();
-        let message = [&length[..], &code.to_ne_bytes(), &[0; 8], body].concat();
-        match rustix::io::write(&self.device, &message) {
+        match rustix::io::write(&self.device, &message(code, body)) {
             Ok(_) | Err(Errno::NOENT) => {}
             // Pruning is only an optimisation, and an older kernel does not know the notification.
             Err(_) if code == PRUNE => {}
@@ -133,6 +135,11 @@ impl Notifier {
             Err(error) => panic!("the kernel refused to drop what it has cached: {error}"),
         }
     }
+}
+
+fn message(code: i32, body: &[u8]) -> Vec<u8> {
+    let length = (16 + body.len() as u32).to_ne_bytes();
+    [&length[..], &code.to_ne_bytes(), &[0; 8], body].concat()
 }
 
 fn stretch_of(node: NodeId, pages_from: i64, length: u64) -> Vec<u8> {

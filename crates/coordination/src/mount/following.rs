@@ -113,6 +113,9 @@ impl Shared {
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
             ToMount::ShareLane(share) => state.shares_lane = share,
+            ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
+                self.condemn_unless_held(state, orphans);
+            }
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
@@ -151,6 +154,19 @@ impl Shared {
             _ => tracing::warn!("the steward said something out of turn"),
         }
         self.disconnect(state);
+    }
+
+    fn condemn_unless_held(self: &Arc<Self>, state: &State, orphans: Vec<Ino>) {
+        let (shared, link_number) = (self.clone(), state.link_number);
+        let answer = async move {
+            let _kept = shared.in_use.keep_held(&orphans).await;
+            shared.with_state(|state| {
+                if state.link_number == link_number {
+                    state.send(&ToSteward::Spare(shared.in_use.condemn(orphans)));
+                }
+            });
+        };
+        self.setup.host.spawn(answer.boxed());
     }
 
     fn handle_nomination(self: &Arc<Self>, state: &State) {

@@ -2,13 +2,18 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+/// Finds, among some orphans, those that programs hold without having opened them.
+pub type FindHeld = Box<dyn Fn(Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> + Send + Sync>;
+
 #[derive(Default)]
 pub(super) struct Registry {
+    pub(super) find_held: OnceLock<FindHeld>,
     inodes: Arc<Mutex<Inodes>>,
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
@@ -50,6 +55,20 @@ impl Registry {
         }
         *inodes.open.entry(ino).or_default() += 1;
         Some(InUse { ino, inodes: self.inodes.clone() })
+    }
+
+    /// Keeps those of `orphans` that are open or held.
+    pub(super) async fn keep_held(&self, orphans: &[Ino]) -> Vec<InUse> {
+        let (open, others): (Vec<_>, _) = {
+            let inodes = self.inodes.lock();
+            orphans.iter().partition(|ino| inodes.open.contains_key(ino))
+        };
+        // One that is closed while the others are looked at may be held all the same.
+        let mut kept = Vec::from_iter(open.into_iter().filter_map(|ino| self.keep(ino)));
+        if let Some(find_held) = self.find_held.get() {
+            kept.extend(find_held(others).await.into_iter().filter_map(|ino| self.keep(ino)));
+        }
+        kept
     }
 
     /// Lets go of the `orphans` that are not open, and returns the others.

@@ -10,7 +10,7 @@ use tarn_host::Task;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::in_use::{InUse, Registry};
+use super::in_use::{FindHeld, InUse, Registry};
 use super::redo::replay::redo_whatever_is_lost;
 use super::shared::{Mount, Shared};
 use super::state::State;
@@ -141,6 +141,12 @@ impl Mount {
     /// Keeps `ino` from being reclaimed, even with no links. `None` if it is too late for that.
     pub fn keep(&self, ino: Ino) -> Option<InUse> {
         self.shared.in_use.keep(ino)
+    }
+
+    /// Also keeps the orphans that `find_held` finds when a compaction asks. It must answer well within
+    /// a read lease, or this mount is suspended.
+    pub fn spare_also(&self, find_held: FindHeld) {
+        let _ = self.shared.in_use.find_held.set(find_held);
     }
 
     /// Has the steward seal `writer`, and so free its locks, if it has fallen silent.

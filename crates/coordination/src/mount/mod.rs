@@ -44,7 +44,7 @@ mod writer;
 pub use self::alerts::Alerts;
 pub use self::feed::Feed;
 pub use self::holdings::Tenure;
-pub use self::in_use::{InUse, Stake};
+pub use self::in_use::{FindHeld, InUse, Stake};
 pub use self::listeners::Alert;
 pub use self::shared::Mount;
 pub use self::transaction::{ChunkSource, Incomplete, Transaction};

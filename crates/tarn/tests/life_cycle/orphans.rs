@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::fd::AsRawFd;
 
 use fastrand::Rng;
+use rustix::fs::{Mode, OFlags, fstat, open};
 use tarn_testbed::{Mount, Signal, Testbed, wait_until};
 
 use crate::{MIB, noise, testbed};
@@ -86,4 +88,32 @@ fn an_open_file_outlives_a_collection_while_its_mount_is_stopped() {
         fs::write(scratch.join("collected"), "").unwrap();
         assert_eq!(reader.line().as_deref().map(str::trim), Some("done"));
     }
+}
+
+/// The kernel opens none of these, and keeps a node for a name that it has only looked up, too.
+#[test]
+fn what_is_held_without_a_handle_outlives_its_name_and_what_is_only_cached_does_not() {
+    let testbed = testbed();
+    let [remover, holder] = testbed.mounts();
+    fs::write(remover.join("cached"), noise(&mut Rng::with_seed(0), BYTES)).unwrap();
+    remover.run("mkdir -p old/inner; echo kept >old/held; mkfifo old/fifo; sync .");
+    fs::metadata(holder.join("cached")).unwrap();
+    fs::metadata(holder.join("old/inner")).unwrap();
+    remover.run("mv old new");
+    let held = ["new/inner", "new/fifo", "new/held"].map(|name| {
+        open(holder.join(name), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap()
+    });
+    remover.run("rm -r cached new; sync .");
+    testbed.collect_garbage();
+    wait_until("the space of the cached file has returned", || testbed.stored().bytes < MIB);
+    for held in &held {
+        assert_eq!(fstat(held).unwrap().st_nlink, 0);
+    }
+    let path = format!("/proc/self/fd/{}", held[2].as_raw_fd());
+    assert_eq!(fs::read_to_string(path).unwrap(), "kept\n");
+    drop(held);
+    wait_until("no orphan is left", || {
+        testbed.collect_garbage();
+        testbed.fsck().contains(" 0 orphans")
+    });
 }

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::statvfs;
+use rustix::fs::{Mode, OFlags, open, statvfs};
 use tarn_testbed::{
     Mount, Placement, Testbed, VOLUME, run_script, side_by_side, succeed, wait_until,
 };
@@ -237,8 +238,11 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
     // Rewrites that overlap all fit, however far over its limit the volume is.
     for mut file in ["one", "two"].map(|name| redirect(&mount, name)) {
         file.write_all(&mebibytes(4)).unwrap();
-        assert_refused(file.write(b"1"));
     }
+    let mut longer = redirect(&mount, "one");
+    longer.write_all(&mebibytes(4)).unwrap();
+    assert_refused(longer.write(b"1"));
+    drop(longer);
 
     let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
     fs::write(mount.join("other"), mebibytes(5)).unwrap();
@@ -251,4 +255,27 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
         }
     }
     assert!(found(&mount).0 <= 6 * MIB);
+}
+
+#[test]
+fn a_file_that_could_be_opened_again_counts_on_every_mount_and_any_other_stops_at_once() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let [here, there] = testbed.mounts();
+    for _ in 0..20 {
+        here.run("head -c 8M /dev/zero >file");
+        fs::remove_file(here.join("file")).unwrap();
+        fs::write(here.join("next"), mebibytes(8)).unwrap();
+        fs::remove_file(here.join("next")).unwrap();
+        assert_eq!(used(&here), (0, 1));
+    }
+    here.run("head -c 8M /dev/zero >file; touch other");
+    let held = open(here.join("file"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+    here.run("mv other file");
+    assert_eq!(used(&here), (8 * MIB, 2));
+    drop(File::open(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap());
+    assert_refused(fs::write(here.join("file"), mebibytes(3)));
+    here.run("rm file; sync .");
+    await_use(&there, (8 * MIB, 1));
+    drop(held);
+    [here, there].iter().for_each(|mount| await_use(mount, (0, 1)));
 }
