@@ -10,6 +10,7 @@
 mod calls;
 mod follow;
 mod lookout;
+mod recent;
 mod scene;
 
 use std::sync::Arc;

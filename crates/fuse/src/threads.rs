@@ -1,6 +1,10 @@
 //! What `/proc` shows of the threads that make requests.
 
 use std::ffi::OsString;
+use std::fs::File;
+use std::io::BufReader;
+use std::os::fd::RawFd;
+use std::os::unix::fs::DirEntryExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -22,6 +26,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
 const QUICK_LOOKS: usize = 8;
 
+/// How many a user may have, unless the kernel is told otherwise.
+const INOTIFY_INSTANCES_MAX: usize = 128;
+
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -31,6 +38,14 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 /// A calling thread, by the id that comes with its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub(crate) u32);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Process {
+    /// Its first thread.
+    pub(crate) leader: Thread,
+    /// Its real user id.
+    pub(crate) user: u32,
+}
 
 pub(crate) struct SystemCall {
     pub(crate) number: libc::c_long,
@@ -44,8 +59,13 @@ impl Thread {
 
     /// The first thread of every process.
     pub(crate) fn leaders() -> Vec<Self> {
+        Self::births().map(|(leader, _)| leader).collect()
+    }
+
+    /// The same, each with a number that tells it from an earlier process that had its id.
+    pub(crate) fn births() -> impl Iterator<Item = (Self, u64)> {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Self).collect()
+        entries.filter_map(|it| Some((Self(it.file_name().to_str()?.parse().ok()?), it.ino())))
     }
 
     /// Whether it could be any thread. All callers outside our pid namespace have the id 0.
@@ -144,18 +164,46 @@ impl Thread {
         directories.map(PathBuf::from).chain(files)
     }
 
-    /// The first thread of its process.
-    pub(crate) fn leader(self) -> Option<Self> {
-        field(&self.read("status")?, "Tgid:")?.parse().ok().map(Self)
+    pub(crate) fn process(self) -> Option<Process> {
+        let status = self.read("status")?;
+        let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
+        Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
     }
 
-    /// The `fdinfo` of each of its inotify descriptors, which has a line for every watch.
-    pub(crate) fn inotify_tables(self) -> impl Iterator<Item = String> {
-        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+    /// The `fdinfo` of each of its process's inotify instances, which has a line for every watch.
+    pub(crate) fn inotify_tables(self) -> impl Iterator<Item = BufReader<File>> {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        let mut seen = Vec::new();
         entries.into_iter().flatten().flatten().filter_map(move |entry| {
             fs::read_link(entry.path()).ok().filter(|it| it.as_os_str() == "anon_inode:inotify")?;
-            self.read(&format!("fdinfo/{}", entry.file_name().display()))
+            let number = entry.file_name().to_str()?.parse().ok()?;
+            if seen.iter().any(|other| thread.are_duplicates(number, *other)) {
+                return None;
+            }
+            if seen.len() < INOTIFY_INSTANCES_MAX {
+                seen.push(number);
+            }
+            File::open(thread.path_of(&format!("fdinfo/{number}"))?).ok().map(BufReader::new)
         })
+    }
+
+    /// A first thread that has ended stays listed while its process lives, but has no descriptors.
+    fn or_survivor(self) -> Self {
+        if self.state() != Some('Z') {
+            return self;
+        }
+        let entries = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten();
+        let ids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        ids.map(Self).find(|thread| *thread != self).unwrap_or(self)
+    }
+
+    /// Whether two of its descriptors are known to share one open file.
+    fn are_duplicates(self, one: RawFd, other: RawFd) -> bool {
+        const KCMP_FILE: libc::c_int = 0;
+        let [one, other] = [one, other].map(libc::c_long::from);
+        // SAFETY: it takes only numbers.
+        unsafe { libc::syscall(libc::SYS_kcmp, self.0, self.0, KCMP_FILE, one, other) == 0 }
     }
 
     /// A path to wherever it sees `mount`, which may be in another namespace.

@@ -1,7 +1,8 @@
 //! Turning batches into what happened to each directory entry, in the terms that inotify has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::replace;
 
 use tarn_chunks::ReadError;
 use tarn_coordination::Feed;
@@ -198,6 +199,7 @@ impl EntryTable {
             let event = origin.map_or(EntryEvent::Created, |it| EntryEvent::MovedFrom(it.link));
             EntryChange { event, link, entry }
         }));
+        let arrivals = vacating_first(arrivals);
         let mut changes = Vec::from_iter(departures.into_values().flatten().chain(arrivals));
         // A directory goes after all that was in it, and a name is vacated before it is taken again.
         changes.sort_by_cached_key(|change| match change.event {
@@ -227,6 +229,31 @@ impl EntryTable {
     }
 }
 
+/// Puts each rename before the one that takes the name which it leaves. A cycle has no such order, so one
+/// of its renames becomes a removal and a creation.
+fn vacating_first(arrivals: Vec<EntryChange>) -> Vec<EntryChange> {
+    let origins = arrivals.iter().enumerate().filter_map(|(index, change)| match &change.event {
+        EntryEvent::MovedFrom(origin) => Some((origin.clone(), index)),
+        _ => None,
+    });
+    let leaving = HashMap::<_, _>::from_iter(origins);
+    let (mut left, mut ordered) = (Vec::from_iter(arrivals.into_iter().map(Some)), Vec::new());
+    for first in 0..left.len() {
+        let (mut chain, mut next) = (Vec::new(), Some(first));
+        while let Some(change) = next.and_then(|index| left[index].take()) {
+            next = leaving.get(&change.link).copied();
+            chain.push(change);
+        }
+        if let Some(change) = chain.first_mut().filter(|_| next == Some(first))
+            && let EntryEvent::MovedFrom(link) = replace(&mut change.event, EntryEvent::Created)
+        {
+            ordered.push(EntryChange { event: EntryEvent::Removed, link, entry: change.entry });
+        }
+        ordered.extend(chain.into_iter().rev());
+    }
+    ordered
+}
+
 impl Link {
     /// A hostile writer could have stored any bytes as a name.
     fn of(key: &Key) -> Option<Self> {
@@ -238,14 +265,17 @@ impl Link {
 }
 
 impl Digest {
+    /// An inode with no name has none: nothing is reported of it, and no batch tells of its end.
     fn of(value: &[u8]) -> Option<Self> {
         fn hash(value: impl Hash) -> u32 {
             let mut hasher = DefaultHasher::new();
             value.hash(&mut hasher);
             hasher.finish() as u32
         }
-        let Attributes { version, mode, uid, gid, modified, changed, .. } =
-            Attributes::decode(value).ok()?;
+        let Attributes { kind, version, mode, uid, gid, modified, changed, .. } =
+            Attributes::decode(value).ok().filter(|attributes| attributes.links > 0)?;
+        // A directory gets a new version when its time is set.
+        let version = if kind == Kind::File { version } else { 0 };
         let (access, modified, changed) = (hash((mode, uid, gid)), hash(modified), hash(changed));
         Some(Self { version, access, modified, changed })
     }
@@ -255,5 +285,69 @@ impl Digest {
         let Some(old) = old else { return (true, false) };
         let is_written = self.version != old.version;
         (is_written, self.access != old.access || !is_written && self.modified != old.modified)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(name: &str) -> Key {
+        Key::new(Ino::ROOT, Part::Entry(name.as_bytes()))
+    }
+
+    fn table(names: &[(&str, u64)]) -> EntryTable {
+        let mut table = EntryTable::default();
+        for (name, ino) in names {
+            table.names.set(&key(name), Some(&Entry { ino: Ino(*ino), kind: Kind::File }.encode()));
+        }
+        table
+    }
+
+    #[test]
+    fn following_the_events_of_any_renames_leads_to_the_names_that_there_are() {
+        let before = [("a", 10), ("b", 11), ("c", 12)];
+        let names = ["a", "b", "c", "d", "e"];
+        for choice in 0..125 {
+            let places = [choice % 5, choice / 5 % 5, choice / 25];
+            let after = BTreeMap::from_iter(places.map(|it| names[it]).into_iter().zip(10..));
+            let mut followed = BTreeMap::from(before.map(|(name, ino)| (key(name), ino)));
+            let key_of = |link: &Link| key(str::from_utf8(&link.name).unwrap());
+            for change in table(&Vec::from_iter(after.clone())).since(&table(&before)) {
+                let moved = match &change.event {
+                    EntryEvent::MovedFrom(origin) => followed.remove(&key_of(origin)),
+                    EntryEvent::Created => Some(change.entry.ino.0),
+                    _ => followed.remove(&key_of(&change.link)).and(None),
+                };
+                followed.extend(moved.map(|ino| (key_of(&change.link), ino)));
+            }
+            let after = BTreeMap::from_iter(after.into_iter().map(|(name, ino)| (key(name), ino)));
+            assert_eq!(followed, after, "{places:?}");
+        }
+    }
+
+    #[test]
+    fn an_inode_with_no_name_is_not_remembered() {
+        let digest = |links| {
+            let (mode, uid, gid, size, allocated, device, version) = Default::default();
+            let (kind, parent, [accessed, modified, changed]) = (Kind::File, Ino(0), [0; 3]);
+            let attributes = Attributes {
+                kind,
+                mode,
+                uid,
+                gid,
+                links,
+                size,
+                allocated,
+                accessed,
+                modified,
+                changed,
+                device,
+                parent,
+                version,
+            };
+            Digest::of(&attributes.encode())
+        };
+        assert!(digest(1).is_some() && digest(0).is_none());
     }
 }

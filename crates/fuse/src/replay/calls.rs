@@ -74,7 +74,7 @@ impl<'a> Calls<'a> {
             EntryEvent::Created => self.create(link, *entry),
             EntryEvent::Removed | EntryEvent::Replaced => {
                 match is_watched_file {
-                    true if is_dead => self.remove_aside(entry.ino),
+                    true if is_dead => self.remove_aside(entry.ino.into(), false),
                     true => self.touch_watched(entry.ino, false),
                     false => {}
                 }
@@ -116,18 +116,42 @@ impl<'a> Calls<'a> {
 
     fn remove(&mut self, link: &Link, entry: Entry, is_dead: bool) {
         let is_directory = entry.kind == Kind::Directory;
-        let flags = if is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+        // The kernel marks a directory as dead once it has removed it. So a real node is used
+        // only if the directory really is gone.
+        let mut untold =
+            if is_directory && is_dead { self.watches.of(entry.ino).to_vec() } else { Vec::new() };
         for spot in self.spots(link) {
-            // The kernel marks a directory as dead once it has removed it. So a real node is used
-            // only if the directory really is gone.
-            let mut watched = self.watches.of(entry.ino).iter();
-            let role = match watched.find(|node| self.replay.nodes.is_at(**node, &spot.dentry)) {
-                Some(node) if is_directory && is_dead => Role::Former(*node),
-                _ => Role::Phantom(self.replay.phantom(is_directory)),
-            };
-            self.staged(&[(&spot, role)], || unlinkat(&spot.directory, &spot.dentry.name, flags))
-                .unwrap_or_else(|_| self.point_at(&spot, entry));
+            let real = untold.iter().copied().find(|it| self.replay.nodes.is_at(*it, &spot.dentry));
+            let role =
+                real.map_or_else(|| Role::Phantom(self.replay.phantom(is_directory)), Role::Former);
+            match self.unlink(&spot, role, is_directory) {
+                Ok(()) => untold.retain(|node| Some(*node) != real),
+                Err(_) => self.point_at(&spot, entry),
+            }
         }
+        untold.into_iter().for_each(|node| self.remove_directory(node));
+    }
+
+    /// Tells a dead directory's own watches, wherever the kernel has it.
+    fn remove_directory(&mut self, node: NodeId) {
+        // An open descriptor would put the event off.
+        self.recent = None;
+        if let Some(dentry) = self.replay.nodes.dentry_of(node) {
+            // Removing it from a watched directory would name it there a second time.
+            let is_parent_watched = self.watches.has(self.replay.nodes.ino(dentry.directory));
+            let directory = self.open_directory(dentry.directory).filter(|_| !is_parent_watched);
+            let spot = directory.map(|directory| Spot { directory, dentry: dentry.clone() });
+            if spot.is_some_and(|spot| self.unlink(&spot, Role::Former(node), true).is_ok()) {
+                return;
+            }
+            self.replay.nodes.displace(node, &dentry);
+        }
+        self.remove_aside(node, true);
+    }
+
+    fn unlink(&self, spot: &Spot, role: Role, is_directory: bool) -> Result<()> {
+        let flags = if is_directory { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+        self.staged(&[(spot, role)], || unlinkat(&spot.directory, &spot.dentry.name, flags))
     }
 
     /// A directory that the kernel holds is really moved, so the watches on it and under it follow.
@@ -191,10 +215,9 @@ impl<'a> Calls<'a> {
         }
     }
 
-    fn remove_aside(&self, ino: Ino) {
+    fn remove_aside(&self, node: NodeId, is_directory: bool) {
         if let Some([spot, _]) = self.aside() {
-            let unlink = || unlinkat(&spot.directory, &spot.dentry.name, AtFlags::empty());
-            let _ = self.staged(&[(&spot, Role::Former(ino.into()))], unlink);
+            let _ = self.unlink(&spot, Role::Former(node), is_directory);
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! While nobody watches, a batch is kept only until the `lookout` has shown that nobody had a watch when it
 //! came. There is then no table of names, and on a mount that gets no requests there is no timer.
+//!
+//! However fast others change the volume, what waits here is bounded. More than that counts as a gap in the
+//! feed, after which the volume is compared with the table, and that reports each name once.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -16,7 +19,8 @@ use tarn_host::blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::calls::Calls;
-use super::lookout::{Lookout, Watches};
+use super::lookout::{Discovery, Lookout, Watches};
+use super::recent::Recent;
 use super::{POLL_INTERVAL, Replay};
 use crate::dentry::{Dentry, NodeId};
 
@@ -29,19 +33,23 @@ const EVICTION_POLLS: usize = 40;
 /// How far to search a new directory for what to evict.
 const DESCENDANTS_MAX: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// No further batch is spelled out once this many changes are waiting, and no more are kept for new watches.
+const CHANGES_MAX: usize = 1 << 15;
+/// How much of the batches is kept. The feed itself holds half as much.
+const BATCH_BYTES_MAX: usize = 8 << 20;
+/// Roughly what a change takes in a batch's memory besides its key and value.
+const CHANGE_BYTES: usize = 80;
 
 struct Follower {
     replay: &'static Replay,
     feed: Feed,
     /// The batches that have arrived and are not yet in the table, each with whether this mount
     /// made it.
-    batches: Vec<(Arc<Batch>, bool)>,
-    /// Some batches have been missed since the table was read.
-    has_gap: bool,
+    batches: Recent<(Arc<Batch>, bool)>,
     table: Option<Arc<Mutex<EntryTable>>>,
     watches: Arc<Watches>,
-    /// Changes that concern no known watch. They are kept until the next search for watches.
-    undecided: Vec<EntryChange>,
+    /// Changes that have been raised on the known watches, and may concern one that is yet to be found.
+    raised: Recent<EntryChange>,
     /// The names whose last replayed event was out of date when it was raised. If a change by this
     /// mount had overtaken it, that change's event came first. It must be raised again, so that the
     /// last event is the true one.
@@ -53,16 +61,19 @@ pub(crate) fn follow_changes(
     replay: &'static Replay,
     device: &str,
 ) -> impl Future<Output = ()> + use<> {
-    let (batches, has_gap, table, watches, undecided, overtaken) = Default::default();
+    let (table, watches, overtaken) = Default::default();
+    let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
-    Follower { replay, feed, batches, has_gap, table, watches, undecided, overtaken }
+    Follower { replay, feed, batches, table, watches, raised, overtaken }
         .run(Lookout::new(&replay.callers, device))
 }
 
 impl Follower {
     async fn run(mut self, mut lookout: Lookout) {
+        // While there is a table, it has taken in all that arrived before this.
+        let mut applied_until = Instant::now();
         loop {
-            if self.undecided.is_empty() && !self.has_gap {
+            if self.raised.is_empty() && self.batches.is_empty() {
                 tokio::select! {
                     batch = self.feed.next() => self.receive(batch),
                     () = lookout.await_suspects() => {}
@@ -74,62 +85,102 @@ impl Follower {
                     sleep_until(lookout.rests_until().max(Instant::now() + ROUND_INTERVAL)).await;
                 }
                 None => {
-                    self.stand_down();
+                    self.batches = Recent::new(BATCH_BYTES_MAX);
                     continue;
                 }
             }
             while let Some(batch) = tokio::task::unconstrained(self.feed.next()).now_or_never() {
                 self.receive(batch);
             }
-            let is_looking = Instant::now() >= lookout.rests_until();
-            if is_looking {
-                let watches;
-                (lookout, watches) = lookout.look().await;
-                self.watches = Arc::new(watches);
+            let arrived = Instant::now();
+            if arrived >= lookout.rests_until() {
+                let discovery = lookout.look().await;
+                let earlier = std::mem::replace(&mut self.watches, lookout.watches());
+                match self.table {
+                    Some(_) => self.catch_up(discovery, &earlier).await,
+                    None => applied_until = discovery.since,
+                }
             }
             if self.watches.is_empty() {
-                self.stand_down();
+                // The table goes, and with it the changes that were spelled out from it.
+                self.batches.forget_before(lookout.known_until());
+                if self.table.take().is_some() {
+                    self.stand_down(lookout.known_until());
+                }
                 continue;
             }
-            let changes = self.take_changes().await;
-            let (watched, others): (Vec<_>, _) =
-                changes.into_iter().partition(|change| self.is_watched(change));
-            self.undecided = if is_looking { Vec::new() } else { others };
-            for round in watched.chunks(ROUND_CHANGES_MAX) {
-                self.replay(round.to_vec()).await;
-            }
+            let changes = self.take_changes(applied_until, arrived).await;
+            applied_until = arrived;
+            self.raise(changes, self.watches.clone()).await;
+            self.raised.forget_before(lookout.known_until());
         }
     }
 
     fn receive(&mut self, batch: Option<Arc<Batch>>) {
-        match batch {
-            Some(batch) => self.batches.push((batch.clone(), self.feed.is_own(&batch))),
-            None => (self.feed, self.has_gap) = (self.replay.filesystem.changes.feed(), true),
+        let Some(batch) = batch else {
+            self.feed = self.replay.filesystem.changes.feed();
+            return self.batches.note_gap(Instant::now());
+        };
+        let bytes = batch.metadata_size() + batch.changes.len() * CHANGE_BYTES;
+        self.batches.push(Instant::now(), bytes, (batch.clone(), self.feed.is_own(&batch)));
+    }
+
+    /// Forgets the changes so far. A watch that was added after `known_until` may have missed some.
+    fn stand_down(&mut self, known_until: Instant) {
+        if self.raised.since(known_until).next().is_some() {
+            self.batches.note_gap(Instant::now());
         }
+        (self.raised, self.overtaken) = (Recent::new(CHANGES_MAX), HashSet::new());
     }
 
-    /// Forgets the table and all batches so far, since nobody was watching when they came.
-    fn stand_down(&mut self) {
-        (self.batches, self.has_gap, self.table, self.undecided, self.overtaken) =
-            Default::default();
-    }
-
-    /// Brings the table up to date, and returns all the changes that have yet to be replayed.
-    async fn take_changes(&mut self) -> Vec<EntryChange> {
-        let mut changes = std::mem::take(&mut self.undecided);
-        if self.table.is_none() {
-            self.table = Some(Arc::new(Mutex::new(self.read_table().await)));
-            if std::mem::take(&mut self.has_gap) {
-                // Batches were missed, so the changes are unknown. Every watcher is told to look
-                // again.
-                self.call(|calls| calls.touch_everything()).await;
+    /// Raises what new watches may have missed, without repeating it for the `earlier` ones.
+    async fn catch_up(&mut self, Discovery { watches, since }: Discovery, earlier: &Watches) {
+        if watches.is_empty() {
+            return;
+        }
+        let (added, mut missed) = (Arc::new(watches), Vec::new());
+        if self.raised.has_gap_since(since) {
+            self.call(added.clone(), |calls| calls.touch_everything()).await;
+        }
+        for change in self.raised.since(since).cloned() {
+            let was_watched = |link: &Link| earlier.has(link.directory);
+            match &change.event {
+                EntryEvent::MovedFrom(origin)
+                    if was_watched(origin) || was_watched(&change.link) =>
+                {
+                    // The rename itself has been raised, which told both directories and the inode.
+                    let (link, entry) = (origin.clone(), change.entry);
+                    let halves = [
+                        EntryChange { event: EntryEvent::Removed, link, entry },
+                        EntryChange { event: EntryEvent::Created, ..change },
+                    ];
+                    missed.extend(halves.into_iter().filter(|it| added.has(it.link.directory)));
+                }
+                _ => missed.push(change),
             }
         }
+        self.raise(missed, added).await;
+    }
+
+    /// Brings the table up to date with what has arrived `since`, and returns the changes to replay.
+    async fn take_changes(&mut self, since: Instant, arrived: Instant) -> Vec<EntryChange> {
+        let batches = std::mem::replace(&mut self.batches, Recent::new(BATCH_BYTES_MAX));
+        let mut has_gap = batches.has_gap_since(since);
+        // A table that is newer than the batches cannot show what the missed ones changed.
+        let is_first = self.table.is_none();
+        if is_first {
+            self.table = Some(Arc::new(Mutex::new(self.read_table().await)));
+        }
         let table = self.table.clone().expect("it has just been read");
-        // The events that have yet to be raised can be overtaken too.
-        let mut pending = HashSet::<Link>::from_iter(changes.iter().flat_map(renamed).cloned());
-        for (batch, is_own) in std::mem::take(&mut self.batches) {
-            let applied = table.lock().apply(&batch);
+        // The events that have yet to be raised can be overtaken too, as can those that are kept.
+        let (mut changes, mut pending) = (Vec::new(), HashSet::<Link>::new());
+        let mut kept = None;
+        for (batch, is_own) in batches.since(since) {
+            if changes.len() >= CHANGES_MAX {
+                (self.feed, has_gap) = (self.replay.filesystem.changes.feed(), true);
+                break;
+            }
+            let applied = table.lock().apply(batch);
             for change in applied {
                 let mut has_overtaken = false;
                 for link in renamed(&change) {
@@ -137,16 +188,30 @@ impl Follower {
                 }
                 if has_overtaken || !is_own {
                     pending.extend(renamed(&change).cloned());
+                    self.raised.push(arrived, 1, change.clone());
                     changes.push(change);
+                } else if renamed(&change).any(|link| {
+                    let links = || self.raised.iter().flat_map(renamed).cloned();
+                    kept.get_or_insert_with(|| HashSet::<Link>::from_iter(links())).contains(link)
+                }) {
+                    self.raised.push(arrived, 1, change);
                 }
             }
             tokio::task::consume_budget().await;
         }
-        if std::mem::take(&mut self.has_gap) {
+        if has_gap && is_first {
+            // Every watcher is told to look again.
+            self.call(self.watches.clone(), |calls| calls.touch_everything()).await;
+        }
+        if has_gap {
             let newer = self.read_table().await;
             let older = std::mem::replace(&mut *table.lock(), newer);
             let compare = move || table.lock().since(&older);
-            changes.extend(blocking::Thread::wait_for_one().await.run(compare).await);
+            let differences = blocking::Thread::wait_for_one().await.run(compare).await;
+            differences.iter().for_each(|change| self.raised.push(arrived, 1, change.clone()));
+            changes.extend(differences);
+            // This mount's own changes are among the differences.
+            self.overtaken.clear();
         }
         changes
     }
@@ -161,13 +226,16 @@ impl Follower {
         }
     }
 
-    fn is_watched(&self, change: &EntryChange) -> bool {
-        let origin = origin_of(change).map(|link| link.directory);
-        let mut inodes = [change.entry.ino, change.link.directory].into_iter().chain(origin);
-        inodes.any(|ino| self.watches.has(ino))
+    /// Raises on `watches` those of `changes` that concern them.
+    async fn raise(&mut self, mut changes: Vec<EntryChange>, watches: Arc<Watches>) {
+        changes.retain(|change| concerns(change, &watches));
+        merge_repeats(&mut changes);
+        for round in changes.chunks(ROUND_CHANGES_MAX) {
+            self.replay(round.to_vec(), watches.clone()).await;
+        }
     }
 
-    async fn replay(&mut self, round: Vec<EntryChange>) {
+    async fn replay(&mut self, round: Vec<EntryChange>, watches: Arc<Watches>) {
         let (mut obstacles, mut others) = (Vec::new(), Vec::new());
         for change in &round {
             if let Some(origin) = origin_of(change) {
@@ -175,7 +243,7 @@ impl Follower {
             }
             let present = self.check(&change.link, change.event != EntryEvent::Removed).await;
             let Some(present) = present.filter(|it| !self.watches.has(it.ino)) else { continue };
-            for &directory in self.watches.of(change.link.directory) {
+            for &directory in watches.of(change.link.directory) {
                 let dentry = Dentry { directory, name: change.link.name.clone() };
                 let Some(node) = self.replay.held_node(&dentry, present) else { continue };
                 obstacles.push(node);
@@ -190,7 +258,7 @@ impl Follower {
         let dead = dead.map(|(change, _)| change.entry).filter(|it| it.kind != Kind::Directory);
         others.extend(dead.map(|it| NodeId::from(it.ino)));
         self.evict(&obstacles, others).await;
-        self.call(move |calls| {
+        self.call(watches, move |calls| {
             round.iter().zip(is_dead).for_each(|(change, is_dead)| calls.raise(change, is_dead));
         })
         .await;
@@ -245,12 +313,34 @@ impl Follower {
     }
 
     /// Runs `make` on a replaying thread. It does nothing if the mount's root cannot be opened.
-    async fn call(&self, make: impl FnOnce(&mut Calls<'_>) + Send + 'static) {
+    async fn call(
+        &self,
+        watches: Arc<Watches>,
+        make: impl FnOnce(&mut Calls<'_>) + Send + 'static,
+    ) {
         let Some(table) = self.table.clone() else { return };
-        let (replay, watches) = (self.replay, self.watches.clone());
+        let replay = self.replay;
         let make = move |root| make(&mut Calls::begin(replay, root, &table.lock(), &watches));
         replay.own_calls.make_many(make).await;
     }
+}
+
+fn concerns(change: &EntryChange, watches: &Watches) -> bool {
+    let origin = origin_of(change).map(|link| link.directory);
+    let mut inodes = [change.entry.ino, change.link.directory].into_iter().chain(origin);
+    inodes.any(|ino| watches.has(ino))
+}
+
+/// Keeps only the last of the writes, and of the alterations, to one inode under one name.
+fn merge_repeats(changes: &mut Vec<EntryChange>) {
+    let mut seen = HashSet::new();
+    changes.reverse();
+    changes.retain(|change| {
+        let is_written = change.event == EntryEvent::Written;
+        renamed(change).next().is_some()
+            || seen.insert((change.link.clone(), change.entry.ino, is_written))
+    });
+    changes.reverse();
 }
 
 fn origin_of(change: &EntryChange) -> Option<&Link> {

@@ -2,34 +2,40 @@
 //!
 //! The kernel does not tell a filesystem about watches. But adding a watch checks a permission,
 //! which sends us a GETATTR, and `/proc` lists every watch of a process. So soon after a thread has
-//! sent a GETATTR, we look at its process's entry in `/proc`.
+//! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
+//! has started since the last look, which may have inherited a watch.
+//!
+//! A user can make their own entries cost any amount to read. So each user's are searched apart
+//! (`search`), and a look does not wait for a search that is slow.
+
+mod search;
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
-use tarn_host::blocking;
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
+use self::search::{Processes, Searching, rest_after, timed};
 use crate::dentry::NodeId;
 use crate::sharded::{Sharded, sharded};
-use crate::threads::Thread;
+use crate::threads::{Process, Thread};
 
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
 const UNWATCHED_LOOK_INTERVAL_MIN: Duration = Duration::from_millis(500);
-/// After a look we rest for this many times the processor time that it took.
-const REST_FACTOR: u32 = 100;
-/// A watch appears only when its thread has run again after our answer, so one look is not enough.
-const LOOKS_MIN: u32 = 2;
-/// A thread that is runnable may not have run yet, so it is looked at up to this many times.
-const LOOKS_MAX: u32 = 50;
+const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// How long a look waits for the searches that it has started.
+const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
+/// How many threads may be reading `/proc`, for all users together.
+const THREADS_MAX: usize = 32;
 
 /// The threads that have asked for attributes since the last look.
 pub(super) struct Callers {
-    threads: Sharded<Thread, ()>,
+    threads: Sharded<Thread, Option<Process>>,
     has_some: Notify,
 }
 
@@ -39,13 +45,37 @@ pub(super) struct Watches(HashMap<Ino, Vec<NodeId>>);
 
 pub(super) struct Lookout {
     callers: &'static Callers,
-    /// How a line of `fdinfo` names this mount.
-    device: String,
-    /// Recent callers, and how often each has been looked at since it last asked.
-    suspects: HashMap<Thread, u32>,
-    /// The processes that had watches at the last look.
-    watchers: HashSet<Thread>,
+    searching: Arc<Searching>,
+    /// The processes that there were at the last look (see [`Thread::births`]).
+    known: HashSet<(Thread, u64)>,
+    users: HashMap<u32, User>,
+    watches: Arc<Watches>,
+    /// When the last look began.
+    looked_at: Instant,
     rests_until: Instant,
+}
+
+struct User {
+    /// The threads that have come under suspicion since the last search began, each with its leader.
+    suspects: HashMap<Thread, Thread>,
+    /// Processes that have started since then, and have made no request.
+    newcomers: HashSet<Thread>,
+    /// Every watch of theirs that was added before this moment is in `watches`.
+    known_until: Instant,
+    watches: Arc<search::Found>,
+    state: State,
+}
+
+enum State {
+    Resting(Box<Processes>),
+    Searching { began: Instant, search: JoinHandle<Box<Processes>> },
+}
+
+/// The watches that a look has found, and the last one had not.
+pub(super) struct Discovery {
+    pub(super) watches: Watches,
+    /// None of them was added before this.
+    pub(super) since: Instant,
 }
 
 impl Callers {
@@ -53,9 +83,10 @@ impl Callers {
         Self { threads: sharded(), has_some: Notify::new() }
     }
 
+    /// The thread must still be waiting for its answer, since it may end as soon as it has that.
     pub(super) fn note(&self, thread: Thread) {
         if !thread.is_anonymous() && !self.threads.contains_key(&thread) {
-            self.threads.insert(thread, ());
+            self.threads.insert(thread, thread.process());
             self.has_some.notify_one();
         }
     }
@@ -91,13 +122,15 @@ impl Lookout {
     pub(super) fn new(callers: &'static Callers, device: &str) -> Self {
         let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
         let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
-        let (suspects, watchers) = Default::default();
-        Self { callers, device, suspects, watchers, rests_until: Instant::now() }
+        let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
+        let (known, now) = (Thread::births().collect(), Instant::now());
+        let (users, watches) = Default::default();
+        Self { callers, searching, known, users, watches, looked_at: now, rests_until: now }
     }
 
     /// Whether there could be a watch that the last look did not find.
     pub(super) fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty() || !self.callers.threads.is_empty()
+        !self.callers.threads.is_empty() || self.users.values().any(User::is_suspect)
     }
 
     pub(super) async fn await_suspects(&self) {
@@ -111,55 +144,121 @@ impl Lookout {
         self.rests_until
     }
 
-    /// Every watch that was added before this call, and is still there.
-    pub(super) async fn look(mut self) -> (Self, Watches) {
-        let look = move || {
-            let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-            let before = used().unwrap_or_default();
-            let watches = self.read_proc();
-            let rest = used().unwrap_or_default().saturating_sub(before) * REST_FACTOR;
-            let rest_min =
-                if watches.is_empty() { UNWATCHED_LOOK_INTERVAL_MIN } else { LOOK_INTERVAL_MIN };
-            self.rests_until = Instant::now() + rest.max(rest_min);
-            (self, watches)
-        };
-        blocking::Thread::wait_for_one().await.run(look).await
+    pub(super) fn watches(&self) -> Arc<Watches> {
+        self.watches.clone()
     }
 
-    fn read_proc(&mut self) -> Watches {
-        self.callers.threads.retain(|thread, ()| {
-            self.suspects.insert(*thread, 0);
-            false
-        });
-        self.suspects.retain(|thread, looks| {
-            let Some(leader) = thread.leader() else { return false };
-            self.watchers.insert(leader);
-            *looks += 1;
-            *looks < LOOKS_MIN || *looks < LOOKS_MAX && thread.time_if_runnable().is_some()
-        });
-        let mut watches = Watches::default();
-        self.watchers.retain(|process| {
-            let mut has_some = false;
-            for table in process.inotify_tables() {
-                for watch in table.lines().filter(|it| it.contains(&self.device)).filter_map(parse)
-                {
-                    watches.add(watch);
-                    has_some = true;
+    /// Every watch that was added before this moment has been found.
+    pub(super) fn known_until(&self) -> Instant {
+        self.users.values().map(|user| user.known_until).fold(self.looked_at, Instant::min)
+    }
+
+    /// Searches the processes of each user that is not resting, and brings the watches up to date.
+    pub(super) async fn look(&mut self) -> Discovery {
+        let began = Instant::now();
+        let cost = self.gather_suspects().await;
+        for user in self.users.values_mut() {
+            user.start_search(&self.searching, began);
+        }
+        let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
+        for user in self.users.values_mut() {
+            since = since.into_iter().chain(user.finish_search(deadline).await).min();
+        }
+        self.users.retain(|_, user| user.is_suspect() || !user.watches.is_empty());
+
+        let mut added = Watches::default();
+        if since.is_some() {
+            let mut all = Watches::default();
+            for &(ino, node) in self.users.values().flat_map(|user| user.watches.iter()) {
+                all.add((ino, node));
+                if !self.watches.of(ino).contains(&node) {
+                    added.add((ino, node));
                 }
             }
-            has_some
+            self.watches = Arc::new(all);
+        }
+        let is_unwatched = self.watches.is_empty() && !self.users.values().any(User::is_searching);
+        let rest_min = if is_unwatched { UNWATCHED_LOOK_INTERVAL_MIN } else { LOOK_INTERVAL_MIN };
+        self.rests_until = Instant::now() + rest_after(cost).clamp(rest_min, LOOK_INTERVAL_MAX);
+        self.looked_at = began;
+        Discovery { watches: added, since: since.unwrap_or(began) }
+    }
+
+    /// Hands the callers and the new processes to their users. Returns the processor time that it took.
+    async fn gather_suspects(&mut self) -> Duration {
+        let mut callers = Vec::new();
+        self.callers.threads.retain(|thread, process| {
+            callers.extend(process.map(|process| (*thread, process)));
+            false
         });
-        watches
+        // This comes second, so that a caller's heir is listed if the caller is found to have ended.
+        let known = std::mem::take(&mut self.known);
+        let (newcomers, cost);
+        ((self.known, newcomers), cost) = timed(move || {
+            let present = HashSet::<_>::from_iter(Thread::births());
+            let new = present.difference(&known).filter_map(|(leader, _)| leader.process());
+            let new = Vec::from_iter(new);
+            (present, new)
+        })
+        .await;
+        for (thread, Process { leader, user }) in callers {
+            self.user(user).suspects.insert(thread, leader);
+        }
+        for Process { leader, user } in newcomers {
+            self.user(user).newcomers.insert(leader);
+        }
+        cost
+    }
+
+    fn user(&mut self, user: u32) -> &mut User {
+        self.users.entry(user).or_insert_with(|| {
+            let (suspects, newcomers, watches) = Default::default();
+            let state = State::Resting(Box::default());
+            User { suspects, newcomers, known_until: self.looked_at, watches, state }
+        })
     }
 }
 
-/// A line gives the inode's number, and a file handle that begins with the halves of its node id.
-fn parse(line: &str) -> Option<(Ino, NodeId)> {
-    let field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
-    let ino = Ino(u64::from_str_radix(field("ino:")?, 16).ok()?);
-    let half = |at: usize| {
-        let bytes = u32::from_str_radix(field("f_handle:")?.get(at..at + 8)?, 16).ok()?;
-        Some(u64::from(u32::from_ne_bytes(bytes.to_be_bytes())))
-    };
-    Some((ino, half(0).zip(half(8)).map_or(ino.into(), |(high, low)| NodeId(high << 32 | low))))
+impl User {
+    fn is_searching(&self) -> bool {
+        matches!(self.state, State::Searching { .. })
+    }
+
+    fn is_suspect(&self) -> bool {
+        let State::Resting(processes) = &self.state else { return true };
+        processes.has_suspects() || !self.suspects.is_empty() || !self.newcomers.is_empty()
+    }
+
+    fn start_search(&mut self, searching: &Arc<Searching>, began: Instant) {
+        let is_suspect = self.is_suspect();
+        let State::Resting(processes) = &mut self.state else { return };
+        if processes.is_resting() {
+            if !is_suspect {
+                self.known_until = began;
+            }
+            return;
+        }
+        let (mut processes, searching) = (std::mem::take(processes), searching.clone());
+        let suspects = std::mem::take(&mut self.suspects);
+        let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
+        let search = tokio::spawn(async move {
+            processes.search(&searching, suspects, newcomers, known_until).await;
+            processes
+        });
+        self.state = State::Searching { began, search };
+    }
+
+    /// If a search ends by `deadline` and has changed the watches, returns how old a new one can be.
+    async fn finish_search(&mut self, deadline: Instant) -> Option<Instant> {
+        let State::Searching { began, search } = &mut self.state else { return None };
+        // A search that an earlier look has waited for is not waited for again.
+        let deadline = deadline.min(*began + LOOK_INTERVAL_MIN);
+        let processes = timeout_at(deadline, search).await.ok()?.ok()?;
+        self.known_until = *began;
+        let (watches, since) = processes.found();
+        self.state = State::Resting(processes);
+        let has_changed = !Arc::ptr_eq(&self.watches, &watches);
+        self.watches = watches;
+        since.filter(|_| has_changed)
+    }
 }

@@ -151,3 +151,20 @@ fn a_watch_is_reached_after_its_ancestors_have_been_evicted() {
     wait_until("it sheds its caches", || here.log().contains("given back its caches"));
     watch.expect("mkdir a/b/c/new", &["CREATE,ISDIR a/b/c/new"]);
 }
+
+#[test]
+fn a_directory_that_is_watched_by_itself_hears_of_its_removal() {
+    let testbed = Testbed::with_volume(TARN);
+    let [there, here] = testbed.mounts();
+    prepare(&there, "mkdir -p out/again out/entered above/below");
+    let watched = "out/again out/entered above/below";
+    let mut watch = Inotifywait::start(&here, &there, watched).settled();
+    watch.expect("rmdir out/again; mkdir out/again", &["DELETE_SELF out/again/"]);
+    watch.expect("rm -r above", &["DELETE_SELF above/below/"]);
+    // The new directory is looked up here before the old one's removal is durable.
+    testbed.set_store(r#"{"latency_ms": "1500"}"#);
+    there.run("rmdir out/entered; mkdir out/entered");
+    let _entered = fs::File::open(here.join("out/entered")).unwrap();
+    testbed.set_store(r#"{"latency_ms": "0"}"#);
+    assert_eq!(watch.events(), ["DELETE_SELF out/entered/"]);
+}

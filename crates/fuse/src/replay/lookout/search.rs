@@ -1,0 +1,179 @@
+//! Reading the watches of one user's processes from `/proc`.
+
+use std::collections::{HashMap, HashSet};
+use std::io::BufRead;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tarn_format::Ino;
+use tarn_host::blocking;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+
+use crate::dentry::NodeId;
+use crate::threads::Thread;
+
+/// After a search we rest for this many times the processor time that it took,
+const REST_FACTOR: u32 = 100;
+/// but for no longer than this.
+const REST_MAX: Duration = Duration::from_secs(3);
+/// A watch appears only when its thread has run again after our answer, so one search is not enough.
+const SEARCHES_MIN: u32 = 2;
+/// A thread that is runnable may not have run yet, so it is looked at up to this many times.
+const SEARCHES_MAX: u32 = 50;
+/// How long a process may hold up its user's others. Reading its entry blocks while it is in `exec`,
+/// and that may be waiting for any filesystem.
+const PROCESS_PATIENCE: Duration = Duration::from_millis(500);
+/// How many such processes of one user are left to be read in the background.
+const STRAGGLERS_MAX: usize = 4;
+
+pub(super) type Found = HashSet<(Ino, NodeId)>;
+
+/// What all searches share.
+pub(super) struct Searching {
+    /// How a line of `fdinfo` names this mount.
+    pub(super) device: String,
+    pub(super) threads: Semaphore,
+}
+
+/// What is known of one user's processes.
+#[derive(Default)]
+pub(super) struct Processes {
+    /// Recent callers, each with its leader and the number of searches since it last asked.
+    suspects: HashMap<Thread, (Thread, u32)>,
+    /// The processes that had watches at the last search.
+    watchers: HashSet<Thread>,
+    stragglers: HashMap<Thread, Straggler>,
+    /// It is replaced only if it changes.
+    watches: Arc<Found>,
+    /// How old the watches that the last search added can be.
+    since: Option<Instant>,
+    rests_until: Option<Instant>,
+}
+
+struct Straggler {
+    reading: JoinHandle<(Found, Duration)>,
+    /// Its user's watches as they were, of which any may be its own.
+    watches: Arc<Found>,
+    since: Instant,
+}
+
+impl Processes {
+    pub(super) fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty() || !self.stragglers.is_empty()
+    }
+
+    pub(super) fn is_resting(&self) -> bool {
+        self.rests_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    pub(super) fn found(&self) -> (Arc<Found>, Option<Instant>) {
+        (self.watches.clone(), self.since)
+    }
+
+    /// Reads the watches of the `suspects`' processes, the `newcomers` and the known watchers. No watch
+    /// that the last search missed is older than `since`.
+    pub(super) async fn search(
+        &mut self,
+        searching: &Arc<Searching>,
+        suspects: HashMap<Thread, Thread>,
+        newcomers: HashSet<Thread>,
+        since: Instant,
+    ) {
+        self.suspects.extend(suspects.into_iter().map(|(thread, leader)| (thread, (leader, 0))));
+        let watchers = std::mem::take(&mut self.watchers);
+        let mut regulars = watchers.clone();
+        regulars.extend(self.suspects.values().map(|(leader, _)| *leader));
+        regulars.extend(self.stragglers.keys());
+        let mut cost = self.age_suspects().await;
+
+        let (mut watches, mut oldest) = (Found::new(), since);
+        for &process in regulars.union(&newcomers) {
+            let earlier = self.stragglers.remove(&process);
+            let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
+            let mut straggler = earlier.unwrap_or_else(|| Straggler {
+                reading: tokio::spawn(read(searching.clone(), process)),
+                watches: self.watches.clone(),
+                since,
+            });
+            let outcome = match self.stragglers.len() < STRAGGLERS_MAX {
+                true => timeout(patience, &mut straggler.reading).await,
+                false => Ok((&mut straggler.reading).await),
+            };
+            let Ok(outcome) = outcome else {
+                watches.extend(straggler.watches.iter());
+                self.stragglers.insert(process, straggler);
+                continue;
+            };
+            let (found, took) = outcome.unwrap_or_default();
+            // A newcomer is read only once, and most have nothing to do with this mount.
+            cost += if regulars.contains(&process) { took } else { took / REST_FACTOR };
+            if !found.is_empty() {
+                self.watchers.insert(process);
+                oldest = oldest.min(straggler.since);
+                watches.extend(found);
+            } else if watchers.contains(&process) {
+                // It may have left an heir since the processes were listed, which takes another look.
+                self.suspects.entry(process).or_insert((process, SEARCHES_MAX));
+            }
+        }
+        if watches != *self.watches {
+            self.watches = Arc::new(watches);
+        }
+        (self.since, self.rests_until) = (Some(oldest), Some(Instant::now() + rest_after(cost)));
+    }
+
+    /// Drops the suspects whose watches, if any, the coming search is sure to find.
+    async fn age_suspects(&mut self) -> Duration {
+        let mut suspects = std::mem::take(&mut self.suspects);
+        let cost;
+        (self.suspects, cost) = timed(move || {
+            suspects.retain(|thread, (_, searches)| {
+                *searches += 1;
+                *searches < SEARCHES_MIN
+                    || *searches < SEARCHES_MAX && thread.time_if_runnable().is_some()
+            });
+            suspects
+        })
+        .await;
+        cost
+    }
+}
+
+pub(super) fn rest_after(cost: Duration) -> Duration {
+    (cost * REST_FACTOR).min(REST_MAX)
+}
+
+/// Runs `work` where it may block, and also returns the processor time that it took.
+pub(super) async fn timed<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> (T, Duration) {
+    let timed = move || {
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let before = used();
+        (work(), used().saturating_sub(before))
+    };
+    blocking::Thread::wait_for_one().await.run(timed).await
+}
+
+async fn read(searching: Arc<Searching>, process: Thread) -> (Found, Duration) {
+    let (_permit, device) = (searching.threads.acquire().await, searching.device.clone());
+    timed(move || {
+        let lines = process.inotify_tables().flat_map(|table| table.lines().map_while(Result::ok));
+        lines.filter(|line| line.contains(&device)).filter_map(|line| parse(&line)).collect()
+    })
+    .await
+}
+
+/// A line gives the inode's number, and a file handle that begins with the halves of its node id.
+fn parse(line: &str) -> Option<(Ino, NodeId)> {
+    let field = |name| line.split(' ').find_map(|field| field.strip_prefix(name));
+    let ino = Ino(u64::from_str_radix(field("ino:")?, 16).ok()?);
+    let half = |at: usize| {
+        let bytes = u32::from_str_radix(field("f_handle:")?.get(at..at + 8)?, 16).ok()?;
+        Some(u64::from(u32::from_ne_bytes(bytes.to_be_bytes())))
+    };
+    Some((ino, half(0).zip(half(8)).map_or(ino.into(), |(high, low)| NodeId(high << 32 | low))))
+}

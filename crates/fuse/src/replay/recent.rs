@@ -1,0 +1,67 @@
+//! What has arrived since the last moment at which every watch was known.
+//!
+//! A watch is discovered some time after it was added, and must then hear of what it has missed.
+
+use std::collections::VecDeque;
+
+use tokio::time::Instant;
+
+/// Items in the order of their arrival. The oldest are dropped if they weigh too much together.
+pub(super) struct Recent<T> {
+    items: VecDeque<(Instant, usize, T)>,
+    weight: usize,
+    weight_max: usize,
+    /// When the last item arrived that was missed or dropped.
+    incomplete_until: Option<Instant>,
+}
+
+impl<T> Recent<T> {
+    pub(super) fn new(weight_max: usize) -> Self {
+        Self { items: VecDeque::new(), weight: 0, weight_max, incomplete_until: None }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub(super) fn push(&mut self, arrived: Instant, weight: usize, item: T) {
+        self.items.push_back((arrived, weight, item));
+        self.weight += weight;
+        while self.weight > self.weight_max {
+            self.drop_oldest();
+        }
+    }
+
+    /// Notes that some items have been missed.
+    pub(super) fn note_gap(&mut self, noticed: Instant) {
+        self.incomplete_until = Some(noticed);
+    }
+
+    pub(super) fn forget_before(&mut self, moment: Instant) {
+        while self.items.front().is_some_and(|(arrived, ..)| *arrived < moment) {
+            self.drop_oldest();
+        }
+        if self.items.is_empty() {
+            self.items = VecDeque::new();
+        }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter().map(|(.., item)| item)
+    }
+
+    pub(super) fn since(&self, moment: Instant) -> impl Iterator<Item = &T> {
+        self.items.iter().filter(move |(arrived, ..)| *arrived >= moment).map(|(.., item)| item)
+    }
+
+    pub(super) fn has_gap_since(&self, moment: Instant) -> bool {
+        self.incomplete_until.is_some_and(|until| until >= moment)
+    }
+
+    fn drop_oldest(&mut self) {
+        if let Some((arrived, weight, _)) = self.items.pop_front() {
+            self.weight -= weight;
+            self.incomplete_until = self.incomplete_until.max(Some(arrived));
+        }
+    }
+}

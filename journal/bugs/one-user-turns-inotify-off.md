@@ -1,0 +1,14 @@
+# One user could turn inotify off for everybody
+
+**How it showed.** A user watched 2,000 local files, duplicated the descriptor 1,000 times and made one call on the mount. For minutes
+afterwards, nobody's new watch heard of other mounts' changes.
+
+**Cause.** One search read every caller's `fdinfo`, and then rested for a hundred times what that had cost, with no limit.
+
+**Fix.** Each user's processes are searched in a task of their own, with a rest of their own of at most 3 s, and a look waits only 50 ms
+for it (`fuse/src/replay/lookout/search.rs`). A process that takes over 0.5 s, as one does that is stuck in `exec`, is read in the
+background. Duplicates of a descriptor are read once. A cap on the rest alone would not do, since one search can be made to take hours.
+
+**Cost.** A user who makes searches costly can keep more than 1% of a processor busy with them.
+
+**Test.** `one-user-turns-inotify-off`, and `costly-watcher-delays-other-users`, whose user stays and has many processes.
