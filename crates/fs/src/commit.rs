@@ -2,6 +2,7 @@
 
 mod record;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -13,7 +14,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
 use crate::pieces::{Piece, Pieces};
-use crate::quota::Quotas;
+use crate::quota::{Quotas, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::{Errno, Handle, Result};
@@ -53,6 +54,20 @@ impl Commits {
         let file = self.context.open.handle(handle)?.file.clone();
         let has_any = file.staged.lock().has_floating_appends();
         if has_any { self.commit_file(&file).await } else { Ok(()) }
+    }
+
+    /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
+    /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
+    /// is half-way through.
+    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> bool {
+        let Ok(open) = self.context.open.handle(handle) else { return false };
+        // After a failure the change is still staged, and its close or fsync reports it.
+        let is_freed = self.quotas.is_room_wanted(&open.file, range).await
+            && Box::pin(self.commit_file(&open.file)).await.is_ok();
+        if is_freed {
+            self.context.mount.hurry(RESERVATION_DELAY);
+        }
+        is_freed
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before

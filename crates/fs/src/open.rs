@@ -10,7 +10,7 @@ use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
-use crate::quota::{Nameless, Rewrite};
+use crate::quota::{Nameless, Removals, Rewrite};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -32,6 +32,7 @@ pub(crate) struct OpenFile {
     pub(crate) charge: Mutex<Option<Charge>>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
     pub(crate) rewrite: Mutex<Option<Rewrite>>,
+    pub(crate) removals: Mutex<Removals>,
 }
 
 pub(crate) struct OpenHandle {
@@ -111,6 +112,7 @@ impl OpenFiles {
                 charge: Mutex::default(),
                 nameless: Mutex::default(),
                 rewrite: Mutex::default(),
+                removals: Mutex::default(),
             })
         };
         let (file, handles) = tables.files.entry(ino).or_insert_with(|| (new_file(), 0));

@@ -7,6 +7,7 @@
 //! volume together can overshoot a little.
 
 mod nameless;
+mod removals;
 mod rewrites;
 
 use std::sync::atomic::AtomicU64;
@@ -19,6 +20,7 @@ use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reserva
 
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
+pub(crate) use self::removals::Removals;
 pub(crate) use self::rewrites::Rewrite;
 use self::rewrites::Rewrites;
 use crate::context::Context;
@@ -33,7 +35,7 @@ const RESERVATION_STEPS: u64 = 1000;
 /// but never for less than this.
 const RESERVATION_STEP_BYTES_MIN: u64 = 1 << 20;
 /// How long a reservation waits for other changes to share its PUT.
-const RESERVATION_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RESERVATION_DELAY: Duration = Duration::from_millis(100);
 
 /// A volume's quota, and how much of it is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

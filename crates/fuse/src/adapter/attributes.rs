@@ -93,10 +93,16 @@ impl InodeAttributes {
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let stat = match is_own {
+        let mut stat = match is_own {
             true => self.filesystem.inodes.stat(ino).await?,
             false => self.filesystem.inodes.set_attributes(ino, handle, changes).await?,
         };
+        // The kernel holds the file's lock, so no `write()` call is half-way through.
+        if let Some((handle, size)) = handle.zip(changes.size)
+            && self.filesystem.commits.free_room(handle, size..u64::MAX).await
+        {
+            stat = self.filesystem.inodes.stat(ino).await?;
+        }
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.
         let may_run = changes.mode.is_some_and(|mode| mode & 0o111 != 0);

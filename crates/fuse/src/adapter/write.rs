@@ -163,6 +163,9 @@ impl Writes {
             self.filesystem.writes.grow(handle, offset + length).await?;
             self.note_written_to(thread, file.ino, offset + length);
         }
+        if mode & zeroing != 0 {
+            self.filesystem.commits.free_room(handle, offset..offset + length).await;
+        }
         Ok(())
     }
 
