@@ -7,6 +7,7 @@
 //! volume together can overshoot a little.
 
 mod nameless;
+mod overwrites;
 mod removals;
 mod rewrites;
 

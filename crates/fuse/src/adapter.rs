@@ -102,8 +102,14 @@ impl Adapter {
     pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
         // Subscribing now, and not in the future, means that no file is opened before it.
         let alerts = heed_alerts(self.cache, self.files, self.cache.filesystem.alerts());
+        let charges = self.cache.filesystem.quotas.follow_changes();
         async {
-            _ = tokio::join!(self.namespace.sightings.sweep(), alerts, self.logs.commit_logs())
+            _ = tokio::join!(
+                self.namespace.sightings.sweep(),
+                alerts,
+                self.logs.commit_logs(),
+                charges
+            )
         }
     }
 }
