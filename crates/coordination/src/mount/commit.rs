@@ -50,6 +50,23 @@ impl Mount {
         .await
     }
 
+    /// Waits until every change that this mount has made is durable, other than to locks. Free if
+    /// they are. It waits for no other mount, so the caller may be keeping a file's writers out.
+    pub async fn store_changes(&self) -> Result<(), Unavailable> {
+        self.pass(|state| {
+            if !state.lost.is_empty() {
+                return Err(Unavailable::Lapsed);
+            }
+            let has_any = |writer: &Writer| writer.outbox.redo.has_changes_besides_locks();
+            if !state.writer.as_ref().is_some_and(has_any) {
+                return Ok(None);
+            }
+            let everything = self.shared.barrier_after_everything(state);
+            Ok(everything.map(|barrier| Barrier { sequence: 0, ..barrier }))
+        })
+        .await
+    }
+
     /// Succeeds only if this mount may still write, which takes a steward's recent word: a lane
     /// can be sealed without its writer knowing.
     pub async fn confirm_lease(&self) -> Result<(), Unavailable> {
@@ -223,6 +240,7 @@ impl Shared {
         if close_at.is_some_and(|at| at <= state.now || !state.is_in_touch()) {
             self.close_batch(state);
         }
+        self.report_if_redone(state);
         if state.should_offer() {
             self.offer_all(state);
         }
@@ -265,6 +283,23 @@ impl Shared {
             self.append_segment(now, writer, batches, role);
         }
         None
+    }
+
+    /// Ends this writer's absence, once the changes that it has made again are durable.
+    fn report_if_redone(&self, state: &mut State) {
+        let is_due = |writer: &Writer| !writer.is_suspended && writer.outbox.redo.is_unreported();
+        if state.session.is_none() || !state.writer.as_ref().is_some_and(is_due) {
+            return;
+        }
+        if state.writer.as_ref().is_some_and(|it| it.outbox.redo.last_batch.is_none()) {
+            self.close_batch(state);
+        }
+        let outbox = &mut state.writer.as_mut().expect("just seen").outbox;
+        let closed_through = outbox.open_id().sequence - 1;
+        if *outbox.redo.last_batch.get_or_insert(closed_through) <= outbox.sequence_through(0) {
+            outbox.redo.end_absence();
+            state.send(&ToSteward::Redone);
+        }
     }
 
     fn leave_if_ready(&self, state: &mut State) {

@@ -112,6 +112,7 @@ impl Shared {
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
             ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
                 self.condemn_unless_held(state, orphans);
@@ -260,6 +261,9 @@ impl Shared {
             .previews
             .retain(|batch| roster.members.iter().any(|(member, _)| *member == batch.writer));
         state.watches.clear();
+        if let Some(writer) = &state.writer {
+            state.uses.follow(&roster, writer);
+        }
         state.roster = roster;
     }
 }

@@ -166,7 +166,6 @@ impl Follower {
     async fn take_changes(&mut self, since: Instant, arrived: Instant) -> Vec<EntryChange> {
         let batches = std::mem::replace(&mut self.batches, Recent::new(BATCH_BYTES_MAX));
         let mut has_gap = batches.has_gap_since(since);
-        // A table that is newer than the batches cannot show what the missed ones changed.
         let is_first = self.table.is_none();
         if is_first {
             self.table = Some(Arc::new(Mutex::new(self.read_table().await)));
@@ -200,7 +199,8 @@ impl Follower {
             tokio::task::consume_budget().await;
         }
         if has_gap && is_first {
-            // Every watcher is told to look again.
+            // The table is newer than the gap, so it cannot show what was missed. Every watcher is
+            // told to look again.
             self.call(self.watches.clone(), |calls| calls.touch_everything()).await;
         }
         if has_gap {
