@@ -11,6 +11,7 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::quota::{Nameless, Removals, Rewrite};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -28,8 +29,11 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
-    /// What it holds that the quota's tallies do not show.
+    /// What its staged writes add to the volume.
     pub(crate) charge: Mutex<Option<Charge>>,
+    pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
+    pub(crate) rewrite: Mutex<Option<Rewrite>>,
+    pub(crate) removals: Mutex<Removals>,
 }
 
 pub(crate) struct OpenHandle {
@@ -111,6 +115,9 @@ impl OpenFiles {
                 round: AtomicU64::new(1),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
+                nameless: Mutex::default(),
+                rewrite: Mutex::default(),
+                removals: Mutex::default(),
             })
         };
         tables.handles_issued += 1;
