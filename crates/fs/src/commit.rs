@@ -2,6 +2,7 @@
 
 mod record;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,9 +13,10 @@ use tarn_format::{Identity, Ino, frame};
 use self::record::{Prepared, write_record};
 use crate::context::Context;
 use crate::errno::require;
-use crate::open::OpenFile;
+use crate::losses::Loss;
+use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::Quotas;
+use crate::quota::{Quotas, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
@@ -46,6 +48,37 @@ impl Commits {
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
     }
 
+    /// Whether any handle but `open` answers for the file's staged writes.
+    pub(crate) fn has_other_owner(&self, open: &Arc<OpenHandle>) -> bool {
+        let handles = self.context.open.handles_of(open.file.ino);
+        handles.iter().any(|other| !Arc::ptr_eq(other, open) && other.has_staged())
+    }
+
+    /// Discards what has been staged through `handle` alone, for a call that is about to fail.
+    pub(crate) async fn take_back(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
+        let _turn = open.file.turn.lock().await;
+        if open.has_staged() && !self.has_other_owner(&open) {
+            self.discard(&open.file);
+        }
+    }
+
+    /// Discards the file's staged writes, and records the loss. The caller has its turn.
+    pub(crate) fn lose(&self, file: &OpenFile) {
+        tracing::error!("inode {} has lost writes that could not be saved", file.ino);
+        self.context.open.note_loss(file.ino, Loss::Discarded);
+        self.discard(file);
+    }
+
+    /// Discards the file's staged writes. The caller has its turn.
+    fn discard(&self, file: &OpenFile) {
+        let mut staged = file.staged.lock();
+        *staged = Staged::new(staged.life);
+        file.round.fetch_add(1, Ordering::Relaxed);
+        drop(staged);
+        *file.charge.lock() = None;
+    }
+
     /// Whether [`Self::commit`] would have anything to do.
     pub fn has_staged(&self, handle: Handle) -> bool {
         self.context.open.handle(handle).is_ok_and(|open| open.has_staged())
@@ -57,6 +90,20 @@ impl Commits {
         let file = self.context.open.handle(handle)?.file.clone();
         let has_any = file.staged.lock().has_floating_appends();
         if has_any { self.commit_file(&file).await } else { Ok(()) }
+    }
+
+    /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
+    /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
+    /// is half-way through.
+    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> bool {
+        let Ok(open) = self.context.open.handle(handle) else { return false };
+        // After a failure the change is still staged, and its close or fsync reports it.
+        let is_freed = self.quotas.is_room_wanted(&open.file, range).await
+            && Box::pin(self.commit_file(&open.file)).await.is_ok();
+        if is_freed {
+            self.context.mount.hurry(RESERVATION_DELAY);
+        }
+        is_freed
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before

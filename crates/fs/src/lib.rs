@@ -8,7 +8,7 @@
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones. `limits` and `write::crowding` bound the work of
-//! a call, and `quota` the size of the volume.
+//! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
@@ -24,6 +24,7 @@ mod inode;
 mod limits;
 mod lineage;
 mod locks;
+mod losses;
 mod names;
 mod open;
 mod orphans;
@@ -33,6 +34,7 @@ mod privileges;
 mod quota;
 mod read;
 mod rebuildable;
+mod references;
 mod spill;
 mod spilled;
 mod staged;
@@ -68,6 +70,7 @@ pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
+pub use references::References;
 pub use staged::Position;
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -103,8 +106,9 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let context = Arc::new(Context { host, options, mount, open: Default::default() });
-        let quotas = Arc::new(Quotas::new(context.clone()));
+        let (open, references) = Default::default();
+        let context = Arc::new(Context { host, options, mount, open, references });
+        let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
         let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
@@ -181,6 +185,12 @@ impl Filesystem {
     /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
     pub fn alerts(&self) -> Alerts {
         self.context.mount.alerts()
+    }
+
+    /// From now on, what `references` hold is kept as if it were open. Call it at most once.
+    pub fn heed(&self, references: Arc<dyn References>) {
+        let _ = self.context.references.set(references.clone());
+        self.context.mount.spare_also(Box::new(move |orphans| references.among(orphans)));
     }
 
     /// What the volume held at its last checkpoint.

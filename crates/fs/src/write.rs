@@ -12,12 +12,13 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
+use crate::losses::Loss;
 use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Handle, Result, inode};
+use crate::{Errno, Handle, Result, inode};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -51,6 +52,7 @@ impl Writes {
                 let open = self.context.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
                 self.context.require_writer(open.life)?;
+                open.losses.lock().check_write()?;
                 self.admit_edit(&open.file, 0..0).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
@@ -92,6 +94,14 @@ impl Writes {
         Ok(())
     }
 
+    /// Records that pages of a mapping could not be staged. The program that stored to them is in no
+    /// call that could fail, and the kernel tells only whoever next happens to read or close the file.
+    pub fn note_refused(&self, handle: Handle, errno: Errno) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
+        }
+    }
+
     /// Makes a stretch read as zeros and take no space. The size stays.
     pub async fn punch_hole(&self, handle: Handle, offset: u64, length: u64) -> Result<()> {
         require_fits(offset, length)?;
@@ -120,8 +130,12 @@ impl Writes {
     async fn edit_in_turn(&self, open: &OpenHandle, mut edit: Edit<'_>) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
+        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
+        }
+        if let Edit::Truncate(_) = edit {
+            self.quotas.note_truncation(file).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
         if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {

@@ -47,6 +47,7 @@ use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::Checks;
+use crate::references::KernelReferences;
 use crate::replay::Replay;
 
 /// The parts that answer requests. Each depends only on those above it.
@@ -74,6 +75,7 @@ impl Adapter {
         own_calls: OwnCalls,
     ) -> Self {
         let cache = leak(KernelCache { filesystem, nodes: Nodes::new(), notifier, own_calls });
+        cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
         let files = leak(OpenFiles::new(&cache.own_calls));
@@ -104,8 +106,14 @@ impl Adapter {
     pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
         // Subscribing now, and not in the future, means that no file is opened before it.
         let alerts = heed_alerts(self.cache, self.files, self.cache.filesystem.alerts());
+        let charges = self.cache.filesystem.quotas.follow_changes();
         async {
-            _ = tokio::join!(self.namespace.sightings.sweep(), alerts, self.logs.commit_logs())
+            _ = tokio::join!(
+                self.namespace.sightings.sweep(),
+                alerts,
+                self.logs.commit_logs(),
+                charges
+            )
         }
     }
 }

@@ -73,7 +73,9 @@ impl Writes {
         if write.is_from_mapping {
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;
-            return self.write_back((handle, &file), offset, data).await.map(|()| length);
+            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
+            let staged = self.write_back((handle, &file), offset, data).await;
+            return staged.inspect_err(refused).map(|()| length);
         }
         let outcome = self.write_piece((handle, &file), write).await;
         if outcome.is_err() {
@@ -175,6 +177,9 @@ impl Writes {
                 }
                 self.note_written_to(caller.thread, file.ino, offset + length);
             });
+        }
+        if mode & zeroing != 0 {
+            self.filesystem.commits.free_room(handle, offset..offset + length).await;
         }
         drop(turn);
         if let Some(hole) = hole {

@@ -79,7 +79,13 @@ impl Piece {
         let rest = total.checked_sub(length)?;
         self.sequel = match rest {
             0 => Sequel::Nothing,
-            _ => Sequel::More(Unfinished { cache, ino, leader: self.thread.leader()?, call, rest }),
+            _ => Sequel::More(Unfinished {
+                cache,
+                ino,
+                leader: self.thread.process()?.leader,
+                call,
+                rest,
+            }),
         };
         (rest > 0).then_some(total)
     }
