@@ -1,7 +1,7 @@
 //! POSIX operations and open files, on top of leased transactions.
 //!
-//! Permissions are the kernel's business. Every future here must be run to its end, unless its
-//! documentation says that it may be dropped. Most finish on their first poll.
+//! Each change of a name or an attribute asks its caller's [`Permissions`]. Every future here must be run
+//! to its end, unless its documentation says that it may be dropped. Most finish on their first poll.
 //!
 //! A [`Filesystem`] has one part for each kind of operation, and all of them share a `context`.
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
@@ -17,6 +17,7 @@ mod commit;
 mod context;
 mod errno;
 mod extents;
+mod filler;
 mod handle;
 mod handles;
 mod inode;
@@ -27,7 +28,9 @@ mod losses;
 mod names;
 mod open;
 mod orphans;
+mod permissions;
 mod pieces;
+mod privileges;
 mod quota;
 mod read;
 mod rebuildable;
@@ -62,6 +65,8 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
+pub use permissions::{Permissions, Place, Trusted};
+pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
@@ -106,14 +111,15 @@ impl Filesystem {
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
+        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
+        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let writes = Arc::new(Writes::new(
             context.clone(),
             quotas.clone(),
             spiller.clone(),
             commits.clone(),
+            reads.clone(),
         ));
-        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
-        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let batches = Arc::new(Batches::new(context.clone()));
         let rebuildable = Arc::new(Rebuildable::new(context.clone()));
         let handles = Arc::new(Handles::new(
@@ -137,7 +143,7 @@ impl Filesystem {
             writes.clone(),
             handles.clone(),
         ));
-        let xattrs = Arc::new(Xattrs::new(context.clone()));
+        let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
         Ok(Arc::new(Self {
             context,

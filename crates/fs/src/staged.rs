@@ -4,14 +4,19 @@
 //! then the positioned writes, then the appends. So mounts that write different parts of one
 //! file, or append to it, all keep their bytes.
 
+mod savepoint;
+
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use self::savepoint::Savepoint;
+use crate::filler::Filler;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
+use crate::privileges::LostPrivileges;
 use crate::spilled::{MemoryShare, Upload};
 
 #[derive(Default)]
@@ -25,6 +30,8 @@ pub(crate) struct Staged {
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
+    /// The part of `positioned` that nobody has written.
+    pub(crate) filler: Filler,
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
@@ -33,6 +40,8 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    pub(crate) savepoint: Option<Savepoint>,
+    pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,
 }
 
@@ -167,6 +176,8 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
+        self.save_from(&edit);
+        self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
                 self.positioned.write(offset, data);
@@ -185,11 +196,24 @@ impl Staged {
         self.times = Some(Times { written: now, set: None });
     }
 
+    /// Takes out filler, so that the committed bytes beneath it stay.
+    pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
+        for range in superseded {
+            self.positioned.remove(range.clone());
+            self.filler.remove(range);
+        }
+    }
+
     /// A time that is set after a write must outlast that write's commit.
     pub(crate) fn set_modified(&mut self, time: Time) {
         if let Some(times) = &mut self.times {
             times.set = Some(time);
         }
+    }
+
+    /// Whether its commit will remove the file's capabilities.
+    pub(crate) fn drops_capabilities(&self) -> bool {
+        self.lost_privileges.capabilities && !self.is_empty()
     }
 
     /// How many of the committed bytes survive.
@@ -222,6 +246,7 @@ impl Staged {
     /// Makes committed attributes look as they will after the commit.
     pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
         if let Some(Times { written, set }) = self.times {
+            self.lost_privileges.show_in(attributes);
             attributes.size = self.size(attributes.size);
             // Claiming no holes is safe. Claiming too many makes tar and cp skip real bytes.
             attributes.allocated = attributes.size;
