@@ -2,20 +2,24 @@
 
 mod record;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use tarn_coordination::Life;
 use tarn_format::{Identity, Ino, frame};
 
 use self::record::{Prepared, write_record};
 use crate::context::Context;
 use crate::errno::require;
-use crate::open::OpenFile;
+use crate::losses::Loss;
+use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::Quotas;
+use crate::quota::{Quotas, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
+use crate::uses::ClockTimes;
 use crate::{Errno, Handle, Result};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
@@ -27,11 +31,13 @@ pub struct Commits {
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
     are_rewrites_abandoned: AtomicBool,
+    pub(crate) clock_times: ClockTimes,
 }
 
 impl Commits {
     pub(crate) fn new(context: Arc<Context>, quotas: Arc<Quotas>, spiller: Arc<Spiller>) -> Self {
-        Self { context, quotas, spiller, are_rewrites_abandoned: AtomicBool::new(false) }
+        let (are_rewrites_abandoned, clock_times) = Default::default();
+        Self { context, quotas, spiller, are_rewrites_abandoned, clock_times }
     }
 
     /// The first half of close: if `handle` wrote, turns all the file's staged writes into one
@@ -40,6 +46,37 @@ impl Commits {
         let open = self.context.open.handle(handle)?;
         // A reader's close must not publish what somebody else is still writing.
         if open.has_staged() { self.commit_file(&open.file).await } else { Ok(()) }
+    }
+
+    /// Whether any handle but `open` answers for the file's staged writes.
+    pub(crate) fn has_other_owner(&self, open: &Arc<OpenHandle>) -> bool {
+        let handles = self.context.open.handles_of(open.file.ino);
+        handles.iter().any(|other| !Arc::ptr_eq(other, open) && other.has_staged())
+    }
+
+    /// Discards what has been staged through `handle` alone, for a call that is about to fail.
+    pub(crate) async fn take_back(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
+        let _turn = open.file.turn.lock().await;
+        if open.has_staged() && !self.has_other_owner(&open) {
+            self.discard(&open.file);
+        }
+    }
+
+    /// Discards the file's staged writes, and records the loss. The caller has its turn.
+    pub(crate) fn lose(&self, file: &OpenFile) {
+        tracing::error!("inode {} has lost writes that could not be saved", file.ino);
+        self.context.open.note_loss(file.ino, Loss::Discarded);
+        self.discard(file);
+    }
+
+    /// Discards the file's staged writes. The caller has its turn.
+    fn discard(&self, file: &OpenFile) {
+        let mut staged = file.staged.lock();
+        *staged = Staged::new(staged.life);
+        file.round.fetch_add(1, Ordering::Relaxed);
+        drop(staged);
+        *file.charge.lock() = None;
     }
 
     /// Whether [`Self::commit`] would have anything to do.
@@ -53,6 +90,20 @@ impl Commits {
         let file = self.context.open.handle(handle)?.file.clone();
         let has_any = file.staged.lock().has_floating_appends();
         if has_any { self.commit_file(&file).await } else { Ok(()) }
+    }
+
+    /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
+    /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
+    /// is half-way through.
+    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> bool {
+        let Ok(open) = self.context.open.handle(handle) else { return false };
+        // After a failure the change is still staged, and its close or fsync reports it.
+        let is_freed = self.quotas.is_room_wanted(&open.file, range).await
+            && Box::pin(self.commit_file(&open.file)).await.is_ok();
+        if is_freed {
+            self.context.mount.hurry(RESERVATION_DELAY);
+        }
+        is_freed
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
@@ -82,22 +133,36 @@ impl Commits {
             staged => staged.life,
         };
         self.context.require_writer(life)?;
+        while !self.try_commit(file, life).await? {}
+        self.quotas.trim_reservation().await;
+        Ok(())
+    }
+
+    /// Returns false if it has had to take filler out of the staged writes, and has committed nothing.
+    async fn try_commit(&self, file: &OpenFile, life: Life) -> Result<bool> {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
+            let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
+            if !superseded.is_empty() {
+                staged.give_way(superseded);
+                return Ok(None);
+            }
             let stamp = (self.context.host.random(), now);
             let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
             transaction.confirm()?;
+            if !staged.has_set_time() {
+                transaction.note_dated(file.ino);
+                self.clock_times.note(file.ino, attributes.modified);
+            }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.
-            Ok(std::mem::replace(&mut *staged, Staged::new(life)))
+            Ok(Some(std::mem::replace(&mut *staged, Staged::new(life))))
         });
-        committed.await?;
-        self.quotas.trim_reservation().await;
-        Ok(())
+        Ok(committed.await?.is_some())
     }
 
     /// A large file's packs are waited for here, before it joins the lane, so it holds up nobody.

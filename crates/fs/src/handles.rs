@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::Ino;
+use tarn_coordination::Use;
+use tarn_format::{Ino, Key, Kind, Part};
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -11,10 +12,11 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
+use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, orphans};
+use crate::{Errno, Handle, Result, orphans, uses};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -60,10 +62,18 @@ impl Handles {
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
+                // The kernel may have the bytes already, and then sends no read.
+                if stat.attributes.kind == Kind::File {
+                    transaction.note_use(ino, Use::Read);
+                }
                 return Ok((stat, transaction.life(), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
+            transaction.note_use(ino, Use::Write);
+            if let Some(directory) = self.rebuildable.directory_of(ino) {
+                uses::note_write_in(transaction, directory)?;
+            }
             Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
         let (mut stat, life, stake) = opened.await?;
@@ -76,10 +86,35 @@ impl Handles {
                 .truncate(handle, 0)
                 .await
                 .inspect_err(|_| self.context.open.remove(handle))?;
+            self.context.open.handle(handle)?.file.note_emptied();
             let now = self.context.host.wall_clock_ns();
             self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
         }
         Ok((handle, stat))
+    }
+
+    /// Begins the close of a handle that is open for writing. That close answers for other mounts'
+    /// changes to the file too, so this mount must have them.
+    pub async fn catch_up(&self, handle: Handle) -> Result<()> {
+        let open = self.context.open.handle(handle)?;
+        // A commit brings them by itself.
+        if open.has_staged() || self.context.options.async_close {
+            return Ok(());
+        }
+        self.receive_changes(&open).await
+    }
+
+    /// Takes the leases on an inode, which come with every change to it that is not yet durable.
+    async fn receive_changes(&self, open: &OpenHandle) -> Result<()> {
+        let ino = open.file.ino;
+        let received = self.context.inspect(|transaction| {
+            transaction.get_bytes(&Key::first_of(ino))?;
+            if open.is_directory {
+                transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
+            }
+            Ok(())
+        });
+        received.await
     }
 
     /// The second half of close: waits until the file's committed changes are durable, unless the
@@ -87,6 +122,7 @@ impl Handles {
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
         self.settle_inode(open.file.ino).await?;
+        open.losses.lock().check_close()?;
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.context.mount.check_life(open.life)?)
     }
@@ -108,12 +144,17 @@ impl Handles {
     /// The second half of a close that does not wait: the file's changes go to the store shortly.
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
-        Ok(self.context.mount.check_life(self.context.open.handle(handle)?.life)?)
+        let open = self.context.open.handle(handle)?;
+        open.losses.lock().check_close()?;
+        Ok(self.context.mount.check_life(open.life)?)
     }
 
-    /// fsync, of a file or a directory: commits, whoever wrote, and waits.
+    /// fsync, of a file or a directory: commits, whoever wrote, and waits for every mount's changes.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
+        if !self.context.open.has_staged(open.file.ino) {
+            self.receive_changes(&open).await?;
+        }
         self.commits.commit_file(&open.file).await?;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
@@ -122,20 +163,32 @@ impl Handles {
         self.context.mount.settle(open.file.ino).await?;
         self.context.mount.confirm_lease().await?;
         let mount = &self.context.mount;
-        Ok(mount.check_life(open.life).and(mount.report_loss(open.file.ino))?)
+        mount.check_life(open.life)?;
+        let lapse = mount.report_loss(open.file.ino);
+        self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
     }
 
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
         // Stores through a mapping can arrive after the last close.
-        if self.commits.has_staged(handle) {
-            match self.commits.commit(handle).await {
-                Ok(()) => self.context.mount.hurry(Duration::ZERO),
-                Err(_) => tracing::error!("a file was closed with writes that could not be saved"),
-            }
+        let has_staged = open.has_staged();
+        let has_failed = has_staged && self.commits.commit(handle).await.is_err();
+        if has_staged && !has_failed {
+            self.context.mount.hurry(Duration::ZERO);
         }
-        self.batches.note_release(handle, self.commits.has_staged(handle));
+        // Left staged with no owner, these writes would hide what other mounts commit, and then
+        // replace it. The turn is kept to the end, or two owners could each leave them to the other.
+        let turn = if has_failed { Some(open.file.turn.lock().await) } else { None };
+        let is_unsaved = has_failed && open.has_staged();
+        if is_unsaved && !self.commits.has_other_owner(&open) {
+            self.commits.lose(&open.file);
+        }
+        let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
+        self.batches.note_release(handle, has_lost_writes);
         self.context.open.remove(handle);
+        drop(turn);
+        drop(open);
         self.quotas.trim_reservation().await;
     }
 }

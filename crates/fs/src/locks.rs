@@ -2,6 +2,10 @@
 //!
 //! So they need no protocol of their own: they move with leases, survive a change of steward, and
 //! reach the next holder after everything that the last one wrote.
+//!
+//! An exclusive lock ends only once its mount's changes are stored. A program takes the end of its
+//! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
+//! stall with that work unsaved, the next holder would find it half done.
 
 mod table;
 
@@ -24,9 +28,7 @@ use crate::errno::require;
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
-/// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
-const QUEUE_AFTER: Duration = Duration::from_millis(250);
-/// How long a free lock is kept for a waiter in the queue, who may have been interrupted or paused.
+/// How long a free lock is kept for a waiter in the queue, who may have been paused.
 const DEFERENCE: Duration = Duration::from_millis(250);
 
 /// How one attempt at a lock treats the queue.
@@ -40,15 +42,25 @@ struct Manners {
     queues: bool,
 }
 
+/// What one owner holds on one file.
+struct Holding {
+    life: Life,
+    exclusive: Vec<FileLock>,
+    _stake: Stake,
+}
+
 /// `flock` and `fcntl` locks.
 pub struct FileLocks {
     context: Arc<Context>,
     commits: Arc<Commits>,
     /// The files on which each of this mount's owners holds some lock.
-    held: Mutex<BTreeMap<(Ino, u64), (Life, Stake)>>,
+    held: Mutex<BTreeMap<(Ino, u64), Holding>>,
 }
 
 impl FileLocks {
+    /// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
+    pub const QUEUE_AFTER: Duration = Duration::from_millis(250);
+
     pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>) -> Self {
         Self { context, commits, held: Mutex::default() }
     }
@@ -66,13 +78,14 @@ impl FileLocks {
     pub async fn try_lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
         if !request.exclusive && self.holds_lock(ino, request.owner) {
             // Going from exclusive to shared lets readers in, just as unlocking does.
-            self.commits.commit_inode(ino).await?;
+            self.prepare_to_give_up(ino, request).await?;
         }
         let obstacle = self.attempt_lock(ino, request, Manners::default()).await?;
         require(obstacle.is_none(), libc::EAGAIN)
     }
 
-    /// Waits for a lock. May be dropped, which is how it is interrupted.
+    /// Waits for a lock. May be dropped, which is how it is interrupted, and must then be
+    /// followed by [`Self::leave_queue`].
     ///
     /// It commits nothing, so an owner that already holds a lock calls [`Self::try_lock`] first.
     pub async fn lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
@@ -87,10 +100,23 @@ impl FileLocks {
             deferring = earlier.or(is_queued.then(|| (obstacle, self.context.host.now())));
             let _ = timeout(if is_queued { DEFERENCE } else { SUSPICION }, change).await;
             let now = self.context.host.now();
-            manners.queues = now >= began + QUEUE_AFTER;
+            manners.queues = now >= began + Self::QUEUE_AFTER;
             manners.overtakes = deferring.filter(|(_, since)| now >= *since + DEFERENCE).unzip().0;
         }
         Ok(())
+    }
+
+    /// Gives up the place in the queue of a wait that has ended without the lock. If that fails,
+    /// later waiters overtake it in time.
+    pub async fn leave_queue(&self, ino: Ino, request: LockRequest) {
+        let leave = |transaction: &mut Transaction<'_>| -> Result<()> {
+            let mut locks = Locks::load(transaction, ino, request)?;
+            if locks.dequeue_requested() {
+                locks.store(transaction, ino);
+            }
+            Ok(())
+        };
+        let _ = self.context.mount.transact(leave).await;
     }
 
     /// Whether `owner` holds a lock on the file. Free, so close can ask every time.
@@ -102,18 +128,47 @@ impl FileLocks {
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
         let held = self.held.lock();
         held.range((ino, 0)..=(ino, u64::MAX))
-            .any(|(_, (life, _))| transaction.has_lapsed_since(*life))
+            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
     }
 
-    /// Commits the file's staged writes, then unlocks.
+    /// Waits for the store as [`Self::unlock`] would, if one of `owners` has an exclusive lock on the
+    /// file. It is for a close that may end such a lock only after it has returned.
+    pub async fn prepare_for_release(&self, ino: Ino, owners: &[u64]) -> Result<()> {
+        let is_exclusive = |owner: &u64| {
+            self.held.lock().get(&(ino, *owner)).is_some_and(|it| !it.exclusive.is_empty())
+        };
+        if owners.iter().any(is_exclusive) {
+            self.context.mount.store_changes().await?;
+        }
+        Ok(())
+    }
+
+    /// Commits the file's staged writes, and waits for the store if `request` ends an exclusive lock.
+    async fn prepare_to_give_up(&self, ino: Ino, request: LockRequest) -> Result<()> {
+        let committed = self.commits.commit_inode(ino).await;
+        let is_ended = |lock: &FileLock| {
+            lock.family == request.family
+                && lock.first <= request.last
+                && request.first <= lock.last
+        };
+        let ends_exclusive = (self.held.lock().get(&(ino, request.owner)))
+            .is_some_and(|holding| holding.exclusive.iter().any(is_ended));
+        if ends_exclusive {
+            self.context.mount.store_changes().await?;
+        }
+        committed
+    }
+
+    /// Commits the file's staged writes, and unlocks. If the lock is exclusive, it first waits until all
+    /// this mount's changes are stored.
     pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Result<()> {
-        let held = self.held.lock().get(&(ino, request.owner)).map(|(life, _)| *life);
+        let held = self.held.lock().get(&(ino, request.owner)).map(|holding| holding.life);
         let Some(life) = held else { return Ok(()) };
         // The lock goes even if that fails, or a file that cannot be saved would block everybody.
         // Programs do not try an unlock again, so neither step gives up during an outage.
-        let mut committed = self.commits.commit_inode(ino).await;
+        let mut committed = self.prepare_to_give_up(ino, request).await;
         while committed.is_err() && self.context.mount.outlast_outage().await {
-            committed = self.commits.commit_inode(ino).await;
+            committed = self.prepare_to_give_up(ino, request).await;
         }
         let unlock = |transaction: &mut Transaction<'_>| {
             let mut locks = Locks::load(transaction, ino, request)?;
@@ -168,10 +223,12 @@ impl FileLocks {
     fn store_locks(&self, transaction: &mut Transaction<'_>, ino: Ino, locks: Locks) -> Result<()> {
         locks.store(transaction, ino);
         let (mut held, key) = (self.held.lock(), (ino, locks.owner()));
-        require(held.get(&key).is_none_or(|(life, _)| *life == transaction.life()), libc::EIO)?;
-        let stake = transaction.confirm_with_lock(ino)?;
+        let life = transaction.life();
+        require(held.get(&key).is_none_or(|holding| holding.life == life), libc::EIO)?;
+        let _stake = transaction.confirm_with_lock(ino)?;
+        let exclusive = locks.exclusive_locks_of_owner();
         match locks.owner_holds_any() {
-            true => held.insert(key, (transaction.life(), stake)),
+            true => held.insert(key, Holding { life, exclusive, _stake }),
             false => held.remove(&key),
         };
         Ok(())

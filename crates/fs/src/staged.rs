@@ -4,12 +4,16 @@
 //! then the positioned writes, then the appends. So mounts that write different parts of one
 //! file, or append to it, all keep their bytes.
 
+mod savepoint;
+
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use self::savepoint::Savepoint;
+use crate::filler::Filler;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
@@ -26,6 +30,8 @@ pub(crate) struct Staged {
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
+    /// The part of `positioned` that nobody has written.
+    pub(crate) filler: Filler,
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
@@ -34,6 +40,7 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    pub(crate) savepoint: Option<Savepoint>,
     pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,
 }
@@ -169,6 +176,8 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
+        self.save_from(&edit);
+        self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
                 self.positioned.write(offset, data);
@@ -185,6 +194,14 @@ impl Staged {
             }
         }
         self.times = Some(Times { written: now, set: None });
+    }
+
+    /// Takes out filler, so that the committed bytes beneath it stay.
+    pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
+        for range in superseded {
+            self.positioned.remove(range.clone());
+            self.filler.remove(range);
+        }
     }
 
     /// A time that is set after a write must outlast that write's commit.
@@ -238,6 +255,11 @@ impl Staged {
             attributes.modified = set.or(since).unwrap_or(written);
             attributes.changed = attributes.changed.max(written);
         }
+    }
+
+    /// Whether a program has chosen the time that the writes are to have.
+    pub(crate) fn has_set_time(&self) -> bool {
+        self.times.is_some_and(|times| times.set.is_some())
     }
 
     /// Dates the writes from `now`, unless a time was set for them.

@@ -1,19 +1,24 @@
 //! Changing a file's bytes, which stages the change until its commit.
 
 mod crowding;
+mod mapped;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_format::Ino;
 
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
+use crate::losses::Loss;
+use crate::open::OpenHandle;
 use crate::quota::Quotas;
+use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Handle, Result, inode};
+use crate::{Errno, Handle, Result, inode};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -21,6 +26,7 @@ pub struct Writes {
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
     commits: Arc<Commits>,
+    reads: Arc<Reads>,
 }
 
 impl Writes {
@@ -29,8 +35,9 @@ impl Writes {
         quotas: Arc<Quotas>,
         spiller: Arc<Spiller>,
         commits: Arc<Commits>,
+        reads: Arc<Reads>,
     ) -> Self {
-        Self { context, quotas, spiller, commits }
+        Self { context, quotas, spiller, commits, reads }
     }
 
     /// Stages a write.
@@ -45,12 +52,36 @@ impl Writes {
                 let open = self.context.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
                 self.context.require_writer(open.life)?;
+                open.losses.lock().check_write()?;
                 self.admit_edit(&open.file, 0..0).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
                 open.note_write();
                 self.spiller.bound_memory(&open.file).await
             }
+        }
+    }
+
+    /// Notes that a call is about to write `length` bytes to `ino` in several pieces, so that
+    /// [`Self::roll_back`] can undo it. A commit ends the savepoint, as does any edit but a write.
+    pub fn set_savepoint(&self, ino: Ino, position: Position, length: u64) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().set_savepoint(position, length);
+        }
+    }
+
+    /// Keeps what has been written since the savepoint.
+    pub fn release_savepoint(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().savepoint = None;
+        }
+    }
+
+    /// Undoes the call that the savepoint was set for.
+    pub async fn roll_back(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            let _turn = file.turn.lock().await;
+            file.staged.lock().roll_back();
         }
     }
 
@@ -61,6 +92,14 @@ impl Writes {
         let lost = &mut open.file.staged.lock().lost_privileges;
         (lost.set_id_bits, lost.capabilities) = (lost.set_id_bits | set_id_bits, true);
         Ok(())
+    }
+
+    /// Records that pages of a mapping could not be staged. The program that stored to them is in no
+    /// call that could fail, and the kernel tells only whoever next happens to read or close the file.
+    pub fn note_refused(&self, handle: Handle, errno: Errno) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
+        }
     }
 
     /// Makes a stretch read as zeros and take no space. The size stays.
@@ -82,13 +121,21 @@ impl Writes {
         self.edit(handle, Edit::Truncate(size)).await
     }
 
-    async fn edit(&self, handle: Handle, mut edit: Edit<'_>) -> Result<()> {
+    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
         let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        self.edit_in_turn(&open, edit).await
+    }
+
+    async fn edit_in_turn(&self, open: &OpenHandle, mut edit: Edit<'_>) -> Result<()> {
         let file = &open.file;
-        let _turn = file.turn.lock().await;
         self.context.require_writer(open.life)?;
+        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
+        }
+        if let Edit::Truncate(_) = edit {
+            self.quotas.note_truncation(file).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
         if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {

@@ -112,7 +112,11 @@ impl Shared {
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
             ToMount::ShareLane(share) => state.shares_lane = share,
+            ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
+                self.condemn_unless_held(state, orphans);
+            }
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
@@ -151,6 +155,19 @@ impl Shared {
             _ => tracing::warn!("the steward said something out of turn"),
         }
         self.disconnect(state);
+    }
+
+    fn condemn_unless_held(self: &Arc<Self>, state: &State, orphans: Vec<Ino>) {
+        let (shared, link_number) = (self.clone(), state.link_number);
+        let answer = async move {
+            let _kept = shared.in_use.keep_held(&orphans).await;
+            shared.with_state(|state| {
+                if state.link_number == link_number {
+                    state.send(&ToSteward::Spare(shared.in_use.condemn(orphans)));
+                }
+            });
+        };
+        self.setup.host.spawn(answer.boxed());
     }
 
     fn handle_nomination(self: &Arc<Self>, state: &State) {
@@ -244,6 +261,9 @@ impl Shared {
             .previews
             .retain(|batch| roster.members.iter().any(|(member, _)| *member == batch.writer));
         state.watches.clear();
+        if let Some(writer) = &state.writer {
+            state.uses.follow(&roster, writer);
+        }
         state.roster = roster;
     }
 }

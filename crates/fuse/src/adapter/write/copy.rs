@@ -41,6 +41,7 @@ impl Writes {
                         offset: to + done,
                         data,
                         is_from_mapping: false,
+                        is_copied: true,
                         drops_privileges,
                         open_flags: 0,
                     },
