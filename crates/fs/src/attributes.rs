@@ -91,7 +91,7 @@ impl Inodes {
         if let Some(size) = changes.size {
             match handle {
                 Some(handle) => self.writes.truncate(handle, size).await?,
-                None => self.truncate_by_name(ino, size).await?,
+                None => self.truncate_by_name(ino, size, changes.cleared_mode).await?,
             }
             // The truncation brings its own time, which must not be published ahead of it.
             changes.modified.take_if(|time| matches!(time, SetTime::Now));
@@ -130,12 +130,14 @@ impl Inodes {
             .await
     }
 
-    async fn truncate_by_name(&self, ino: Ino, size: u64) -> Result<()> {
+    async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<()> {
         let (handle, _) = self.handles.open(ino, OpenMode { write: true, truncate: false }).await?;
         let file = self.context.open.handle(handle)?.file.clone();
         let truncated = async {
             // By itself, a truncation that fails can be taken back.
             self.commits.commit_file(&file).await?;
+            // A set-group-id bit that grants nothing is left for the caller's permissions to decide.
+            self.writes.drop_privileges(handle, cleared_mode & !(libc::S_ISGID as u16))?;
             self.writes.truncate(handle, size).await?;
             self.commits.commit(handle).await
         };

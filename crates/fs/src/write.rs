@@ -14,6 +14,7 @@ use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
 use crate::losses::Loss;
 use crate::open::OpenHandle;
+use crate::privileges::LostPrivileges;
 use crate::quota::Quotas;
 use crate::read::Reads;
 use crate::spill::Spiller;
@@ -89,8 +90,11 @@ impl Writes {
     /// sees to it that no commit comes before that edit.
     pub fn drop_privileges(&self, handle: Handle, set_id_bits: u16) -> Result<()> {
         let open = self.context.open.writable(handle)?;
-        let lost = &mut open.file.staged.lock().lost_privileges;
-        (lost.set_id_bits, lost.capabilities) = (lost.set_id_bits | set_id_bits, true);
+        let mut staged = open.file.staged.lock();
+        // With nothing staged, an earlier note is for an edit that failed.
+        let earlier = if staged.is_empty() { 0 } else { staged.lost_privileges.set_id_bits };
+        staged.lost_privileges =
+            LostPrivileges { set_id_bits: earlier | set_id_bits, capabilities: true };
         Ok(())
     }
 

@@ -25,7 +25,7 @@ use crate::adapter::bits_lost;
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, Protection};
+use crate::nodes::{KernelCopy, Nodes, Protection};
 
 /// The kernel makes a call again at once, so only the latest few matter.
 const REFERRALS_MAX: usize = 1024;
@@ -59,6 +59,8 @@ pub(crate) struct Check {
 #[derive(Default)]
 struct Doubts {
     nodes: Vec<NodeId>,
+    /// These can be refreshed only after the reply, since that may need a lock which the caller holds.
+    occupants: Vec<NodeId>,
     referrals: Vec<Referral>,
 }
 
@@ -79,7 +81,11 @@ impl Check {
         let Checks { cache, referrals } = self.checks;
         if outcome.is_err() {
             let doubts = std::mem::take(&mut *self.doubts.lock());
+            for node in doubts.occupants {
+                tokio::spawn(cache.catch_up(node, None));
+            }
             for node in doubts.nodes {
+                cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
                 // This is rare, and would make every request's future several times as large.
                 Box::pin(cache.catch_up(node, Some(self.caller.thread))).await?;
             }
@@ -141,13 +147,18 @@ impl Check {
             Kind::Directory => nodes.directory_at(&Dentry { directory, name: place.name.to_vec() }),
             _ => Some(NodeId::from(*ino)),
         };
-        let is_behind = |node: &NodeId| {
-            nodes.has(*node)
-                && !nodes.copy(*node, |copy| copy.all_checked(|it| it == attributes.into()))
+        // The kernel may discard what its lookup shows, and go on taking the caller for the owner.
+        let is_behind = |copy: &mut KernelCopy| {
+            let is_current = copy.is_owned_by(attributes.uid) && copy.has(copy.changes());
+            !is_current
+                && !copy.all_checked(|it| it.uid == attributes.uid || it.uid != self.caller.user)
         };
         let mut doubts = self.doubts.lock();
-        doubts.nodes.extend(node.filter(is_behind).into_iter().chain([directory]));
-        doubts.referrals.push(referral);
+        doubts.nodes.push(directory);
+        match node.filter(|node| nodes.copy(*node, is_behind)) {
+            Some(node) => doubts.occupants.push(node),
+            None => doubts.referrals.push(referral),
+        }
         Err(Errno(libc::ESTALE))
     }
 

@@ -140,23 +140,44 @@ fn a_group_that_the_daemon_cannot_see_keeps_its_rights_through_another_mounts_ch
 }
 
 #[test]
-fn so_does_a_capability_on_a_file_that_is_opened_after_its_owner_has_changed() {
+fn a_capability_that_the_daemon_cannot_see_counts_on_a_file_that_has_changed_hands() {
     let testbed = testbed();
     let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
     there.run("touch file; mkdir directory");
     here.run("chown 1002 file directory");
     let root = File::open(there.path()).unwrap();
     let change_modes = move || {
-        set_keep_capabilities(true).unwrap();
-        set_thread_uid(Uid::from_raw(1001)).unwrap();
-        let (held, inheritable) = (CapabilitySet::FOWNER, CapabilitySet::empty());
-        set_capabilities(None, CapabilitySets { effective: held, permitted: held, inheritable })
-            .unwrap();
+        become_user_with_fowner();
         ["file", "directory"].map(|name| {
             rustix::fs::fchmod(openat(&root, name, OFlags::RDONLY, Mode::empty())?, Mode::RWXU)
         })
     };
     assert_eq!(thread::spawn(change_modes).join().unwrap(), [Ok(()); 2]);
+}
+
+#[test]
+fn a_capability_that_the_daemon_cannot_see_counts_in_a_sticky_directory() {
+    let testbed = testbed();
+    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    there.run("mkdir tmp tmp/directory directory; touch tmp/file file; chmod 1777 . tmp");
+    here.run("chown 1002 tmp/* file directory");
+    let root = File::open(there.path()).unwrap();
+    let remove = move || {
+        become_user_with_fowner();
+        ["", "tmp/"].map(|parent| {
+            rustix::fs::unlinkat(&root, format!("{parent}file"), AtFlags::empty())?;
+            rustix::fs::unlinkat(&root, format!("{parent}directory"), AtFlags::REMOVEDIR)
+        })
+    };
+    assert_eq!(thread::spawn(remove).join().unwrap(), [Ok(()); 2]);
+}
+
+fn become_user_with_fowner() {
+    set_keep_capabilities(true).unwrap();
+    set_thread_uid(Uid::from_raw(1001)).unwrap();
+    let (held, inheritable) = (CapabilitySet::FOWNER, CapabilitySet::empty());
+    set_capabilities(None, CapabilitySets { effective: held, permitted: held, inheritable })
+        .unwrap();
 }
 
 #[test]
@@ -178,7 +199,7 @@ fn a_sticky_directory_protects_a_new_file_from_a_caller_that_the_daemon_cannot_s
     let saved = thread::scope(|scope| {
         scope.spawn(attack);
         let is_saved = |number: &usize| {
-            let (draft, path) = (here.join("tmp/draft"), here.join(&format!("tmp/{number}")));
+            let (draft, path) = (here.join("tmp/draft"), here.join(format!("tmp/{number}")));
             let saved = File::create(&draft).and_then(|_| fs::rename(&draft, path));
             current.store(number + 1, Ordering::Relaxed);
             saved.is_ok()
