@@ -18,7 +18,6 @@ use rustix::process::{Pid, geteuid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
 use tokio::time::sleep;
 
-pub(crate) use self::looks::look_apart;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

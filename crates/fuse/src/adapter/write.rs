@@ -111,7 +111,7 @@ impl Writes {
             let change = file.bypass.begin(offset..end, stage).await?;
             // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
             drop(turn);
-            let drop_pages = self.drop_pages_before(&file, change);
+            let drop_pages = self.drop_pages_before(file, change);
             match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
                 true => drop_pages.await,
                 // This request may hold one of them. The FSYNC that follows it waits instead.

@@ -3,10 +3,13 @@
 //! Reading a process's memory waits for its page faults, and reading its `stat` waits for its `exec`.
 //! Either may be waiting for this daemon, or for something that the caller controls.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_host::blocking;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -14,23 +17,40 @@ use tokio::time::timeout;
 use super::Thread;
 
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A look that has run out of patience keeps its thread, so their number needs a limit.
-static PLACES: Semaphore = Semaphore::const_new(256);
+/// A look that has run out of patience keeps its thread, so their number needs a limit. Each user has a
+/// share of it, or one could keep the daemon from seeing anybody's calls.
+const THREADS_MAX: usize = 256;
+const USER_THREADS_MAX: usize = 16;
 
-/// Runs `look` on a thread of its own, and gives up if that blocks.
-pub(crate) async fn look_apart<T: Send + 'static>(
-    look: impl FnOnce() -> Option<T> + Send + 'static,
-) -> Option<T> {
-    let look = async {
-        let place = PLACES.acquire().await;
-        blocking::Thread::wait_for_one().await.run(move || (look(), place).0).await
-    };
-    // Boxed, or every write's future would have room for this.
-    Box::pin(timeout(PATIENCE, look)).await.ok()?
+static PLACES: Semaphore = Semaphore::const_new(THREADS_MAX);
+static SHARES: Mutex<BTreeMap<Option<u32>, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
+
+fn share_of(user: Option<u32>) -> Arc<Semaphore> {
+    let mut shares = SHARES.lock();
+    shares.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let share = Arc::new(Semaphore::new(USER_THREADS_MAX));
+        shares.retain(|_, share| share.strong_count() > 0);
+        shares.insert(user, Arc::downgrade(&share));
+        share
+    })
 }
 
 impl Thread {
-    /// Reads `count` 64-bit words of its process's memory. Call it only within [`look_apart`].
+    /// Runs `look`, which inspects this thread, on a thread of its own, and gives up if that blocks.
+    pub(crate) async fn look_apart<T: Send + 'static>(
+        self,
+        look: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let look = async {
+            let share = share_of(self.process().map(|process| process.user));
+            let places = (share.acquire_owned().await, PLACES.acquire().await);
+            blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
+        };
+        // Boxed, or every write's future would have room for this.
+        Box::pin(timeout(PATIENCE, look)).await.ok()?
+    }
+
+    /// Reads `count` 64-bit words of its process's memory. Call it only within [`Self::look_apart`].
     pub(crate) fn read_words(self, address: u64, count: usize) -> Option<Vec<u64>> {
         let mut bytes = vec![0; count * size_of::<u64>()];
         File::open(self.path_of("mem")?).ok()?.read_exact_at(&mut bytes, address).ok()?;

@@ -9,7 +9,7 @@ use libc::*;
 use tarn_format::Ino;
 
 use super::queued::find_queued;
-use crate::threads::{SystemCall, Thread, look_apart};
+use crate::threads::{SystemCall, Thread};
 
 /// The kernel shortens any longer call to this.
 const CALL_BYTES_MAX: u64 = 0x7fff_f000;
@@ -62,7 +62,7 @@ impl Intent {
         #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
         match call.number {
             _ if call.is_queued_io() && searches_queues => {
-                look_apart(move || find_queued(&piece, call)).await.unwrap_or_default()
+                piece.thread.look_apart(move || find_queued(&piece, call)).await.unwrap_or_default()
             }
             _ if call.is_queued_io() => Self::default(),
             SYS_write | SYS_pwrite64 => seen(1, 0),
@@ -91,7 +91,7 @@ impl Intent {
     pub(super) async fn vector_length(&self, thread: Thread) -> Option<u64> {
         let [_, address, buffers, ..] = self.call?.arguments;
         let buffers = buffers.min(UIO_MAXIOV as u64) as usize;
-        let vector = look_apart(move || thread.read_words(address, 2 * buffers)).await?;
+        let vector = thread.look_apart(move || thread.read_words(address, 2 * buffers)).await?;
         let lengths = vector.into_iter().skip(1).step_by(2);
         Some(lengths.fold(0, u64::saturating_add).min(CALL_BYTES_MAX))
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tarn_format::Ino;
 
 use crate::kernel_cache::KernelCache;
-use crate::threads::{SystemCall, Thread, look_apart};
+use crate::threads::{SystemCall, Thread};
 
 /// Flags of a thread in `/proc`, and a bit in its set of pending signals.
 const PF_EXITING: u64 = 0x4;
@@ -63,12 +63,13 @@ impl Unfinished {
             Fate::Alive | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
-        if let Some(is_killed) = look_apart(look).await.unwrap_or(Some(false)) {
+        if let Some(is_killed) = writer.look_apart(look).await.unwrap_or(Some(false)) {
             return is_killed;
         }
         // The thread can no longer tell. But no thread is killed without the rest of its process,
         // and a bad address nearly always breaks a piece off. A look blocks if the process is in `exec`.
-        !is_broken_off && look_apart(move || Some(fate_of(self.leader))).await != Some(Fate::Alive)
+        !is_broken_off
+            && self.leader.look_apart(move || Some(fate_of(self.leader))).await != Some(Fate::Alive)
     }
 }
 
