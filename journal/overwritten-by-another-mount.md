@@ -25,7 +25,8 @@ had appended and closed since the call.
 Committing truncations at once would give up that property. Failing the commit would lose the truncating program's output, and
 shells ignore an error from `close`. So the commit keeps the appended bytes. It must not keep the tail of another mount's
 *rewrite*, which would mix two files, and nothing stored said which of the two had happened. A file's version is an opaque random
-number, so an append now keeps its upper half. The stored format did not change.
+number, so an append now keeps its upper half. The stored format did not change. That covered too little, and has become
+[one rule for every staged change](bugs/truncation-erases-later-writes.md).
 
 ## `RWF_APPEND`
 

@@ -173,6 +173,7 @@ pub(crate) enum ToSteward {
     },
     /// The sender has made its lost changes again, and they are durable.
     Redone,
+    Shown(Shown),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -235,6 +236,15 @@ pub(crate) enum ToMount {
     Goodbye,
     /// Other mounts have used these inodes while the receiver was absent.
     Used(Vec<(Ino, Use)>),
+    Shown(Shown),
+}
+
+/// A read has shown a file's appended bytes up to `end` (see `mount/shown.rs`).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Shown {
+    pub(crate) ino: Ino,
+    pub(crate) lineage: u32,
+    pub(crate) end: u64,
 }
 
 /// All that a mount needs to catch up.

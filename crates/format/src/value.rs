@@ -70,8 +70,8 @@ pub struct Attributes {
     pub device: u32,
     /// A directory's parent (the root is its own); otherwise inode 0.
     pub parent: Ino,
-    /// Differs whenever a file's bytes do, though appends keep its upper half. For a directory, it
-    /// differs whenever its times were set.
+    /// Differs whenever a file's bytes do, and its upper half counts truncations. For a directory,
+    /// it differs whenever its times were set.
     pub version: u64,
 }
 

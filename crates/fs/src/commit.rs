@@ -12,13 +12,14 @@ use self::record::{Prepared, write_record};
 use crate::context::Context;
 use crate::errno::require;
 use crate::losses::Loss;
+use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
-use crate::{Errno, Handle, Result};
+use crate::{Errno, Handle, Result, inode};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
@@ -61,6 +62,15 @@ impl Commits {
         }
     }
 
+    /// Gives up staged writes that conflict with another mount's commit. The caller has the file's turn.
+    pub(crate) fn refuse(&self, file: &OpenFile) {
+        tracing::warn!(
+            "the writes to inode {} would destroy what another mount has saved",
+            file.ino
+        );
+        self.lose(file);
+    }
+
     /// Discards the file's staged writes, and records the loss. The caller has its turn.
     pub(crate) fn lose(&self, file: &OpenFile) {
         tracing::error!("inode {} has lost writes that could not be saved", file.ino);
@@ -82,12 +92,17 @@ impl Commits {
         self.context.open.handle(handle).is_ok_and(|open| open.has_staged())
     }
 
-    /// Commits the file's staged writes if that gives appends their place. The caller sees to it that
-    /// no `write()` call is half-way through.
+    /// Commits the file's staged writes if that gives appends their place, be they this mount's or
+    /// another's. The caller sees to it that no `write()` call is half-way through.
     pub async fn anchor_appends(&self, handle: Handle) -> Result<()> {
         let file = self.context.open.handle(handle)?.file.clone();
-        let has_any = file.staged.lock().has_floating_appends();
-        if has_any { self.commit_file(&file).await } else { Ok(()) }
+        let has_any = self.context.inspect(|transaction| {
+            let committed = inode::load(transaction, file.ino)?;
+            let mut staged = file.staged.lock();
+            let merge = Merge::of(transaction, file.ino, &committed, &mut staged)?;
+            Ok(staged.has_floating_appends() || merge.is_unsettled(&(0..u64::MAX)))
+        });
+        if has_any.await? { self.commit_file(&file).await } else { Ok(()) }
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
@@ -111,6 +126,20 @@ impl Commits {
 
     pub(crate) async fn commit_file(&self, file: &OpenFile) -> Result<()> {
         let _turn = file.turn.lock().await;
+        self.commit_in_turn(file).await
+    }
+
+    /// Like [`Self::commit_file`], for a caller that has the file's turn.
+    pub(crate) async fn commit_in_turn(&self, file: &OpenFile) -> Result<()> {
+        self.attempt(file).await.inspect_err(|_| {
+            let mut staged = file.staged.lock();
+            if !staged.is_empty() {
+                staged.note_failure();
+            }
+        })
+    }
+
+    async fn attempt(&self, file: &OpenFile) -> Result<()> {
         let life = match &*file.staged.lock() {
             staged if staged.is_empty() => return Ok(()),
             staged if self.is_abandoned(staged) => return Err(Errno(libc::EIO)),
@@ -122,7 +151,11 @@ impl Commits {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
             let stamp = (self.context.host.random(), now);
-            let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
+            let Some(attributes) =
+                write_record(transaction, file.ino, &mut staged, &prepared, stamp)?
+            else {
+                return Ok(None);
+            };
             transaction.confirm()?;
             if !staged.has_set_time() {
                 transaction.note_dated(file.ino);
@@ -132,11 +165,14 @@ impl Commits {
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.
-            Ok(std::mem::replace(&mut *staged, Staged::new(life)))
+            Ok(Some(std::mem::replace(&mut *staged, Staged::new(life))))
         });
-        committed.await?;
+        let is_committed = committed.await?.is_some();
+        if !is_committed {
+            self.refuse(file);
+        }
         self.quotas.trim_reservation().await;
-        Ok(())
+        require(is_committed, libc::EIO)
     }
 
     /// A large file's packs are waited for here, before it joins the lane, so it holds up nobody.
@@ -149,16 +185,17 @@ impl Commits {
         if is_large {
             self.spiller.spill(file).await?;
         }
-        let (contents, uploads) = {
+        let (contents, origins, uploads) = {
             let staged = file.staged.lock();
             (
                 [in_memory(&staged.positioned), in_memory(&staged.appended)].concat(),
+                staged.memory_origins(),
                 staged.uploads.clone(),
             )
         };
         let mut prepared = Prepared { inline: Vec::new(), packs: Vec::new() };
-        for content in contents {
-            let id = self.context.mount.new_chunk_id()?;
+        for (content, origin) in contents.into_iter().zip(origins) {
+            let id = origin.mark(self.context.mount.new_chunk_id()?);
             prepared.inline.push((
                 id,
                 frame::encode(Identity::Chunk(self.context.mount.reader().volume(), id), &content),

@@ -6,6 +6,7 @@ use tarn_host::HostRef;
 
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
+use crate::merge::Merge;
 use crate::open::OpenFiles;
 use crate::{Errno, Result};
 
@@ -59,18 +60,21 @@ impl Context {
             inode::apply_tallies(transaction, ino, &mut attributes)?;
             return Ok(Stat { ino, attributes });
         }
-        // The kernel's pages may hold writes that have been lost, by a lapse or otherwise.
-        attributes.version ^= transaction.lapses() + self.open.losses.count(ino);
         if let Some(file) = self.open.file(ino) {
-            let staged = file.staged.lock();
+            let mut staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {
+                let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
                 // Another mount's commit can push staged appends over the limit. Their own commit
                 // will say so, but the kernel would give up on an inode of such a size.
-                attributes.size = attributes.size.min(FILE_BYTES_MAX);
-                attributes.allocated = attributes.allocated.min(FILE_BYTES_MAX);
+                attributes.size = size.min(FILE_BYTES_MAX);
+                if !staged.is_empty() {
+                    attributes.allocated = attributes.size;
+                }
             }
         }
+        // The kernel's pages may hold writes that have been lost, by a lapse or otherwise.
+        attributes.version ^= transaction.lapses() + self.open.losses.count(ino);
         Ok(Stat { ino, attributes })
     }
 }

@@ -7,11 +7,13 @@
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
-//! lays the staged bytes over the committed ones. `limits` and `write::crowding` bound the work of
+//! lays the staged bytes over the committed ones, and `merge` reconciles them with what other mounts
+//! have committed meanwhile (`baseline`, `origin`, `lineage`). `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
+mod baseline;
 mod batches;
 mod commit;
 mod context;
@@ -24,8 +26,10 @@ mod limits;
 mod lineage;
 mod locks;
 mod losses;
+mod merge;
 mod names;
 mod open;
+mod origin;
 mod orphans;
 mod pieces;
 mod quota;

@@ -1,37 +1,27 @@
-//! Telling a file that has only been appended to from one that has been rewritten.
+//! What a file's version says of the commits that led to it.
 //!
-//! A truncation takes effect at its commit, which can be long after the call. What other mounts have
-//! appended in between came after that call, so the commit must keep it. What they have rewritten it
-//! must replace, or the file would be a mixture of two programs' output.
-//!
-//! A file's version is random, but a commit that only appends keeps its upper half, the *lineage*.
+//! Its lower half is random. Its upper half, the *lineage*, counts the commits that have truncated the
+//! file, and those among them that have rewritten it. So two versions show whether either came between.
 
-use std::ops::Range;
+const REWRITES: u64 = 0xffff_0000_0000_0000;
+const TRUNCATIONS: u64 = 0x0000_ffff_0000_0000;
 
-use tarn_format::Attributes;
-
-const LINEAGE: u64 = 0xffff_ffff_0000_0000;
-
-/// A committed file at some earlier moment.
-#[derive(Clone, Copy)]
-pub(crate) struct Baseline {
-    version: u64,
-    size: u64,
+pub(crate) fn of(version: u64) -> u32 {
+    (version >> TRUNCATIONS.trailing_zeros()) as u32
 }
 
-impl Baseline {
-    pub(crate) fn of(&Attributes { version, size, .. }: &Attributes) -> Self {
-        Self { version, size }
-    }
+pub(crate) fn is_rewritten(then: u64, now: u64) -> bool {
+    (then ^ now) & REWRITES != 0
+}
 
-    /// The bytes that have been appended since, if nothing else has happened to the file.
-    pub(crate) fn appended_since(self, now: &Attributes) -> Option<Range<u64>> {
-        let is_same_lineage = (self.version ^ now.version) & LINEAGE == 0;
-        (is_same_lineage && now.size > self.size).then_some(self.size..now.size)
-    }
+pub(crate) fn is_truncated(then: u64, now: u64) -> bool {
+    (then ^ now) & TRUNCATIONS != 0
 }
 
 /// The version that follows `old`, made from a `random` number.
-pub(crate) fn next_version(old: u64, random: u64, only_appends: bool) -> u64 {
-    if only_appends { old & LINEAGE | random & !LINEAGE } else { random }
+pub(crate) fn next_version(old: u64, random: u64, truncates: bool, rewrites: bool) -> u64 {
+    let count = |field: u64, rises: bool| {
+        old.wrapping_add(u64::from(rises) << field.trailing_zeros()) & field
+    };
+    count(REWRITES, rewrites) | count(TRUNCATIONS, truncates) | random & !(REWRITES | TRUNCATIONS)
 }

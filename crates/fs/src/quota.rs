@@ -187,7 +187,9 @@ impl Quotas {
 fn charge_after(file: &OpenFile, committed: &Attributes, position: Position, length: u64) -> u64 {
     let staged = file.staged.lock();
     let size = match position {
-        Position::At(offset) => staged.size(committed.size).max(offset + length),
+        Position::At(offset) | Position::InDoubt(offset) => {
+            staged.size(committed.size).max(offset + length)
+        }
         Position::End => staged.size(committed.size).saturating_add(length),
     };
     let allocated = size.min(committed.allocated.saturating_add(staged.data_bytes() + length));

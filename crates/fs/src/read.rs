@@ -22,11 +22,13 @@ use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::locks::FileLocks;
+use crate::merge::{Merge, within};
 use crate::open::OpenHandle;
+use crate::origin::Origin;
 use crate::pieces::Piece;
 use crate::spilled::SpilledBytes;
 use crate::streams::Streams;
-use crate::{Errno, Handle, Result, inode, orphans};
+use crate::{Errno, Handle, Result, inode, lineage, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 /// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
@@ -36,7 +38,7 @@ const CHUNKS_HELD_MAX: usize = 4;
 pub struct Excerpt {
     /// Fewer than were asked for only at the end of the file.
     pub bytes: Bytes,
-    /// Some are staged appends, which another mount's commit would move. Whoever had seen them
+    /// Some are appends that have yet to get their final offset, by a commit of this mount's. Whoever had seen them
     /// would then meet them again further on, so [anchor](crate::Commits::anchor_appends) them first.
     pub is_floating: bool,
 }
@@ -176,9 +178,11 @@ impl Reads {
     ) -> Result<Option<Plan>> {
         let ino = open.file.ino;
         let attributes = inode::load(transaction, ino)?;
-        let committed_size = attributes.size;
-        let (unstaged, guard) = (Default::default(), open.file.staged.lock());
-        let staged = if transaction.has_lapsed_since(guard.life) { &unstaged } else { &*guard };
+        let (mut unstaged, mut guard) = (Default::default(), open.file.staged.lock());
+        let staged =
+            if transaction.has_lapsed_since(guard.life) { &mut unstaged } else { &mut *guard };
+        let merge = Merge::of(transaction, ino, &attributes, staged)?;
+        let committed_size = merge.base_size;
         if transaction.has_lapsed_since(open.life) {
             // Whoever wrote here, or holds a lock, would not be reading what they think.
             let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
@@ -190,7 +194,7 @@ impl Reads {
         if transaction.confirm().is_ok() {
             *read_unsaved = (!staged.is_empty() || !transaction.is_saved(ino)).then_some(lapses);
         }
-        let mut range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
+        let mut range = range.start..range.end.min(merge.size).max(range.start);
         let mut committed = range.start..range.end.min(staged.kept(committed_size));
         let mut page = extents::find(transaction, ino, committed.clone(), FRAGMENTS_PER_PAGE + 1)?;
         let beyond = page.split_off(page.len().min(FRAGMENTS_PER_PAGE));
@@ -202,6 +206,10 @@ impl Reads {
             is_fragmented |= located.range() != (0..committed_size);
             let Located { start, extent } = located.clip(&committed);
             found += u64::from(extent.length);
+            if Origin::of(extent.chunk) == Origin::Append {
+                // To the end of the extent, or reading a log in small steps would keep the steward busy.
+                transaction.note_shown(ino, lineage::of(attributes.version), located.range().end);
+            }
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
         if attributes.links == 0
@@ -210,12 +218,17 @@ impl Reads {
         {
             return Ok(None);
         }
+        for located in within(&merge.spared, &range).iter().chain(within(&merge.moved, &range)) {
+            let Located { start, extent } = located.clip(&range);
+            fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
+        }
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let (from, to) = (start.max(range.start), (start + piece.length()).min(range.end));
             fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
         }
-        let is_floating = staged.has_floating_appends()
-            && range.end > range.start.max(staged.appends_start(committed_size));
+        let is_floating = merge.is_unsettled(&range)
+            || staged.has_floating_appends()
+                && range.end > range.start.max(staged.appends_start(committed_size));
         Ok(Some(Plan { range, fills, is_fragmented, has_more: !beyond.is_empty(), is_floating }))
     }
 

@@ -88,15 +88,12 @@ impl Spiller {
     /// Starts uploading all that `file` has in memory. The caller has its turn.
     pub(crate) async fn spill(&self, file: &OpenFile) -> Result<()> {
         // Names come first, since a transaction may be waiting for `staged` with the mount locked.
-        let (pieces, bytes) = {
+        let (origins, bytes) = {
             let staged = file.staged.lock();
-            (
-                staged.positioned.memory_pieces() + staged.appended.memory_pieces(),
-                staged.memory_bytes(),
-            )
+            (staged.memory_origins(), staged.memory_bytes())
         };
-        let mut ids = (0..pieces)
-            .map(|_| self.context.mount.new_chunk_id())
+        let mut ids = (origins.into_iter())
+            .map(|origin| self.context.mount.new_chunk_id().map(|id| origin.mark(id)))
             .collect::<Result<Vec<_>, _>>()?
             .into_iter();
         let names = (0..bytes.div_ceil(PACK_BYTES))

@@ -6,11 +6,12 @@
 
 use std::ops::Range;
 
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
-use crate::lineage::Baseline;
+use crate::baseline::Baseline;
+use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::spilled::{MemoryShare, Upload};
 
@@ -20,11 +21,17 @@ pub(crate) struct Staged {
     pub(crate) life: Life,
     /// The committed bytes from here on are cut off.
     pub(crate) cut: Option<u64>,
-    /// The committed file as the truncation found it.
-    pub(crate) truncated: Option<Baseline>,
+    /// The committed file as they found it. Appends alone need none.
+    pub(crate) baseline: Option<Baseline>,
+    /// The last of them could not find out what other mounts had committed.
+    pub(crate) is_out_of_touch: bool,
+    /// A commit of them has failed.
+    pub(crate) has_failed: bool,
     /// Before the appends, the file is at least this long.
     least_size: u64,
     pub(crate) positioned: Pieces,
+    /// The ranges of `positioned` that were not surely written at those offsets.
+    origins: RangeMap<u64, Origin>,
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
@@ -64,6 +71,9 @@ pub enum Position {
     At(u64),
     /// At the end of the file, wherever that is when the write is committed.
     End,
+    /// Either at this offset or at the end: the caller cannot tell which was meant. It goes at the
+    /// offset, but it or its commit fails rather than replace a committed byte.
+    InDoubt(u64),
 }
 
 /// A change that says where it goes.
@@ -124,9 +134,53 @@ impl Staged {
         self.appended_length > 0
     }
 
-    /// Whether committing this leaves every committed byte as it is, and only adds `O_APPEND` writes.
-    pub(crate) fn only_appends(&self) -> bool {
-        self.cut.is_none() && self.least_size == 0 && self.positioned.count() == 0
+    /// Whether it truncates the file, and leaves none of its old bytes.
+    pub(crate) fn is_rewrite(&self) -> bool {
+        self.cut.is_some_and(|cut| {
+            let mut pieces = self.positioned.overlapping(0..cut);
+            let reach =
+                |end, (start, piece): (u64, &Piece)| (start == end).then(|| start + piece.length());
+            pieces.try_fold(0, reach).is_some_and(|end| end >= cut)
+        })
+    }
+
+    /// Whether `edit` is a truncation that cuts off all that any staged one does.
+    pub(crate) fn is_superseded_by(&self, edit: &Edit<'_>) -> bool {
+        matches!(edit, Edit::Truncate(size) if self.cut.is_none_or(|cut| *size <= cut))
+    }
+
+    /// Notes that the write in `range` may have been an append.
+    pub(crate) fn doubt(&mut self, range: Range<u64>) {
+        self.origins.insert(range, Origin::Unsure);
+    }
+
+    pub(crate) fn note_failure(&mut self) {
+        self.has_failed = true;
+        self.baseline.iter_mut().for_each(Baseline::forget_arrivals);
+    }
+
+    /// The ranges of the writes that are or may be appends, and yet can no longer go to another offset.
+    pub(crate) fn misplaceable(&self, committed_size: u64) -> impl Iterator<Item = Range<u64>> {
+        let appended =
+            self.cut.map(|_| self.appends_start(committed_size)..self.size(committed_size));
+        self.origins.iter().map(|(range, _)| range.clone()).chain(appended)
+    }
+
+    /// The origin of each piece that is in memory: first the positioned ones, then the appends.
+    pub(crate) fn memory_origins(&self) -> Vec<Origin> {
+        // A rewrite's own appends are part of what a rival rewrite replaces.
+        let append = if self.is_rewrite() { Origin::Unsure } else { Origin::Append };
+        let origin = |(start, piece): (u64, &Piece)| {
+            let range = start..start + piece.length();
+            match self.origins.overlapping(&range).next() {
+                None => Origin::Write,
+                Some((all, Origin::Append)) if all.start <= start && range.end <= all.end => append,
+                Some(_) => Origin::Unsure,
+            }
+        };
+        let pieces = self.positioned.overlapping(0..u64::MAX);
+        let positioned = pieces.filter(|(_, piece)| matches!(piece, Piece::Memory(_))).map(origin);
+        positioned.chain(std::iter::repeat_n(append, self.appended.memory_pieces())).collect()
     }
 
     /// Whether another mount's commit could move the appends. A truncation fixes where they start.
@@ -136,13 +190,10 @@ impl Staged {
 
     /// Makes ready for an `edit` that depends on where the file ends, and returns what it comes to.
     ///
-    /// The appends get their offsets now only if it touches them, since they would then overwrite
-    /// whatever another mount appends before their commit.
-    pub(crate) fn fit<'a>(&mut self, edit: Edit<'a>, committed: &Attributes) -> Edit<'a> {
-        if matches!(edit, Edit::Truncate(size) if self.cut.is_none_or(|cut| size <= cut)) {
-            self.truncated = Some(Baseline::of(committed));
-        }
-        let (start, size) = (self.appends_start(committed.size), self.size(committed.size));
+    /// The appends get their offsets now only if it touches them, since whatever another mount appends
+    /// before their commit must then be moved out of their way.
+    pub(crate) fn fit<'a>(&mut self, edit: Edit<'a>, committed_size: u64) -> Edit<'a> {
+        let (start, size) = (self.appends_start(committed_size), self.size(committed_size));
         // A hole beyond the end must not swallow what another mount appends there. An edit that
         // comes to nothing still counts as a write, which changes the times and is committed.
         let edit = match edit {
@@ -162,6 +213,7 @@ impl Staged {
         if reach > start && self.has_appends() {
             self.positioned.absorb(std::mem::take(&mut self.appended), start);
             self.least_size = start + std::mem::take(&mut self.appended_length);
+            self.origins.insert(start..self.least_size, Origin::Append);
         }
         edit
     }
@@ -174,6 +226,7 @@ impl Staged {
             }
             Edit::Truncate(size) => {
                 self.positioned.remove(size..u64::MAX);
+                self.origins.remove(size..u64::MAX);
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 self.least_size = size;
             }

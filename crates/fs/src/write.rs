@@ -1,6 +1,7 @@
 //! Changing a file's bytes, which stages the change until its commit.
 
 mod crowding;
+mod survey;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use crate::losses::Loss;
 use crate::quota::Quotas;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Errno, Handle, Result, inode};
+use crate::{Errno, Handle, Result};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -38,9 +39,10 @@ impl Writes {
     pub async fn write(&self, handle: Handle, position: Position, data: Bytes) -> Result<()> {
         match position {
             _ if data.is_empty() => Ok(()),
-            Position::At(offset) => {
+            Position::At(offset) | Position::InDoubt(offset) => {
                 require_fits(offset, data.len() as u64)?;
-                self.edit(handle, Edit::Write(offset, &data)).await
+                let is_in_doubt = matches!(position, Position::InDoubt(_));
+                self.stage(handle, Edit::Write(offset, &data), is_in_doubt).await
             }
             Position::End => {
                 let open = self.context.open.writable(handle)?;
@@ -83,7 +85,11 @@ impl Writes {
         self.edit(handle, Edit::Truncate(size)).await
     }
 
-    async fn edit(&self, handle: Handle, mut edit: Edit<'_>) -> Result<()> {
+    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
+        self.stage(handle, edit, false).await
+    }
+
+    async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
         let open = self.context.open.writable(handle)?;
         let file = &open.file;
         let _turn = file.turn.lock().await;
@@ -93,10 +99,11 @@ impl Writes {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
-        if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {
-            let committed =
-                self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
-            edit = file.staged.lock().fit(edit, &committed);
+        // In a file that has been emptied, an append has a fixed offset like any other write.
+        let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
+        let edit = self.survey(&open, edit, is_in_doubt).await?;
+        if is_in_doubt {
+            file.staged.lock().doubt(edit.replaces());
         }
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();

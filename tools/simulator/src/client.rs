@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
     AttributeChanges, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position, Result,
-    Stat, Timing,
+    Stat, Timing, Writes,
 };
 
 use crate::chronicle;
@@ -126,10 +126,15 @@ impl Client {
     }
 
     async fn read_staged(&self, file: File, edits: Vec<Edit>) -> Result<()> {
+        let is_patch =
+            !edits.iter().any(|edit| matches!(edit, Edit::Truncate(_) | Edit::Append(_)));
         let read = async move |client: Self| {
-            Ok(Answer::Content(Data(
-                client.filesystem.reads.read(file.handle, 0, u32::MAX).await?.bytes,
-            )))
+            let excerpt = client.filesystem.reads.read(file.handle, 0, u32::MAX).await?;
+            // No program is shown these bytes, and whether appends may move depends on who has read them.
+            match excerpt.is_floating && is_patch {
+                true => Ok(Answer::Unsettled),
+                false => Ok(Answer::Content(Data(excerpt.bytes))),
+            }
         };
         self.submit(Call::Read(file.ino, edits), read).await.map(drop)
     }
@@ -144,7 +149,7 @@ impl Client {
     pub(crate) async fn edit(
         &self,
         ino: Ino,
-        mut edits: Vec<Edit>,
+        edits: Vec<Edit>,
         dawdling: impl Future<Output = ()>,
         finish: Finish,
     ) -> Result<()> {
@@ -153,22 +158,24 @@ impl Client {
         let opened = self.open(ino, true).await;
         let file = opened.inspect_err(|_| _ = self.claimed.lock().remove(&ino))?;
         // After a failure the file stays open and claimed, so that nothing commits half the edits.
-        for edit in edits.clone() {
-            let truncates = matches!(edit, Edit::Truncate(_));
+        let mut made = Vec::new();
+        for edit in edits {
             let (staged, position) = tokio::sync::oneshot::channel();
+            made.push(edit.clone());
             let stage = async move |client: Self| {
-                client.stage(file, edit).await.inspect(|_| _ = staged.send(chronicle::position().0))
+                let began = chronicle::position();
+                client.stage(file, edit).await?;
+                // A write that has given up waiting goes by what its mount knew when it began.
+                let (ended, now) = chronicle::position();
+                let _ = staged.send(if now - began.1 < Writes::PATIENCE { ended } else { began.0 });
+                Ok(Answer::Done)
             };
-            self.submit(Call::Stage(ino), stage)
-                .await
-                .inspect_err(|error| self.give_up(file, *error))?;
-            if truncates {
-                edits.push(Edit::TruncatedAt(position.await.map_err(|_| DEAD)?));
-            }
+            self.submit_edits(file, Call::Stage(ino), &made[..made.len() - 1], stage).await?;
+            made.push(Edit::MadeAt(self.process.id, position.await.map_err(|_| DEAD)?));
         }
         dawdling.await;
         if matches!(finish, Finish::Sync) {
-            let _ = self.read_staged(file, edits.clone()).await;
+            let _ = self.read_staged(file, made.clone()).await;
         }
         let (committed, position) = tokio::sync::oneshot::channel();
         let commit = async move |client: Self| {
@@ -176,9 +183,7 @@ impl Client {
             let _ = committed.send(chronicle::position().0 + 1);
             Ok(Answer::Done)
         };
-        self.submit(Call::Commit(ino, edits), commit)
-            .await
-            .inspect_err(|error| self.give_up(file, *error))?;
+        self.submit_edits(file, Call::Commit(ino, made.clone()), &made, commit).await?;
         let before = position.await.map_err(|_| DEAD)?;
         drop(staging);
         let outcome = match finish {
@@ -192,6 +197,43 @@ impl Client {
         };
         self.release(file).await;
         outcome
+    }
+
+    /// Makes a call on a file that has `edits` staged. If it drops them for a conflict, that is
+    /// recorded in its place, and the file is closed.
+    async fn submit_edits<F: Future<Output = Result<Answer>> + Send>(
+        &self,
+        file: File,
+        call: Call,
+        edits: &[Edit],
+        work: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> Result<()> {
+        let (client, began, edits) = (self.clone(), chronicle::position(), edits.to_vec());
+        let work = async move {
+            let answer = work(client.clone()).await;
+            let is_refused = answer == Err(Errno(libc::EIO))
+                && !edits.is_empty()
+                && !client.filesystem.commits.has_staged(file.handle);
+            match is_refused {
+                true => client.record(Call::Refuse(file.ino, edits), Ok(Answer::Done), began),
+                false => client.record(call, answer.clone(), began),
+            }
+            (answer, is_refused)
+        };
+        let (answer, is_refused) = self.process.run(work).await.unwrap_or((Err(DEAD), false));
+        if !is_refused {
+            return answer.map(drop).inspect_err(|error| self.give_up(file, *error));
+        }
+        let filesystem = self.filesystem.clone();
+        let report = async move {
+            let handles = &filesystem.handles;
+            assert!(handles.settle(file.handle).await.is_err(), "a close hid a loss");
+            assert!(handles.sync(file.handle).await.is_err(), "an fsync hid a loss");
+        };
+        self.process.run(report).await;
+        self.release(file).await;
+        self.claimed.lock().remove(&file.ino);
+        Err(Errno(libc::EIO))
     }
 
     /// Edits that failed stay staged, and a mount that can still write would commit them as part
@@ -215,12 +257,16 @@ impl Client {
         let (client, began) = (self.clone(), chronicle::position());
         let work = async move {
             let answer = work(client.clone()).await;
-            let batch = chronicle::take_batch();
-            let returned = Returned { call, answer: answer.clone(), began, batch, repeats: None };
-            chronicle::record(client.process.id, Fact::Returned(returned));
+            client.record(call, answer.clone(), began);
             answer
         };
         self.process.run(work).await.unwrap_or(Err(DEAD))
+    }
+
+    fn record(&self, call: Call, answer: Result<Answer>, began: (usize, Duration)) {
+        let batch = chronicle::take_batch();
+        let returned = Returned { call, answer, began, batch, repeats: None };
+        chronicle::record(self.process.id, Fact::Returned(returned));
     }
 
     /// Records an answer that came along with another.
@@ -238,7 +284,7 @@ impl Client {
             Edit::Append(data) => filesystem.writes.write(handle, Position::End, data.0).await?,
             Edit::Punch(at, length) => filesystem.writes.punch_hole(handle, at, length).await?,
             Edit::Truncate(size) => filesystem.writes.truncate(handle, size).await?,
-            Edit::TruncatedAt(_) => {}
+            Edit::MadeAt(..) => {}
         }
         Ok(Answer::Done)
     }

@@ -28,6 +28,8 @@ pub(crate) enum Call {
     SetMode(Ino, u16),
     /// All of a file's staged edits.
     Commit(Ino, Vec<Edit>),
+    /// Finding that a file's staged edits conflict with another mount's commit, and dropping them.
+    Refuse(Ino, Vec<Edit>),
     Lookup(Name),
     Stat(Ino),
     List(Ino),
@@ -64,9 +66,9 @@ pub(crate) enum Edit {
     Append(Data),
     Truncate(u64),
     Punch(u64, u64),
-    /// Says at which position in the history the commit's truncation was called. What other mounts
-    /// have appended since then must follow the commit's own bytes, unless the file was rewritten too.
-    TruncatedAt(usize),
+    /// Says who made the edit before this one, and at which position in the history. What other
+    /// mounts have committed since then came after that edit.
+    MadeAt(ProcessId, usize),
 }
 
 /// What a call returned.
@@ -83,6 +85,8 @@ pub(crate) enum Answer {
     },
     Names(Vec<(String, Ino)>),
     Content(Data),
+    /// The staged edits meet another mount's appends, and must be committed before they can be read.
+    Unsettled,
 }
 
 /// Bytes that print briefly.
@@ -166,6 +170,7 @@ impl Call {
             Self::Link(ino, _) => [vec![*ino], self.changed_directories()].concat(),
             Self::SetMode(ino, _)
             | Self::Commit(ino, _)
+            | Self::Refuse(ino, _)
             | Self::Lookup((ino, _))
             | Self::Stat(ino)
             | Self::List(ino)

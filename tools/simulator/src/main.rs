@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use tarn_simulator::{Plan, run};
 
 /// Lines of the log that show how much of the protocol a range of seeds has exercised.
-const COUNTED: [&str; 23] = [
+const COUNTED: [&str; 24] = [
     "as a ReadOnlyMount",
     "the volume is paused",
     "will read the lanes",
+    "would destroy what another mount",
     "its mount is leaving",
     "landed in a deleted slot",
     " strikes process",

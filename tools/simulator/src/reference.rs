@@ -1,12 +1,15 @@
 //! What one machine's filesystem would do: a tree in memory, with no leases, lanes or caches.
 
+mod file;
+
 use std::collections::BTreeMap;
 
-use libc::{EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, ENOTEMPTY, EPERM, ESTALE};
+use libc::{EEXIST, EINVAL, EIO, EISDIR, ENOENT, ENOTDIR, ENOTEMPTY, EPERM, ESTALE};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 
-use crate::history::{Answer, Call, Data, Edit, Name, ProcessId, Returned};
+use self::file::File;
+use crate::history::{Answer, Call, Edit, Name, ProcessId, Returned};
 
 /// The mode of everything that is made, the root included.
 pub(crate) const MODE: u16 = 0o755;
@@ -21,11 +24,7 @@ pub(crate) struct Reference {
 struct Inode {
     kind: Kind,
     mode: u16,
-    content: Data,
-    /// The last commit that did more than append.
-    rewritten_at: Option<Occasion>,
-    /// Each commit since then, and the length that it found.
-    appended_at: Vec<(Occasion, usize)>,
+    file: File,
 }
 
 /// Where in the history a change was made.
@@ -50,33 +49,7 @@ impl Occasion {
 
 impl Inode {
     fn new(kind: Kind) -> Self {
-        Self {
-            kind,
-            mode: MODE,
-            content: Data::default(),
-            rewritten_at: None,
-            appended_at: Vec::new(),
-        }
-    }
-
-    fn commit(&mut self, edits: &[Edit], occasion: Occasion) {
-        let truncated_at = edits.iter().rev().find_map(|edit| match edit {
-            Edit::TruncatedAt(position) => Some(*position),
-            _ => None,
-        });
-        let seen = |at: Occasion| at.for_process(occasion.process);
-        let spared_from = truncated_at
-            .filter(|truncated_at| self.rewritten_at.map(seen) < Some(*truncated_at))
-            .and_then(|since| self.appended_at.iter().find(|(at, _)| seen(*at) >= since));
-        let length = self.content.0.len();
-        let spared = self.content.0.split_off(spared_from.map_or(length, |(_, length)| *length));
-        let Data(own) = edited(std::mem::take(&mut self.content), edits);
-        self.content = Data(if spared.is_empty() { own } else { [own, spared].concat().into() });
-        if edits.iter().all(|edit| matches!(edit, Edit::Append(_))) {
-            self.appended_at.push((occasion, length));
-        } else {
-            (self.rewritten_at, self.appended_at) = (Some(occasion), Vec::new());
-        }
+        Self { kind, mode: MODE, file: File::default() }
     }
 }
 
@@ -100,6 +73,11 @@ impl Reference {
         self.inodes.contains_key(&ino)
     }
 
+    /// Whether `edits` would write where other mounts have appended since.
+    pub(crate) fn meets_appends(&self, ino: Ino, edits: &[Edit]) -> bool {
+        self.inodes.get(&ino).is_some_and(|inode| inode.file.may_refuse(edits))
+    }
+
     /// What `call` should return, without carrying it out. A new inode is given the number `new`.
     pub(crate) fn answer(&self, call: &Call, new: Ino) -> Result<Answer> {
         match call {
@@ -113,9 +91,9 @@ impl Reference {
             Call::Unlink(name) => require(!self.is_directory(self.find(name)?), EISDIR)?,
             Call::RemoveDirectory(name) => self.require_empty(self.find(name)?)?,
             Call::Rename(from, to, mode) => self.check_rename(from, to, *mode)?,
-            Call::SetMode(ino, _) | Call::Commit(ino, _) | Call::Open(ino) => {
-                _ = self.inode(*ino)?
-            }
+            Call::SetMode(ino, _) | Call::Open(ino) => _ = self.inode(*ino)?,
+            Call::Commit(ino, edits) => require(self.inode(*ino)?.file.may_commit(edits), EIO)?,
+            Call::Refuse(ino, edits) => require(self.inode(*ino)?.file.may_refuse(edits), EINVAL)?,
             Call::Lookup(name) => return self.find(name).map(Answer::Inode),
             Call::Stat(ino) => return self.stat(*ino),
             Call::List(directory) => {
@@ -123,7 +101,7 @@ impl Reference {
                 return Ok(Answer::Names(names.collect()));
             }
             Call::Read(ino, edits) => {
-                return Ok(Answer::Content(edited(self.inode(*ino)?.content.clone(), edits)));
+                return Ok(Answer::Content(self.inode(*ino)?.file.read(edits)));
             }
             _ => {}
         }
@@ -153,19 +131,19 @@ impl Reference {
             }
             Call::SetMode(ino, mode) => self.inodes.get_mut(ino).expect("checked").mode = *mode,
             Call::Commit(ino, edits) => {
-                self.inodes.get_mut(ino).expect("checked").commit(edits, occasion);
+                self.inodes.get_mut(ino).expect("checked").file.commit(edits, occasion);
             }
             _ => {}
         }
     }
 
     fn stat(&self, ino: Ino) -> Result<Answer> {
-        let Inode { kind, mode, content, .. } = self.inode(ino)?;
+        let Inode { kind, mode, file, .. } = self.inode(ino)?;
         let subdirectories = self.names_in(ino).filter(|(_, child)| self.is_directory(**child));
         let (links, size) = match (kind, self.links(ino)) {
             (Kind::Directory, 0) => (0, None),
             (Kind::Directory, _) => (2 + subdirectories.count() as u32, None),
-            (_, links) => (links, Some(content.0.len() as u64)),
+            (_, links) => (links, Some(file.size())),
         };
         Ok(Answer::Stat { mode: *mode, links, size, modified: 0 })
     }
@@ -212,32 +190,6 @@ impl Reference {
 
     fn inode(&self, ino: Ino) -> Result<&Inode> {
         self.inodes.get(&ino).ok_or(Errno(ESTALE))
-    }
-}
-
-fn edited(content: Data, edits: &[Edit]) -> Data {
-    if edits.is_empty() {
-        return content;
-    }
-    let mut bytes = Vec::from(content.0);
-    edits.iter().for_each(|change| edit(&mut bytes, change));
-    Data(bytes.into())
-}
-
-fn edit(bytes: &mut Vec<u8>, edit: &Edit) {
-    match edit {
-        Edit::Write(offset, Data(data)) => {
-            let range = *offset as usize..*offset as usize + data.len();
-            bytes.resize(bytes.len().max(range.end), 0);
-            bytes[range].copy_from_slice(data);
-        }
-        Edit::Append(Data(data)) => bytes.extend_from_slice(data),
-        Edit::Truncate(size) => bytes.resize(*size as usize, 0),
-        Edit::TruncatedAt(_) => {}
-        Edit::Punch(offset, length) => {
-            let end = bytes.len().min((offset + length) as usize);
-            bytes[end.min(*offset as usize)..end].fill(0);
-        }
     }
 }
 

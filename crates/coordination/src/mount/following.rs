@@ -117,6 +117,7 @@ impl Shared {
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
+            ToMount::Shown(shown) => self.in_use.note_shown(shown),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+use super::shown::Hearing;
+use crate::message::Shown;
+
 #[derive(Default)]
 pub(super) struct Registry {
     inodes: Arc<Mutex<Inodes>>,
@@ -20,6 +23,9 @@ struct Inodes {
     open: BTreeMap<Ino, usize>,
     /// For each open inode, how often this mount has dropped another mount's unsaved change to it.
     doubts: BTreeMap<Ino, u32>,
+    /// For each open inode, how far its appends are known to have been read.
+    shown: BTreeMap<Ino, Shown>,
+    hearing: Hearing,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -74,6 +80,29 @@ impl Registry {
         self.inodes.lock().doubts.get(&ino).copied().unwrap_or(0)
     }
 
+    pub(super) fn note_shown(&self, news: Shown) {
+        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
+        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
+        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
+            shown.insert(news.ino, news);
+        }
+    }
+
+    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
+        self.inodes.lock().shown.get(&ino).copied()
+    }
+
+    pub(super) fn begin_hearing(&self) {
+        let mut inodes = self.inodes.lock();
+        inodes.hearing.0 += 1;
+        // What this mount has said on its last link may never have arrived, so it must say it again.
+        inodes.shown.clear();
+    }
+
+    pub(super) fn hearing(&self) -> Hearing {
+        self.inodes.lock().hearing
+    }
+
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
         let stakes = self.stakes.lock().clone();
         *stakes.lock().entry(locked).or_default() += 1;
@@ -100,6 +129,7 @@ impl Drop for InUse {
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
             inodes.doubts.remove(&self.ino);
+            inodes.shown.remove(&self.ino);
         }
     }
 }

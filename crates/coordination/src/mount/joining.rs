@@ -102,6 +102,7 @@ impl Shared {
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
         state.alert(None);
+        self.in_use.begin_hearing();
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),

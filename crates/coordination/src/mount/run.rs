@@ -274,6 +274,10 @@ impl Shared {
                 self.progress.notify_waiters();
             }
         }
+        if let Some(shown) = effects.shown {
+            self.in_use.note_shown(shown);
+            session.sender.send(&ToSteward::Shown(shown));
+        }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);
         }

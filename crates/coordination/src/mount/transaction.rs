@@ -16,7 +16,7 @@ use super::record::Record;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
-use crate::message::{Roster, Use};
+use crate::message::{Roster, Shown, Use};
 
 /// The attempt cannot go on. Pass this up, and the operation will be run again or failed.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +59,7 @@ pub(super) struct Effects {
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) uses: Vec<(Ino, Use)>,
+    pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
 }
 
@@ -67,7 +68,7 @@ impl Effects {
     pub(super) fn is_plain_read(&self) -> bool {
         let lacks =
             self.lacks_lease || self.awaits_strays || self.miss.is_some() || self.is_damaged;
-        !lacks && !self.writes && self.watches.is_empty()
+        !lacks && !self.writes && self.watches.is_empty() && self.shown.is_none()
     }
 }
 

@@ -73,6 +73,10 @@ impl Steward {
             ToSteward::Forfeit => self.handle_forfeit(writer),
             ToSteward::Used { absent, uses } => self.handle_uses(absent, uses),
             ToSteward::Redone => self.handle_redone(writer),
+            ToSteward::Shown(shown) => {
+                let message = ToMount::Shown(shown).encode();
+                self.peers.iter_mut().for_each(|peer| peer.defer(message.clone()));
+            }
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, U
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
+use crate::merge::Merge;
 use crate::pieces::Piece;
 use crate::staged::Staged;
 use crate::{Result, inode, lineage, usage};
@@ -21,34 +22,32 @@ pub(super) struct Prepared {
     pub(super) packs: Vec<(ObjectId, u64)>,
 }
 
-/// Returns the attributes that the file then has.
+/// Returns the attributes that the file then has. If there is a conflict it writes nothing.
 pub(super) fn write_record(
     transaction: &mut Transaction<'_>,
     ino: Ino,
-    staged: &Staged,
+    staged: &mut Staged,
     prepared: &Prepared,
     (random, now): (u64, Time),
-) -> Result<Attributes> {
+) -> Result<Option<Attributes>> {
     let mut attributes = inode::load(transaction, ino)?;
     let (committed_size, usage) = (attributes.size, Usage::of(&attributes));
-    // These bytes are taken off the end, and put back behind all that is staged.
-    let spared = staged.truncated.and_then(|baseline| baseline.appended_since(&attributes));
-    let spared = spared.unwrap_or(committed_size..committed_size);
-    let spared_extents = extents::find(transaction, ino, spared.clone(), usize::MAX)?;
-    attributes.size = spared.start;
-
-    let pieces = || staged.overlapping(spared.start, 0..u64::MAX);
-    let mut replaced: RangeSet<u64> =
-        pieces().map(|(start, piece)| start..start + piece.length()).collect();
-    replaced.extend(staged.cut.map(|cut| cut.min(spared.start)..u64::MAX));
-    let mut cleared = extents::clear(transaction, ino, committed_size, &replaced)?;
-    let staged_end = staged.size(spared.start);
-    let size = staged_end.saturating_add(spared.end - spared.start);
+    let merge = Merge::of(transaction, ino, &attributes, staged)?;
+    if merge.is_conflict {
+        return Ok(None);
+    }
     // Only now is it known where appends end.
-    require(size <= FILE_BYTES_MAX, libc::EFBIG)?;
-    for Located { start, extent } in spared_extents.iter().map(|located| located.clip(&spared)) {
-        Located { start: start - spared.start + staged_end, extent }.store(transaction, ino);
-        cleared -= u64::from(extent.length);
+    require(merge.size <= FILE_BYTES_MAX, libc::EFBIG)?;
+
+    let mut replaced = RangeSet::new();
+    replaced.insert(staged.kept(merge.base_size)..u64::MAX);
+    merge.spared.iter().for_each(|located| replaced.remove(located.range()));
+    let pieces = || staged.overlapping(merge.base_size, 0..u64::MAX);
+    replaced.extend(pieces().map(|(start, piece)| start..start + piece.length()));
+    let mut cleared = extents::clear(transaction, ino, committed_size, &replaced)?;
+    for located in &merge.moved {
+        located.store(transaction, ino);
+        cleared -= u64::from(located.extent.length);
     }
 
     let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
@@ -86,9 +85,14 @@ pub(super) fn write_record(
     if transaction.change_bytes(ino) {
         staged.date_in(&mut attributes, now);
     }
-    (attributes.size, attributes.allocated) = (size, allocated);
-    attributes.version = lineage::next_version(attributes.version, random, staged.only_appends());
+    (attributes.size, attributes.allocated) = (merge.size, allocated);
+    attributes.version = lineage::next_version(
+        attributes.version,
+        random,
+        staged.cut.is_some(),
+        staged.is_rewrite(),
+    );
     inode::store(transaction, ino, &attributes);
     usage::tally(transaction, Usage::of(&attributes) - usage)?;
-    Ok(attributes)
+    Ok(Some(attributes))
 }

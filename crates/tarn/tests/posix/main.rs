@@ -3,6 +3,7 @@
 mod access;
 mod directories;
 mod kinds;
+mod late_commits;
 mod limits;
 mod locks;
 mod logs;

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join;
 use tarn_format::{Ino, Kind};
+use tarn_fs::{Handle, OpenMode, Position, Result};
 use tarn_store::Urgency;
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
-use crate::client::Finish;
+use crate::client::{Client, Finish};
 use crate::history::{Answer, Call, Data, Edit, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
@@ -145,4 +147,61 @@ fn a_request_outlasts_any_number_of_retries() {
         join(creating, failing).await.0.unwrap_err();
     });
     assert_sound(&outcome);
+}
+
+/// Opens `ino` and stages a write, unknown to the history.
+async fn stage(client: &Client, ino: Ino, truncate: bool, at: Position) -> Result<Handle> {
+    let (handle, _) =
+        client.filesystem.handles.open(ino, OpenMode { write: true, truncate }).await?;
+    client.filesystem.writes.write(handle, at, "ours".into()).await.map(|()| handle)
+}
+
+async fn content(client: &Client, ino: Ino) -> Bytes {
+    let (handle, _) = client.filesystem.handles.open(ino, OpenMode::default()).await.unwrap();
+    client.filesystem.reads.read(handle, 0, 100).await.unwrap().bytes
+}
+
+#[test]
+fn a_write_that_may_be_an_append_replaces_no_committed_byte() {
+    simulate(&Plan::calm(), 0, async |world| {
+        let (here, there) = (mount(world).await, mount(world).await);
+        let theirs = || Data("theirs".into());
+        let cases = [(Edit::Write(0, theirs()), "theirs"), (Edit::Append(theirs()), "ourstheirs")];
+        for (edit, expected) in cases {
+            let ino =
+                here.find(Call::Make((Ino::ROOT, expected.into()), Kind::File)).await.unwrap();
+            let handle = stage(&here, ino, false, Position::InDoubt(0)).await.unwrap();
+            there.edit(ino, vec![edit], async {}, Finish::Close).await.unwrap();
+            assert_eq!(here.filesystem.commits.commit(handle).await.is_ok(), expected != "theirs");
+            stage(&there, ino, false, Position::InDoubt(4)).await.unwrap_err();
+            assert_eq!(content(&there, ino).await, expected);
+        }
+    });
+}
+
+/// Its program has had an error from `close`, and the release that follows tries again.
+#[test]
+fn a_commit_that_has_failed_is_saved_later_only_if_it_replaces_nothing_newer() {
+    simulate(&Plan::calm(), 0, async |world| {
+        let (here, there) = (mount(world).await, mount(world).await);
+        for expected in ["ours", "theirs"] {
+            let ino =
+                there.find(Call::Make((Ino::ROOT, expected.into()), Kind::File)).await.unwrap();
+            workload::sync(&there).await.unwrap();
+            let handle = stage(&here, ino, true, Position::At(0)).await.unwrap();
+            let close = async {
+                sleep(Duration::from_secs(3)).await;
+                // It is accepted without the store.
+                here.filesystem.writes.write(handle, Position::At(0), "o".into()).await.unwrap();
+                here.filesystem.commits.commit(handle).await.unwrap_err();
+            };
+            join(world.outage((None, Outage::Failing), Duration::from_secs(60)), close).await;
+            if expected == "theirs" {
+                let edits = vec![Edit::Truncate(0), Edit::Write(0, Data("theirs".into()))];
+                there.edit(ino, edits, async {}, Finish::Close).await.unwrap();
+            }
+            here.filesystem.handles.release(handle).await;
+            assert_eq!(content(&there, ino).await, expected);
+        }
+    });
 }

@@ -1,0 +1,133 @@
+//! How a file's staged changes and other mounts' commits make one file.
+//!
+//! **A staged change does away only with the bytes that were there when it was called.** What has arrived
+//! since is kept:
+//!
+//! - Bytes that were written at an offset stay there, even beyond a staged truncation.
+//! - Appended bytes go behind all that is staged, as on a local disk, if they are in its way or the file
+//!   is being truncated. Their order stays. Only a truncation moves those that a read has shown.
+//!
+//! The later commit wins in two cases alone: where two plain writes overlap, and between two rewrites,
+//! which must not mix. It does not win even there once it has failed. Anything else that would replace
+//! an arrival is a *conflict*, and its commit is refused.
+//!
+//! Reads, `stat` and the commit all use this, so a mount shows what it would commit.
+
+use std::ops::Range;
+
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Ino};
+
+use crate::baseline::Reach;
+use crate::extents::{self, Located};
+use crate::origin::Origin;
+use crate::staged::Staged;
+use crate::{Result, lineage};
+
+/// The committed file's part in the file that a commit would now make.
+pub(crate) struct Merge {
+    /// The staged changes apply to this much of the committed file.
+    pub(crate) base_size: u64,
+    /// The arrivals that a staged truncation leaves where they are.
+    pub(crate) spared: Vec<Located>,
+    /// The committed extents from `base_size` on, in their new places, which end the file.
+    pub(crate) moved: Vec<Located>,
+    pub(crate) size: u64,
+    pub(crate) is_conflict: bool,
+}
+
+impl Merge {
+    pub(crate) fn of(
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        committed: &Attributes,
+        staged: &mut Staged,
+    ) -> Result<Self> {
+        let mut merge = Self {
+            base_size: committed.size,
+            spared: Vec::new(),
+            moved: Vec::new(),
+            size: staged.size(committed.size),
+            is_conflict: false,
+        };
+        let Some(baseline) = staged.baseline.as_mut().filter(|it| !it.is_current(committed)) else {
+            return Ok(merge);
+        };
+        let from = baseline.size.min(staged.cut.unwrap_or(u64::MAX));
+        let written = staged.positioned.overlapping(0..u64::MAX);
+        let written = written.map(|(start, piece)| start..start + piece.length());
+        let reach = Reach { from, written, minds_writes: staged.has_failed };
+        let arrivals = baseline.arrivals(transaction, (ino, committed), reach)?;
+        let hearing = baseline.hearing;
+        let has_rival = baseline.has_rival_rewrite(committed) && staged.is_rewrite();
+
+        let is_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Append;
+        let (writes, tail) =
+            arrivals.split_at(arrivals.iter().position(is_append).unwrap_or(arrivals.len()));
+        let is_in_the_way =
+            |it: &Located| staged.overlapping(committed.size, it.range()).next().is_some();
+        // Moving only a part of what was appended could split a record.
+        let is_whole = |first: &Located| first.start >= from && first.extent.skip == 0;
+        // Whoever has read them would meet them again. After a truncation no reader expects otherwise.
+        let lineage = lineage::of(committed.version);
+        let is_fixed = |first: &Located| {
+            staged.cut.is_none() && transaction.may_have_shown(ino, lineage, first.start, hearing)
+        };
+        let moves = tail.first().is_some_and(|first| is_whole(first) && !is_fixed(first))
+            && tail.iter().all(is_append)
+            && (staged.cut.is_some() || tail.iter().any(is_in_the_way));
+
+        let staying = writes.iter().filter(|_| !has_rival).chain(tail.iter().filter(|_| !moves));
+        merge.is_conflict = has_rival && staged.has_failed;
+        for located in staying {
+            let may_replace =
+                Origin::of(located.extent.chunk) == Origin::Write && !staged.has_failed;
+            merge.is_conflict |= !may_replace && is_in_the_way(located);
+            if staged.cut.is_some_and(|cut| cut < located.range().end) {
+                merge.spared.push(*located);
+            }
+        }
+        merge.base_size = if moves { tail[0].start } else { committed.size };
+        let spared_end = merge.spared.last().map_or(0, |last| last.range().end);
+        merge.size = staged.size(merge.base_size).max(spared_end);
+        if moves {
+            let (old, new) = (merge.base_size, merge.size);
+            let moved = |it: &Located| Located { start: new.saturating_add(it.start - old), ..*it };
+            merge.moved = tail.iter().map(moved).collect();
+            merge.size = new.saturating_add(committed.size - old);
+        }
+        for range in staged.misplaceable(merge.base_size) {
+            merge.is_conflict |= merge.has_bytes_in(transaction, ino, staged, range)?;
+        }
+        Ok(merge)
+    }
+
+    /// Whether any arrival is kept that would otherwise be cut off or written over.
+    pub(crate) fn keeps_arrivals(&self) -> bool {
+        !self.spared.is_empty() || !self.moved.is_empty()
+    }
+
+    /// Whether any committed byte in `range` stays where it is, unless it is written over.
+    pub(crate) fn has_bytes_in(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        staged: &Staged,
+        range: Range<u64>,
+    ) -> Result<bool> {
+        let kept = range.start..range.end.min(staged.kept(self.base_size));
+        Ok(!within(&self.spared, &range).is_empty()
+            || !extents::find(transaction, ino, kept, 1)?.is_empty())
+    }
+
+    /// Whether what is shown in `range` depends on when the commit is made.
+    pub(crate) fn is_unsettled(&self, range: &Range<u64>) -> bool {
+        self.is_conflict || !within(&self.moved, range).is_empty()
+    }
+}
+
+/// Those of `extents`, which are in order, that have bytes in `range`.
+pub(crate) fn within<'a>(extents: &'a [Located], range: &Range<u64>) -> &'a [Located] {
+    let rest = &extents[extents.partition_point(|it| it.range().end <= range.start)..];
+    &rest[..rest.partition_point(|it| !range.is_empty() && it.start < range.end)]
+}

@@ -1,0 +1,152 @@
+//! Looking at the committed file before an edit is staged, so that its commit can tell what came later.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tarn_coordination::{Hearing, Timing, Transaction};
+use tarn_format::{Attributes, ChunkId};
+use tokio::time::timeout;
+
+use super::Writes;
+use crate::baseline::{Baseline, find_all};
+use crate::errno::require;
+use crate::merge::Merge;
+use crate::open::{OpenFile, OpenHandle};
+use crate::staged::{Edit, Staged};
+use crate::{Result, inode};
+
+/// What an edit finds.
+struct Survey {
+    committed: Attributes,
+    hearing: Hearing,
+    merge: Merge,
+    /// The chunks that are in its way.
+    chunks: BTreeSet<ChunkId>,
+    /// It may be an append, and there are bytes where it would go.
+    is_misplaced: bool,
+}
+
+impl Writes {
+    /// How long a write waits to see the file, which is longer than another mount's failure holds this one up.
+    /// After that the store or the steward is out of reach, and a write, which needs neither, goes ahead.
+    pub const PATIENCE: Duration = Timing::READ_LEASE.saturating_mul(4);
+
+    /// Brings the file's baseline up to date for `edit`, and returns what that edit comes to. The
+    /// caller has the file's turn.
+    pub(super) async fn survey<'a>(
+        &self,
+        open: &OpenHandle,
+        edit: Edit<'a>,
+        is_in_doubt: bool,
+    ) -> Result<Edit<'a>> {
+        let file = &open.file;
+        let mut survey = self.look(file, &edit, is_in_doubt).await?;
+        if let Some(Survey { merge, .. }) = &survey
+            && !matches!(edit, Edit::Truncate(0))
+            && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
+        {
+            match merge.is_conflict {
+                true => self.commits.refuse(file),
+                false => Box::pin(self.commits.commit_in_turn(file)).await?,
+            }
+            open.losses.lock().check_write()?;
+            survey = self.look(file, &edit, is_in_doubt).await?;
+        }
+        let staged = &mut *file.staged.lock();
+        let Some(Survey { committed, hearing, merge, mut chunks, is_misplaced }) = survey else {
+            let size = file.largest_size.load(Ordering::Relaxed);
+            staged.baseline.get_or_insert(Baseline::unseen(size));
+            return Ok(edit);
+        };
+        require(!is_misplaced, libc::EIO)?;
+        let supersedes = staged.is_superseded_by(&edit);
+        let baseline = staged.baseline.get_or_insert_default();
+        if supersedes {
+            baseline.note_truncation(&committed);
+        }
+        if supersedes || !merge.keeps_arrivals() {
+            baseline.advance(&committed, hearing);
+        } else {
+            // They came after an earlier change, and stay that way.
+            for kept in merge.spared.iter().chain(&merge.moved) {
+                chunks.remove(&kept.extent.chunk);
+            }
+        }
+        baseline.learn(chunks);
+        let depends_on_end = depends_on_end(&edit, staged);
+        Ok(if depends_on_end { staged.fit(edit, merge.base_size) } else { edit })
+    }
+
+    /// `None` if the edit can do without looking, and this mount knows nothing of that part of the file.
+    async fn look(
+        &self,
+        file: &OpenFile,
+        edit: &Edit<'_>,
+        is_in_doubt: bool,
+    ) -> Result<Option<Survey>> {
+        let survey =
+            |transaction: &mut Transaction<'_>| Survey::take(transaction, file, edit, is_in_doubt);
+        let (must_look, is_out_of_touch) = {
+            let staged = file.staged.lock();
+            (depends_on_end(edit, &staged), staged.is_out_of_touch)
+        };
+        if must_look {
+            return self.context.inspect(survey).await.map(Some);
+        }
+        let current = self.context.inspect(survey);
+        let current = match is_out_of_touch {
+            true => current.now_or_never(),
+            false => timeout(Self::PATIENCE, current).await.ok(),
+        };
+        file.staged.lock().is_out_of_touch = current.is_none();
+        if let Some(current) = current {
+            return current.map(Some);
+        }
+        let last_known = self.context.mount.glimpse(|transaction| Ok(survey(transaction)));
+        Ok(last_known.now_or_never().and_then(|found| found.ok()?.ok()))
+    }
+}
+
+impl Survey {
+    fn take(
+        transaction: &mut Transaction<'_>,
+        file: &OpenFile,
+        edit: &Edit<'_>,
+        is_in_doubt: bool,
+    ) -> Result<Self> {
+        let (ino, range) = (file.ino, edit.replaces());
+        let committed = inode::load(transaction, ino)?;
+        let staged = &mut *file.staged.lock();
+        let merge = Merge::of(transaction, ino, &committed, staged)?;
+        // What is beyond a staged truncation has been noted already, unless this one takes its place.
+        let end = match staged.is_superseded_by(edit) {
+            true => committed.size,
+            false => staged.kept(committed.size),
+        };
+        let found = find_all(transaction, ino, range.start..range.end.min(end))?;
+        let chunks = found.iter().map(|it| it.extent.chunk).collect();
+        let is_misplaced = is_in_doubt && merge.has_bytes_in(transaction, ino, staged, range)?;
+        Ok(Self { committed, hearing: transaction.hearing(), merge, chunks, is_misplaced })
+    }
+}
+
+fn depends_on_end(edit: &Edit<'_>, staged: &Staged) -> bool {
+    staged.has_appends() || matches!(edit, Edit::Punch(_) | Edit::Truncate(_))
+}
+
+/// Whether `edit` counts on the place that arrivals will have only after the commit, which must then come
+/// first. That shows no empty file, since they are in it. Nor does it tear a `write()` call, since no
+/// piece can have ended behind them.
+fn counts_on_arrivals(edit: &Edit<'_>, merge: &Merge, staged: &Staged) -> bool {
+    match edit {
+        Edit::Write(offset, _) => !merge.moved.is_empty() && *offset == merge.size,
+        Edit::Truncate(size) if staged.cut.is_some_and(|cut| *size <= cut) => false,
+        Edit::Truncate(_) => merge.keeps_arrivals(),
+        Edit::Grow(end) | Edit::Punch(Range { end, .. }) => {
+            merge.keeps_arrivals() && *end > staged.size(merge.base_size)
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a commit does with the bytes that other mounts have committed since its calls.
+//!
+//! No test starts a process while it has writes staged, since its `exec` would commit them.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+
+use rustix::io::Errno;
+use tarn_testbed::Mount;
+
+use crate::{content, errno, open, testbed};
+
+fn append(mount: &Mount, name: &str, bytes: &[u8]) {
+    File::options().append(true).open(mount.join(name)).unwrap().write_all(bytes).unwrap();
+}
+
+fn text(mount: &Mount, name: &str) -> String {
+    fs::read_to_string(mount.join(name)).unwrap()
+}
+
+#[test]
+fn a_write_replaces_an_earlier_append_and_goes_before_a_later_one() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let file = open(here.join("file"));
+    append(&there, "file", b"earlier");
+    file.write_all_at(b"WRITTEN", 4).unwrap();
+    // It is in several chunks, most of them beyond the write.
+    let later = vec![b'x'; 9 << 20];
+    append(&there, "file", &later);
+    append(&there, "file", b"last");
+    file.write_all_at(b" MORE", 11).unwrap();
+    drop(file);
+    let found = fs::read(testbed.start_cold([here, there]).join("file")).unwrap();
+    assert!(found == [b"earlWRITTEN MORE", &later[..], b"last"].concat());
+}
+
+#[test]
+fn the_later_commit_wins_between_plain_writes_at_the_end() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let file = open(here.join("file"));
+    file.write_all_at(b"ours", 0).unwrap();
+    open(there.join("file")).write_all_at(b"theirs", 0).unwrap();
+    drop(file);
+    assert_eq!(text(&there, "file"), "oursrs");
+}
+
+#[test]
+fn a_commit_fails_rather_than_move_an_append_that_has_been_read() {
+    let testbed = testbed();
+    let [steward, here, there] = testbed.mounts();
+    for (name, reader) in [("one", &steward), ("other", &there)] {
+        let file = open(here.join(name));
+        file.write_all_at(b"the job's output", 0).unwrap();
+        append(&there, name, b"a note");
+        assert_eq!(text(reader, name), "a note");
+        assert_eq!(errno(file.sync_all()), Errno::IO);
+        drop(file);
+        assert_eq!([text(&here, name), text(&there, name)], ["a note"; 2]);
+    }
+}
+
+#[test]
+fn a_writer_whose_writes_were_dropped_adds_nothing_to_them() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    fs::write(here.join("file"), "old bytes").unwrap();
+    let file = open(here.join("file"));
+    file.write_all_at(b"first", 0).unwrap();
+    File::create(there.join("file")).unwrap();
+    append(&there, "file", b"a note");
+    // A reader finds the conflict, and is shown what is confirmed.
+    assert_eq!(text(&here, "file"), "a note");
+    assert_eq!(errno(file.write_all_at(b"second", 5)), Errno::IO);
+    drop(file);
+    let reader = File::open(here.join("file")).unwrap();
+    assert_eq!(errno(reader.sync_all()), Errno::IO);
+    reader.sync_all().unwrap();
+    assert_eq!(text(&there, "file"), "a note");
+}
+
+#[test]
+fn an_append_stays_where_the_writers_mount_has_shown_it() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for (name, reads) in [("read", true), ("sought", false)] {
+        let mut file = open(here.join(name));
+        file.write_all(b"first ").unwrap();
+        append(&there, name, b"theirs ");
+        if reads {
+            assert_eq!(content(&file), b"first theirs ");
+        }
+        file.seek(SeekFrom::End(0)).unwrap();
+        file.write_all(b"last").unwrap();
+        drop(file);
+        assert_eq!(text(&there, name), "first theirs last");
+    }
+}
+
+#[test]
+fn a_rewrite_replaces_a_rival_but_not_what_was_appended_to_that() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    fs::write(here.join("file"), "old").unwrap();
+    let mut file = File::create(here.join("file")).unwrap();
+    file.write_all(b"ours").unwrap();
+    fs::write(there.join("file"), "a much longer rewrite").unwrap();
+    append(&there, "file", b" appended");
+    drop(file);
+    assert_eq!(text(&there, "file"), "ours appended");
+}
+
+#[test]
+fn a_truncation_that_is_no_rewrite_cuts_nothing_from_a_later_one() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    fs::write(here.join("file"), "old bytes").unwrap();
+    let file = open(here.join("file"));
+    file.set_len(3).unwrap();
+    fs::write(there.join("file"), "a later rewrite").unwrap();
+    assert_eq!(content(&file), b"a later rewrite");
+    drop(file);
+    assert_eq!(text(&there, "file"), "a later rewrite");
+}
