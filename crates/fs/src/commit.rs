@@ -2,10 +2,12 @@
 
 mod record;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use tarn_coordination::Life;
 use tarn_format::{Identity, Ino, frame};
 
 use self::record::{Prepared, write_record};
@@ -15,7 +17,7 @@ use crate::losses::Loss;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::Quotas;
+use crate::quota::{Quotas, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
@@ -23,6 +25,17 @@ use crate::{Errno, Handle, Result, inode};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
+
+/// How the transaction of a commit has ended.
+enum Attempt {
+    /// What was staged is handed out, so that it is freed with the mount unlocked.
+    Committed {
+        _staged: Box<Staged>,
+    },
+    /// It has had to take filler out of the staged writes, and has committed nothing.
+    GaveWay,
+    Conflict,
+}
 
 /// Publishes staged writes.
 pub struct Commits {
@@ -105,6 +118,20 @@ impl Commits {
         if has_any.await? { self.commit_file(&file).await } else { Ok(()) }
     }
 
+    /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
+    /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
+    /// is half-way through.
+    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> bool {
+        let Ok(open) = self.context.open.handle(handle) else { return false };
+        // After a failure the change is still staged, and its close or fsync reports it.
+        let is_freed = self.quotas.is_room_wanted(&open.file, range).await
+            && Box::pin(self.commit_file(&open.file)).await.is_ok();
+        if is_freed {
+            self.context.mount.hurry(RESERVATION_DELAY);
+        }
+        is_freed
+    }
+
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
     /// cutting programs off: one that has emptied a file could not fill it again.
     pub fn abandon_rewrites(&self) {
@@ -131,7 +158,7 @@ impl Commits {
 
     /// Like [`Self::commit_file`], for a caller that has the file's turn.
     pub(crate) async fn commit_in_turn(&self, file: &OpenFile) -> Result<()> {
-        self.attempt(file).await.inspect_err(|_| {
+        self.commit_or_refuse(file).await.inspect_err(|_| {
             let mut staged = file.staged.lock();
             if !staged.is_empty() {
                 staged.note_failure();
@@ -139,22 +166,42 @@ impl Commits {
         })
     }
 
-    async fn attempt(&self, file: &OpenFile) -> Result<()> {
+    async fn commit_or_refuse(&self, file: &OpenFile) -> Result<()> {
         let life = match &*file.staged.lock() {
             staged if staged.is_empty() => return Ok(()),
             staged if self.is_abandoned(staged) => return Err(Errno(libc::EIO)),
             staged => staged.life,
         };
         self.context.require_writer(life)?;
+        let committed = loop {
+            match self.try_commit(file, life).await? {
+                Attempt::Committed { .. } => break Ok(()),
+                Attempt::GaveWay => {}
+                Attempt::Conflict => {
+                    self.refuse(file);
+                    break Err(Errno(libc::EIO));
+                }
+            }
+        };
+        self.quotas.trim_reservation().await;
+        committed
+    }
+
+    async fn try_commit(&self, file: &OpenFile, life: Life) -> Result<Attempt> {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
             let mut staged = file.staged.lock();
+            let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
+            if !superseded.is_empty() {
+                staged.give_way(superseded);
+                return Ok(Attempt::GaveWay);
+            }
             let stamp = (self.context.host.random(), now);
             let Some(attributes) =
                 write_record(transaction, file.ino, &mut staged, &prepared, stamp)?
             else {
-                return Ok(None);
+                return Ok(Attempt::Conflict);
             };
             transaction.confirm()?;
             if !staged.has_set_time() {
@@ -164,15 +211,11 @@ impl Commits {
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
-            // Returned so that it is freed with the mount unlocked.
-            Ok(Some(std::mem::replace(&mut *staged, Staged::new(life))))
+            Ok(Attempt::Committed {
+                _staged: Box::new(std::mem::replace(&mut *staged, Staged::new(life))),
+            })
         });
-        let is_committed = committed.await?.is_some();
-        if !is_committed {
-            self.refuse(file);
-        }
-        self.quotas.trim_reservation().await;
-        require(is_committed, libc::EIO)
+        committed.await
     }
 
     /// A large file's packs are waited for here, before it joins the lane, so it holds up nobody.

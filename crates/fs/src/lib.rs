@@ -1,7 +1,7 @@
 //! POSIX operations and open files, on top of leased transactions.
 //!
-//! Permissions are the kernel's business. Every future here must be run to its end, unless its
-//! documentation says that it may be dropped. Most finish on their first poll.
+//! Each change of a name or an attribute asks its caller's [`Permissions`]. Every future here must be run
+//! to its end, unless its documentation says that it may be dropped. Most finish on their first poll.
 //!
 //! A [`Filesystem`] has one part for each kind of operation, and all of them share a `context`.
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
@@ -19,6 +19,7 @@ mod commit;
 mod context;
 mod errno;
 mod extents;
+mod filler;
 mod handle;
 mod handles;
 mod inode;
@@ -31,10 +32,13 @@ mod names;
 mod open;
 mod origin;
 mod orphans;
+mod permissions;
 mod pieces;
+mod privileges;
 mod quota;
 mod read;
 mod rebuildable;
+mod references;
 mod spill;
 mod spilled;
 mod staged;
@@ -65,9 +69,12 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
+pub use permissions::{Permissions, Place, Trusted};
+pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
+pub use references::References;
 pub use staged::Position;
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -103,18 +110,20 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let context = Arc::new(Context { host, options, mount, open: Default::default() });
-        let quotas = Arc::new(Quotas::new(context.clone()));
+        let (open, references) = Default::default();
+        let context = Arc::new(Context { host, options, mount, open, references });
+        let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
+        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
+        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let writes = Arc::new(Writes::new(
             context.clone(),
             quotas.clone(),
             spiller.clone(),
             commits.clone(),
+            reads.clone(),
         ));
-        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
-        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
         let batches = Arc::new(Batches::new(context.clone()));
         let rebuildable = Arc::new(Rebuildable::new(context.clone()));
         let handles = Arc::new(Handles::new(
@@ -138,7 +147,7 @@ impl Filesystem {
             writes.clone(),
             handles.clone(),
         ));
-        let xattrs = Arc::new(Xattrs::new(context.clone()));
+        let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
         Ok(Arc::new(Self {
             context,
@@ -180,6 +189,12 @@ impl Filesystem {
     /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
     pub fn alerts(&self) -> Alerts {
         self.context.mount.alerts()
+    }
+
+    /// From now on, what `references` hold is kept as if it were open. Call it at most once.
+    pub fn heed(&self, references: Arc<dyn References>) {
+        let _ = self.context.references.set(references.clone());
+        self.context.mount.spare_also(Box::new(move |orphans| references.among(orphans)));
     }
 
     /// What the volume held at its last checkpoint.

@@ -64,8 +64,7 @@ impl Merge {
         let is_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Append;
         let (writes, tail) =
             arrivals.split_at(arrivals.iter().position(is_append).unwrap_or(arrivals.len()));
-        let is_in_the_way =
-            |it: &Located| staged.overlapping(committed.size, it.range()).next().is_some();
+        let is_in_the_way = |it: &Located| staged.has_written_in(committed.size, it.range());
         // Moving only a part of what was appended could split a record.
         let is_whole = |first: &Located| first.start >= from && first.extent.skip == 0;
         // Whoever has read them would meet them again. After a truncation no reader expects otherwise.

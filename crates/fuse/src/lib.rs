@@ -9,10 +9,12 @@
 //! | module | what the kernel would do without it |
 //! | --- | --- |
 //! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, map its old pages, or lose a moved directory. |
+//! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |
+//! | `references` | It would go on using an unlinked inode that nobody has opened, after that was reclaimed. |
 //! | `replay` | It would raise no inotify events for other mounts' changes. |
 //!
 //! Those modules act on the kernel through `notifier` and `own_calls`, and see its callers through `threads`.
@@ -33,7 +35,9 @@ mod namespace;
 mod nodes;
 mod notifier;
 mod own_calls;
+mod permissions;
 mod readers;
+mod references;
 mod rename_race;
 mod replay;
 mod requests;

@@ -1,25 +1,27 @@
 //! Changing a file's bytes.
 
 mod copy;
+mod meaning;
+mod write_back;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
 
+use self::meaning::Meaning;
 use super::logs::Logs;
 use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
 use super::set_id::SetId;
-use super::xattrs::Xattrs;
+use crate::bypass::Change;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
-use crate::threads::{SystemCall, Thread};
-use crate::write_calls::{PAGE_BYTES, PIECE_PAGES_MAX, Turn, WriteRequest, surely_one_piece};
+use crate::threads::Thread;
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -28,6 +30,8 @@ pub(crate) struct Write {
     pub(crate) data: Bytes,
     /// The bytes are dirty pages of a shared mapping, and so belong to no `write()` call.
     pub(crate) is_from_mapping: bool,
+    /// The bytes are part of a `copy_file_range`, which cannot append.
+    pub(crate) is_copied: bool,
     /// The write must clear the set-id bits.
     pub(crate) drops_privileges: bool,
     /// The descriptor's `O_` flags.
@@ -36,6 +40,7 @@ pub(crate) struct Write {
 
 /// Answers WRITE, FALLOCATE, COPY_FILE_RANGE and FSYNC.
 pub(crate) struct Writes {
+    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
@@ -43,7 +48,6 @@ pub(crate) struct Writes {
     reads: &'static Reads,
     logs: &'static Logs,
     set_id: &'static SetId,
-    xattrs: &'static Xattrs,
 }
 
 impl Writes {
@@ -53,101 +57,95 @@ impl Writes {
         reads: &'static Reads,
         logs: &'static Logs,
         set_id: &'static SetId,
-        xattrs: &'static Xattrs,
     ) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
+        Self { cache, filesystem, nodes, notifier, files, reads, logs, set_id }
     }
 
     /// Returns how much was written.
     pub(crate) async fn write(&self, handle: Handle, write: Write) -> Result<u32> {
-        let Write { caller, offset, mut data, is_from_mapping, drops_privileges, open_flags } =
-            write;
-        let thread = caller.thread;
         let file = self.files.get(handle)?;
-        let ino = file.ino;
-        let _holding = self.notifier.holding(ino);
+        let _holding = self.notifier.holding(file.ino);
         if self.filesystem.writes.is_full(handle) {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
-        let make_room = self.filesystem.writes.commit_if_crowded(handle);
-        if is_from_mapping {
-            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
-            file.write_calls.if_idle(make_room).await.inspect_err(refused)?;
+        if write.is_from_mapping {
+            let Write { offset, data, .. } = write;
             let length = data.len() as u32;
-            let (data, _turn) = file.bypass.correct(offset, data).await;
-            for part in self.nodes.padding(ino, |padding| padding.strip(offset, &data)) {
-                let position = Position::At(offset + part.start as u64);
-                self.filesystem
-                    .writes
-                    .write(handle, position, data.slice(part))
-                    .await
-                    .inspect_err(refused)?;
-            }
-            return Ok(length);
+            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
+            let staged = self.write_back((handle, &file), offset, data).await;
+            return staged.inspect_err(refused).map(|()| length);
         }
+        let outcome = self.write_piece((handle, &file), write).await;
+        if outcome.is_err() {
+            file.write_calls.note_refusal().await;
+        }
+        outcome
+    }
+
+    async fn write_piece(&self, (handle, file): (Handle, &OpenFile), write: Write) -> Result<u32> {
+        let (ino, thread) = (file.ino, write.caller.thread);
+        let Meaning { piece, position, call_length, needs_sync } =
+            self.meaning_of((handle, file), &write).await;
+        let Write { caller, offset, mut data, drops_privileges, .. } = write;
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
-            self.nodes
-                .padding(ino, |padding| padding.note_written(offset..offset + data.len() as u64));
         }
-        let call = match open_flags & libc::O_APPEND {
-            0 => self.look_at_call((handle, &file), thread, offset, data.len()).await,
-            _ => None,
-        };
-        let appends =
-            open_flags & libc::O_APPEND != 0 || call.as_ref().is_some_and(SystemCall::appends);
-        // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
-        let needs_sync = file.access.is_direct && open_flags & libc::O_DSYNC != 0;
-        if needs_sync {
-            data.truncate(ending_the_call(thread, data.len()).await);
-        }
-        let (length, end) = (data.len() as u32, offset + data.len() as u64);
-        let is_whole_call = call.is_some_and(|call| call.bytes_written() == Some(length.into()));
-        let piece = WriteRequest {
-            thread,
-            handle,
-            start: offset,
-            end,
-            is_direct: file.access.is_direct,
-            is_whole_call,
-        };
+        let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
+        data.truncate((end - offset) as usize);
+        let length = data.len() as u32;
+        let make_room = self.filesystem.writes.commit_if_crowded(handle);
         let turn = file.write_calls.admit(piece, make_room).await?;
-        if drops_privileges {
-            self.set_id.drop_privileges(caller, ino).await?;
+        if let Some(call_length) = call_length {
+            self.filesystem.writes.set_savepoint(ino, position, call_length);
         }
-        if file.access.is_direct && !file.has_written.swap(true, Ordering::Relaxed) {
-            self.xattrs.drop_capabilities(ino).await?;
-        }
-        if file.access.is_direct && !appends {
-            self.write_around_pages(&file, handle, (offset, data), turn).await?;
-        } else {
-            let position = if appends { Position::End } else { Position::At(offset) };
-            self.filesystem.writes.write(handle, position, data).await?;
+        let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        self.nodes.copy(ino, |copy| copy.note_size_reached(end));
+        let stage = self.filesystem.writes.write(handle, position, data);
+        if file.access.is_direct && appends {
+            stage.await?;
             drop(turn);
+        } else {
+            let change = file.bypass.begin(offset..end, stage).await?;
+            // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
+            drop(turn);
+            let drop_pages = self.drop_pages_before(&file, change);
+            match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
+                true => drop_pages.await,
+                // This request may hold one of them. The FSYNC that follows it waits instead.
+                false => drop(tokio::spawn(drop_pages)),
+            }
         }
         self.note_written_to(thread, ino, end);
         if appends {
-            self.logs.note_append(handle, &file);
+            self.logs.note_append(handle, file);
         }
         if needs_sync {
             self.sync(handle).await?;
+            if piece.may_have_sequel() {
+                Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
+                    .await;
+            }
         }
         Ok(length)
     }
 
     pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
         let file = self.files.get(handle)?;
+        file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
-        *file.plain_end.lock() = None;
-        self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino.into()));
+        self.nodes.copy(file.ino, |copy| {
+            copy.note_lock_taken(file.ino.into());
+            copy.note_writers_excluded();
+        });
         self.filesystem.handles.sync(handle).await
     }
 
     pub(crate) async fn allocate(
         &self,
-        thread: Thread,
+        caller: Caller,
         handle: Handle,
         offset: u64,
         length: u64,
@@ -159,68 +157,51 @@ impl Writes {
         }
         // Holding the turn keeps a commit from falling between the punching and the growing.
         let file = self.files.get(handle)?;
-        let _turn = file.write_calls.while_locked().await;
+        let _holding = self.notifier.holding(file.ino);
+        let turn = file.write_calls.while_locked().await;
+        let (mut hole, mut grown) = (None, Ok(()));
         if mode & zeroing != 0 {
             self.filesystem.writes.commit_if_crowded(handle).await?;
-            self.filesystem.writes.punch_hole(handle, offset, length).await?;
+        }
+        let must_drop = !caller.has_everywhere(CapabilitySet::FSETID);
+        let lost = self.set_id.drop_known_bits(caller, file.ino, must_drop).await?;
+        self.filesystem.writes.drop_privileges(handle, lost)?;
+        if mode & zeroing != 0 {
+            let punch = self.filesystem.writes.punch_hole(handle, offset, length);
+            hole = Some(file.bypass.begin(offset..offset.saturating_add(length), punch).await?);
         }
         if mode & libc::FALLOC_FL_KEEP_SIZE == 0 {
-            self.filesystem.writes.grow(handle, offset + length).await?;
-            self.note_written_to(thread, file.ino, offset + length);
+            grown = self.filesystem.writes.grow(handle, offset + length).await.inspect(|()| {
+                if self.nodes.is_open_to_read(file.ino) {
+                    self.nodes.copy(file.ino, |copy| copy.note_extending(offset + length));
+                }
+                self.note_written_to(caller.thread, file.ino, offset + length);
+            });
         }
-        Ok(())
+        if mode & zeroing != 0 {
+            self.filesystem.commits.free_room(handle, offset..offset + length).await;
+        }
+        drop(turn);
+        if let Some(hole) = hole {
+            self.drop_pages_before(&file, hole).await;
+        }
+        grown
     }
 
-    /// Reads from `/proc` the system call that a WRITE is part of, if that call could have
-    /// `RWF_APPEND`.
-    ///
-    /// The kernel sends such a call as a plain write at the end of the file, so only the calling
-    /// thread shows the difference. Looking costs as much as the write itself, so it is skipped if
-    /// the write continues an uncommitted plain write through the same handle, which has already
-    /// claimed that end.
-    async fn look_at_call(
-        &self,
-        (handle, file): (Handle, &OpenFile),
-        thread: Thread,
-        offset: u64,
-        length: usize,
-    ) -> Option<SystemCall> {
-        // An unlock, another handle or a timer may have committed that write.
-        if !self.filesystem.commits.has_staged(handle) {
-            *file.plain_end.lock() = None;
-        }
-        let continues = *file.plain_end.lock() == Some(offset);
-        let call = match continues {
-            true => None,
-            false if self.nodes.copy(file.ino, |copy| copy.may_end_at(offset)) => {
-                thread.waiting_call().await
-            }
-            false => return None,
-        };
-        if !call.as_ref().is_some_and(SystemCall::appends) {
-            *file.plain_end.lock() = Some(offset + length as u64);
-        }
-        call
-    }
-
-    async fn write_around_pages(
+    /// Drops the pages that may have been read before `change` was staged, which ends that change.
+    fn drop_pages_before(
         &self,
         file: &OpenFile,
-        handle: Handle,
-        (offset, data): (u64, Bytes),
-        turn: Turn<'_>,
-    ) -> Result<()> {
-        let bytes = offset..offset + data.len() as u64;
-        let bypassing = file.bypass.begin(offset, data.clone()).await;
-        let outcome = self.filesystem.writes.write(handle, Position::At(offset), data).await;
-        // Dropping the pages waits for whoever has one locked, who may in turn be waiting for
-        // either of these guards.
-        drop((bypassing, turn));
-        if self.nodes.may_be_mapped(file.ino) {
-            self.notifier.drop_pages_at_once(file.ino.into(), bytes).await;
+        change: Change,
+    ) -> impl Future<Output = ()> + use<> {
+        let (nodes, notifier, ino, bypass) =
+            (self.nodes, self.notifier, file.ino, file.bypass.clone());
+        async move {
+            if nodes.may_be_mapped(ino) && !change.bytes.is_empty() {
+                notifier.drop_pages_at_once(ino.into(), change.bytes.clone()).await;
+            }
+            bypass.end(change).await;
         }
-        file.bypass.end().await;
-        outcome
     }
 
     /// Notes a write that ended at `end`. Its caller holds the file's lock, and the kernel raises
@@ -229,22 +210,8 @@ impl Writes {
         self.nodes.copy(ino, |copy| {
             copy.note_request(thread);
             copy.note_lock_taken(ino.into());
+            copy.note_writers_excluded();
             copy.resize(|size| size.max(end));
         });
-    }
-}
-
-/// How many bytes to accept of a direct, synchronous piece, which is committed at once. If its call
-/// may have more pieces, a crash could leave only part of that call stored. So a short count is
-/// returned, which ends the call here.
-async fn ending_the_call(thread: Thread, length: usize) -> usize {
-    if length < PIECE_PAGES_MAX {
-        return length;
-    }
-    let whole = surely_one_piece(thread.buffers_being_written().await.unwrap_or(1));
-    match length {
-        _ if length <= whole => length,
-        ..=PAGE_BYTES => length - 1,
-        _ => (length - 1).min(whole.max(PAGE_BYTES)) / PAGE_BYTES * PAGE_BYTES,
     }
 }
