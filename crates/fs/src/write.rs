@@ -2,6 +2,7 @@
 
 mod crowding;
 mod mapped;
+mod survey;
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::quota::Quotas;
 use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Errno, Handle, Result, inode};
+use crate::{Errno, Handle, Result};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -44,9 +45,10 @@ impl Writes {
     pub async fn write(&self, handle: Handle, position: Position, data: Bytes) -> Result<()> {
         match position {
             _ if data.is_empty() => Ok(()),
-            Position::At(offset) => {
+            Position::At(offset) | Position::InDoubt(offset) => {
                 require_fits(offset, data.len() as u64)?;
-                self.edit(handle, Edit::Write(offset, &data)).await
+                let is_in_doubt = matches!(position, Position::InDoubt(_));
+                self.stage(handle, Edit::Write(offset, &data), is_in_doubt).await
             }
             Position::End => {
                 let open = self.context.open.writable(handle)?;
@@ -122,12 +124,21 @@ impl Writes {
     }
 
     async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
-        let open = self.context.open.writable(handle)?;
-        let _turn = open.file.turn.lock().await;
-        self.edit_in_turn(&open, edit).await
+        self.stage(handle, edit, false).await
     }
 
-    async fn edit_in_turn(&self, open: &OpenHandle, mut edit: Edit<'_>) -> Result<()> {
+    async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
+        let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        self.edit_in_turn(&open, edit, is_in_doubt).await
+    }
+
+    async fn edit_in_turn(
+        &self,
+        open: &OpenHandle,
+        edit: Edit<'_>,
+        is_in_doubt: bool,
+    ) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
         open.losses.lock().check_write()?;
@@ -138,10 +149,11 @@ impl Writes {
             self.quotas.note_truncation(file).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
-        if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {
-            let committed =
-                self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
-            edit = file.staged.lock().fit(edit, &committed);
+        // In a file that has been emptied, an append has a fixed offset like any other write.
+        let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
+        let edit = self.survey(open, edit, is_in_doubt).await?;
+        if is_in_doubt {
+            file.staged.lock().doubt(edit.replaces());
         }
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();

@@ -32,12 +32,14 @@ impl Staged {
     pub(crate) fn set_savepoint(&mut self, position: Position, length: u64) {
         self.savepoint = Some(match position {
             Position::End => Savepoint::Appending(self.appended_length),
-            Position::At(start) => Savepoint::Overlaying(Box::new(Overlay {
-                range: start..start.saturating_add(length),
-                written: RangeSet::new(),
-                displaced: Pieces::default(),
-                least_size: None,
-            })),
+            Position::At(start) | Position::InDoubt(start) => {
+                Savepoint::Overlaying(Box::new(Overlay {
+                    range: start..start.saturating_add(length),
+                    written: RangeSet::new(),
+                    displaced: Pieces::default(),
+                    least_size: None,
+                }))
+            }
         });
     }
 

@@ -55,7 +55,7 @@ impl Writes {
             }
             for store in stores {
                 let edit = Edit::Write(offset + store.start as u64, &pages[store]);
-                self.edit_in_turn(open, edit).await?;
+                self.edit_in_turn(open, edit, false).await?;
             }
             return Ok(());
         };
@@ -65,7 +65,7 @@ impl Writes {
             *merged = if *is_stored { *byte } else { *merged };
         }
         let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]);
-        self.edit_in_turn(open, Edit::Write(offset, &merged)).await?;
+        self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
         open.file.staged.lock().filler.add(gaps, beneath);
         Ok(())
     }
