@@ -1,12 +1,14 @@
 # One 404 outweighed the listing that had just shown the object
 
 **How it showed.** While reads of a pin were answered with `NoSuchKey`, cleanup deleted the objects of the snapshot that it protected.
-While those of a lane's last segment were, `tarn fork` and `tarn export` succeeded without the files in it.
+While those of a lane's last segment were, `tarn fork` and `tarn export` succeeded without the files in it. While those of a snapshot's head were,
+`tarn snapshot` gave its name to another.
 
-**Cause.** Both can be deleted between a listing and a read, so both readers took "not found" to mean that.
+**Cause.** A pin or a segment can be deleted between a listing and a read, so their readers took "not found" to mean that.
 
 **Fix.** A second witness must agree. A pin has gone only if a new listing lacks it, and until then it protects everything
 (`upkeep/src/pins.rs`). A listed segment that cannot be read is a flaw in the tails, which only a head that has changed since excuses (`upkeep/src/tails.rs`).
+A snapshot's name points at nothing only if it reads the same again, and a listing lacks that head too (`volume/src/snapshots.rs`).
 
 **Cost.** One more listing when a pin is deleted just as the steward reads it.
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tarn_chunks::ReadError;
 use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
 use tarn_index::Merge;
+use tarn_store::StoreError;
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
@@ -82,6 +84,11 @@ impl Upkeep {
             let chunks: Vec<_> = unread.into_iter().map(|(chunk, _)| chunk).collect();
             unread = moving::salvage(&self.reader, &chunks, output, changes).await?;
         }
+        let missing = unread.iter().filter_map(|(_, error)| match error {
+            ReadError::Missing(segment) => Some(*segment),
+            _ => None,
+        });
+        self.confirm_loss(&missing.collect()).await?;
         for (LiveChunk { ino, .. }, error) in &unread {
             // A successor deletes the segments that it has checkpointed, and this checkpoint then
             // comes to nothing.
@@ -92,6 +99,21 @@ impl Upkeep {
             );
         }
         Ok(unread.iter().map(|(chunk, _)| chunk.place.object).collect())
+    }
+
+    /// Fails if a listing has any of the `segments` that reads did not find. The store is then
+    /// failing, and has lost nothing.
+    async fn confirm_loss(&self, segments: &BTreeSet<ObjectId>) -> Result<(), UpkeepError> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let listing = match self.destination.store.list(ObjectId::LANES, None).await {
+            Err(StoreError::LogLost(_)) => Vec::new(),
+            listing => listing?,
+        };
+        let mut listed = listing.iter().filter_map(|listed| ObjectId::parse(&listed.key));
+        let Some(segment) = listed.find(|object| segments.contains(object)) else { return Ok(()) };
+        Err(StoreError::Unavailable(format!("it lists {segment}, but does not find it")).into())
     }
 }
 

@@ -11,7 +11,7 @@ use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use tarn_format::{ForkId, Head, HeadError, Phase, WriterId};
 use tarn_host::Network;
-use tarn_store::{Object, Store, Version};
+use tarn_store::{Object, Store, StoreError, Version};
 
 use crate::first_contact::read_first;
 use crate::fork::{Claim, Source, new_id};
@@ -104,8 +104,21 @@ impl Named {
         let Some(stored) = read_first(store, &name.key()).await? else { return Ok(None) };
         let id = str::from_utf8(&stored.bytes).ok().and_then(|it| u64::from_str_radix(it, 16).ok());
         // A damaged name points at nothing.
-        let store = snapshot_with_id(store, ForkId(id.unwrap_or_default()))?;
-        Ok(Some(Self { version: stored.version, head: read_head(&store).await?, store }))
+        let snapshot = snapshot_with_id(store, ForkId(id.unwrap_or_default()))?;
+        let head = read_head(&snapshot).await?;
+        // Even a deleted snapshot leaves a head. Giving the name away on the word of one bad reply
+        // would lose the snapshot that has it.
+        if head.is_none() {
+            let (again, listing) =
+                try_join(store.read_if_present(&name.key()), snapshot.list("", None)).await?;
+            if again.is_none_or(|again| again.bytes != stored.bytes)
+                || listing.iter().any(|listed| listed.key == Head::KEY)
+            {
+                let why = format!("its answers about the snapshot {name} disagree");
+                return Err(StoreError::Unavailable(why).into());
+            }
+        }
+        Ok(Some(Self { version: stored.version, head, store: snapshot }))
     }
 
     fn is_in_use(&self) -> bool {

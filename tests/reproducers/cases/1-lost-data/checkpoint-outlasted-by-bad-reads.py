@@ -1,18 +1,20 @@
-"""A segment that the steward cannot read for longer than a checkpoint waits is kept, and its file is whole afterwards.
+"""A segment that reaches the steward damaged for longer than a checkpoint waits is kept, and its file is whole afterwards.
 
 A compaction then moves the file's bytes into a pack, so that a fork has them too.
 """
 import os
 import time
 
-MISSING = (404, [], b"<Error><Code>NoSuchKey</Code></Error>")
-
 
 def run(rig):
     rig.start(latency="5")
     faults, content = [], os.urandom(10_000)
-    env = rig.proxy(lambda method, path, headers, forward: MISSING if faults and method == "GET" and "/v/log/" in path else forward())
-    rig.mount("a", env=env)
+
+    def hook(method, path, headers, forward):
+        status, headers, body = forward()
+        return status, headers, bytes(len(body)) if faults and method == "GET" and "/v/log/" in path else body
+
+    rig.mount("a", env=rig.proxy(hook))
     writer = rig.mount("b")
     faults.append(True)
     (writer / "file").write_bytes(content)
