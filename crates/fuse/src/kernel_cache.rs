@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,7 @@ use crate::own_calls::{OwnCalls, Target};
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const PASSING_PATIENCE: Duration = Duration::from_millis(50);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
@@ -65,7 +67,49 @@ impl KernelCache {
             })
             .await?;
         }
+        // Now that the kernel has the size, it leaves alone the pages that it reads again.
+        if let Some(overreach) = self.nodes.last_overreach(node) {
+            self.notifier.drop_pages(node).await;
+            self.nodes.note_overreach_dropped(node, overreach);
+        }
+        if self.nodes.has_doubtful_sizes(node) {
+            Box::pin(self.outlast_appends(stat.ino, caller)).await;
+        }
         Ok(stat)
+    }
+
+    /// Outlasts any append that began before the kernel took the file's new size, so that a write at
+    /// the old size is known to be a plain one. The caller may have the lock that this needs, or be
+    /// waited for by one who has, so it waits only briefly.
+    async fn outlast_appends(&'static self, ino: Ino, caller: Option<Thread>) {
+        let Some(write_calls) = self.nodes.write_calls(ino) else { return };
+        let lock = self.own_calls.lock(ino.into(), caller.unwrap_or_else(Thread::current));
+        let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
+        let _ = timeout(PASSING_PATIENCE, pass).await;
+    }
+
+    /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock
+    /// and that may commit it. The call may have been that of a program which is being killed.
+    pub(crate) async fn end_write_call(&self, ino: Ino) {
+        if let Some(write_calls) = self.nodes.write_calls(ino) {
+            drop(Box::pin(write_calls.while_locked()).await);
+        }
+    }
+
+    /// Sees to it that the kernel's checks of later calls on `node` are known to go by its present owner.
+    ///
+    /// A call on a descriptor cannot be sent back to the kernel (see `permissions.rs`), so this is done at
+    /// the open, if we cannot judge its `caller` ourselves. A SETATTR of our own outlasts every earlier check.
+    pub(crate) async fn settle_owner(&'static self, node: NodeId, caller: Thread) {
+        if !caller.is_visible() && self.nodes.copy(node, |copy| copy.has_former_owner()) {
+            Box::pin(async {
+                tokio::select! {
+                    () = self.own_calls.impose_attributes(self.target(node), Some(caller)) => {}
+                    _ = self.deadlock(node) => {}
+                }
+            })
+            .await;
+        }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows

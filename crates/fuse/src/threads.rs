@@ -1,26 +1,32 @@
 //! What `/proc` shows of the threads that make requests.
 
+mod looks;
+
 use std::ffi::OsString;
+use std::fs::File;
+use std::io::BufReader;
+use std::io::Read;
+use std::os::fd::RawFd;
+use std::os::unix::fs::DirEntryExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, process};
 
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::{Pid, geteuid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
-use tarn_host::blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+pub(crate) use self::looks::look_apart;
 use crate::mount_table::MountEntry;
-
-/// Reading a thread's `syscall` file blocks while its process is in `exec`, and that `exec` may be
-/// waiting for this daemon.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
 const QUICK_LOOKS: usize = 8;
+
+/// How many a user may have, unless the kernel is told otherwise.
+const INOTIFY_INSTANCES_MAX: usize = 128;
 
 /// A `/proc` that was mounted for another pid namespace would show other threads under our ids.
 static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
@@ -32,9 +38,20 @@ static IS_PROC_OURS: LazyLock<bool> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Thread(pub(crate) u32);
 
+#[derive(Clone, Copy)]
+pub(crate) struct Process {
+    /// Its first thread.
+    pub(crate) leader: Thread,
+    /// Its real user id.
+    pub(crate) user: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SystemCall {
     pub(crate) number: libc::c_long,
-    arguments: [u64; 6],
+    pub(crate) arguments: [u64; 6],
+    /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
+    pub(crate) is_made: bool,
 }
 
 impl Thread {
@@ -44,8 +61,13 @@ impl Thread {
 
     /// The first thread of every process.
     pub(crate) fn leaders() -> Vec<Self> {
+        Self::births().map(|(leader, _)| leader).collect()
+    }
+
+    /// The same, each with a number that tells it from an earlier process that had its id.
+    pub(crate) fn births() -> impl Iterator<Item = (Self, u64)> {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Self).collect()
+        entries.filter_map(|it| Some((Self(it.file_name().to_str()?.parse().ok()?), it.ino())))
     }
 
     /// Whether it could be any thread. All callers outside our pid namespace have the id 0.
@@ -56,6 +78,12 @@ impl Thread {
     /// Whether the methods below can tell anything.
     pub(crate) fn is_visible(self) -> bool {
         !self.is_anonymous() && *IS_PROC_OURS
+    }
+
+    /// Whether its system calls can surely be read. Without root, that depends on the machine's policy.
+    pub(crate) fn is_open_to_inspection(self) -> bool {
+        static IS_ROOT: LazyLock<bool> = LazyLock::new(|| geteuid().is_root());
+        self.is_visible() && *IS_ROOT
     }
 
     pub(crate) fn is_gone(self) -> bool {
@@ -93,6 +121,13 @@ impl Thread {
         self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
     }
 
+    /// Whether it is one of the kernel's own threads, or works for a process's io_uring.
+    pub(crate) fn is_kernel_worker(self) -> Option<bool> {
+        let stat = self.read("stat")?;
+        let flags: u32 = stat.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse().ok()?;
+        Some(flags & (libc::PF_IO_WORKER | libc::PF_KTHREAD) as u32 != 0)
+    }
+
     /// The letter that `ps` shows: `R` if it wants a processor, `D` if it awaits a lock or a page.
     fn state(self) -> Option<char> {
         field(&self.read("status")?, "State:")?.chars().next()
@@ -114,28 +149,6 @@ impl Thread {
         None
     }
 
-    /// How many buffers it has passed, if it is in `write`, `writev` or their like.
-    pub(crate) async fn buffers_being_written(self) -> Option<usize> {
-        let look = move || {
-            for _ in 0..LOOK_PATIENCE.as_millis() {
-                match self.read("syscall")? {
-                    line if line.starts_with("running") => std::thread::sleep(LOOK_INTERVAL),
-                    line => return SystemCall::parse(&line),
-                }
-            }
-            None
-        };
-        let looker = blocking::Thread::wait_for_one().await;
-        let call = timeout(LOOK_PATIENCE, looker.run(look)).await.ok()??;
-        match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => Some(1),
-            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                Some(call.arguments[2] as usize)
-            }
-            _ => None,
-        }
-    }
-
     /// A link to its working directory, its root and each file that it has open.
     pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
         let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
@@ -144,18 +157,46 @@ impl Thread {
         directories.map(PathBuf::from).chain(files)
     }
 
-    /// The first thread of its process.
-    pub(crate) fn leader(self) -> Option<Self> {
-        field(&self.read("status")?, "Tgid:")?.parse().ok().map(Self)
+    pub(crate) fn process(self) -> Option<Process> {
+        let status = self.read("status")?;
+        let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
+        Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
     }
 
-    /// The `fdinfo` of each of its inotify descriptors, which has a line for every watch.
-    pub(crate) fn inotify_tables(self) -> impl Iterator<Item = String> {
-        let entries = self.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+    /// The `fdinfo` of each of its process's inotify instances, which has a line for every watch.
+    pub(crate) fn inotify_tables(self) -> impl Iterator<Item = BufReader<File>> {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        let mut seen = Vec::new();
         entries.into_iter().flatten().flatten().filter_map(move |entry| {
             fs::read_link(entry.path()).ok().filter(|it| it.as_os_str() == "anon_inode:inotify")?;
-            self.read(&format!("fdinfo/{}", entry.file_name().display()))
+            let number = entry.file_name().to_str()?.parse().ok()?;
+            if seen.iter().any(|other| thread.are_duplicates(number, *other)) {
+                return None;
+            }
+            if seen.len() < INOTIFY_INSTANCES_MAX {
+                seen.push(number);
+            }
+            File::open(thread.path_of(&format!("fdinfo/{number}"))?).ok().map(BufReader::new)
         })
+    }
+
+    /// A first thread that has ended stays listed while its process lives, but has no descriptors.
+    fn or_survivor(self) -> Self {
+        if self.state() != Some('Z') {
+            return self;
+        }
+        let entries = fs::read_dir(format!("/proc/{}/task", self.0)).into_iter().flatten();
+        let ids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        ids.map(Self).find(|thread| *thread != self).unwrap_or(self)
+    }
+
+    /// Whether two of its descriptors are known to share one open file.
+    fn are_duplicates(self, one: RawFd, other: RawFd) -> bool {
+        const KCMP_FILE: libc::c_int = 0;
+        let [one, other] = [one, other].map(libc::c_long::from);
+        // SAFETY: it takes only numbers.
+        unsafe { libc::syscall(libc::SYS_kcmp, self.0, self.0, KCMP_FILE, one, other) == 0 }
     }
 
     /// A path to wherever it sees `mount`, which may be in another namespace.
@@ -164,6 +205,13 @@ impl Thread {
         let Some((root, table)) = self.path_of("root").zip(table) else { return Vec::new() };
         let below_root = |directory| OsString::from_iter([(&root).into(), directory]).into();
         mount.directories_in(&table).into_iter().map(below_root).collect()
+    }
+
+    /// Its `mountinfo`, unless that has `bytes_max` or more.
+    pub(crate) fn mount_table(self, bytes_max: u64) -> Option<Vec<u8>> {
+        let (file, mut table) = (fs::File::open(self.path_of("mountinfo")?).ok()?, Vec::new());
+        let length = file.take(bytes_max).read_to_end(&mut table).ok()?;
+        ((length as u64) < bytes_max).then_some(table)
     }
 
     pub(crate) fn capabilities(self) -> Option<CapabilitySets> {
@@ -206,23 +254,19 @@ impl SystemCall {
         }
     }
 
-    /// Whether it is a write with `RWF_APPEND`.
-    pub(crate) fn appends(&self) -> bool {
-        self.number == libc::SYS_pwritev2 && self.arguments[5] & libc::RWF_APPEND as u64 != 0
+    /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
+    pub(crate) fn is_queued_io(&self) -> bool {
+        !self.is_made || [libc::SYS_io_uring_enter, libc::SYS_io_submit].contains(&self.number)
     }
 
-    /// How many bytes it is to write, if it is a write from one buffer.
-    pub(crate) fn bytes_written(&self) -> Option<u64> {
-        [libc::SYS_write, libc::SYS_pwrite64].contains(&self.number).then_some(self.arguments[2])
-    }
-
-    fn parse(line: &str) -> Option<Self> {
+    pub(crate) fn parse(line: &str) -> Option<Self> {
         let mut fields = line.split_whitespace();
         let (number, mut arguments) = (fields.next()?.parse().ok()?, [0; 6]);
         for argument in &mut arguments {
             *argument = u64::from_str_radix(fields.next()?.trim_start_matches("0x"), 16).ok()?;
         }
-        Some(Self { number, arguments })
+        // The stack pointer and the program counter follow, and a worker has neither.
+        Some(Self { number, arguments, is_made: fields.nth(1)? != "0x0" })
     }
 }
 

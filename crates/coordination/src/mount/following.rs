@@ -114,9 +114,13 @@ impl Shared {
             ToMount::Roster(roster) => self.handle_roster(state, roster),
             ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
             ToMount::ShareLane(share) => state.shares_lane = share,
+            ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
+                self.condemn_unless_held(state, orphans);
+            }
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
+            ToMount::Shown(shown) => self.in_use.note_shown(shown),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
@@ -152,6 +156,19 @@ impl Shared {
             _ => tracing::warn!("the steward said something out of turn"),
         }
         self.disconnect(state);
+    }
+
+    fn condemn_unless_held(self: &Arc<Self>, state: &State, orphans: Vec<Ino>) {
+        let (shared, link_number) = (self.clone(), state.link_number);
+        let answer = async move {
+            let _kept = shared.in_use.keep_held(&orphans).await;
+            shared.with_state(|state| {
+                if state.link_number == link_number {
+                    state.send(&ToSteward::Spare(shared.in_use.condemn(orphans)));
+                }
+            });
+        };
+        self.setup.host.spawn(answer.boxed());
     }
 
     fn handle_nomination(self: &Arc<Self>, state: &State) {

@@ -2,13 +2,21 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+use super::shown::Hearing;
+use crate::message::Shown;
+
+/// Finds, among some orphans, those that programs hold without having opened them.
+pub type FindHeld = Box<dyn Fn(Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> + Send + Sync>;
+
 #[derive(Default)]
 pub(super) struct Registry {
+    pub(super) find_held: OnceLock<FindHeld>,
     inodes: Arc<Mutex<Inodes>>,
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
@@ -20,6 +28,9 @@ struct Inodes {
     open: BTreeMap<Ino, usize>,
     /// For each open inode, how often this mount has dropped another mount's unsaved change to it.
     doubts: BTreeMap<Ino, u32>,
+    /// For each open inode, how far its appends are known to have been read.
+    shown: BTreeMap<Ino, Shown>,
+    hearing: Hearing,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -52,6 +63,20 @@ impl Registry {
         Some(InUse { ino, inodes: self.inodes.clone() })
     }
 
+    /// Keeps those of `orphans` that are open or held.
+    pub(super) async fn keep_held(&self, orphans: &[Ino]) -> Vec<InUse> {
+        let (open, others): (Vec<_>, _) = {
+            let inodes = self.inodes.lock();
+            orphans.iter().partition(|ino| inodes.open.contains_key(ino))
+        };
+        // One that is closed while the others are looked at may be held all the same.
+        let mut kept = Vec::from_iter(open.into_iter().filter_map(|ino| self.keep(ino)));
+        if let Some(find_held) = self.find_held.get() {
+            kept.extend(find_held(others).await.into_iter().filter_map(|ino| self.keep(ino)));
+        }
+        kept
+    }
+
     /// Lets go of the `orphans` that are not open, and returns the others.
     pub(super) fn condemn(&self, orphans: Vec<Ino>) -> Vec<Ino> {
         let mut inodes = self.inodes.lock();
@@ -72,6 +97,29 @@ impl Registry {
     /// How often [`Self::doubt`] has named `ino` since it was opened.
     pub(super) fn doubts(&self, ino: Ino) -> u32 {
         self.inodes.lock().doubts.get(&ino).copied().unwrap_or(0)
+    }
+
+    pub(super) fn note_shown(&self, news: Shown) {
+        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
+        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
+        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
+            shown.insert(news.ino, news);
+        }
+    }
+
+    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
+        self.inodes.lock().shown.get(&ino).copied()
+    }
+
+    pub(super) fn begin_hearing(&self) {
+        let mut inodes = self.inodes.lock();
+        inodes.hearing.0 += 1;
+        // What this mount has said on its last link may never have arrived, so it must say it again.
+        inodes.shown.clear();
+    }
+
+    pub(super) fn hearing(&self) -> Hearing {
+        self.inodes.lock().hearing
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -100,6 +148,7 @@ impl Drop for InUse {
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
             inodes.doubts.remove(&self.ino);
+            inodes.shown.remove(&self.ino);
         }
     }
 }
