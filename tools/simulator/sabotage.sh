@@ -220,7 +220,7 @@ without "fix for survivors that are all suspended" survivors_that_have_all \
 without "fix for a deposed steward's missing object" does_not_call_an_object_missing \
     coordination 's/state.has_read_lease() && self.liveness/(true || state.has_read_lease()) \&\& self.liveness/'
 without "an fsync doubts a file that it carried" only_if_the_file_survives \
-    coordination 's/let doubts = self.shared.in_use.doubts(ino);/let doubts = 0 * self.shared.in_use.doubts(ino);/'
+    coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \
     coordination 's/self.has_failed && candidates/false \&\& &/'
 exit $missed

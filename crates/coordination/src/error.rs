@@ -52,9 +52,9 @@ pub enum Unavailable {
     /// Neither a steward nor the store answered in time.
     #[error("the volume cannot be reached")]
     Unreachable,
-    /// The mount that made the file was suspended before it had stored it. That mount may yet
-    /// resume and make the file again.
-    #[error("the file was lost with another mount's unsaved changes")]
+    /// Another mount's change to an open file had been shown here, and both mounts were suspended before
+    /// either had stored it. The other has not made it again.
+    #[error("a change to the file was lost with another mount's unsaved changes")]
     Vanished,
     /// An object is missing or damaged.
     #[error("stored data cannot be read")]

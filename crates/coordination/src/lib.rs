@@ -34,8 +34,8 @@ pub use config::Setup;
 pub use error::{MountError, Unavailable};
 pub use message::Use;
 pub use mount::{
-    Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Stake, Tenure,
-    Transaction, Vitals,
+    Alert, Alerts, ChunkSource, Feed, Generation, InUse, Incomplete, Life, Mount, Opening, Stake,
+    Tenure, Transaction, Vitals,
 };
 pub use status::{Leases, MountState, Mounted, Suspension, VolumeStatus};
 pub use timing::Timing;

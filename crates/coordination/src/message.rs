@@ -285,6 +285,12 @@ pub(crate) struct Roster {
     pub(crate) absent: Vec<Absence>,
 }
 
+impl Roster {
+    pub(crate) fn absence_of(&self, writer: WriterId) -> Option<Absence> {
+        self.absent.iter().find(|absence| absence.writer == writer).copied()
+    }
+}
+
 /// A writer that has been suspended, and has yet to store again the changes that it lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Absence {

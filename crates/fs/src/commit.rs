@@ -88,6 +88,10 @@ impl Commits {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
+            if let Some(opening) = file.oldest_writer() {
+                // The writes were meant for the file as their program saw it.
+                require(transaction.is_as_shown(opening)?, libc::EIO)?;
+            }
             let mut staged = file.staged.lock();
             let stamp = (self.context.host.random(), now);
             let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;

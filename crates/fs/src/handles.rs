@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use tarn_coordination::Use;
 use tarn_format::{Ino, Key, Kind, Part};
 
@@ -120,19 +121,37 @@ impl Handles {
     /// mount's options or a rebuildable directory say otherwise.
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
-        self.settle_inode(open.file.ino).await?;
+        match open.is_writable() {
+            true => self.unless_deferred(open.file.ino, self.await_saved(&open)).await?,
+            false => self.settle_inode(open.file.ino).await?,
+        }
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.context.mount.check_life(open.life)?)
     }
 
     /// Waits for the last change to `ino`, as a close would.
     pub async fn settle_inode(&self, ino: Ino) -> Result<()> {
+        self.unless_deferred(ino, async { Ok(self.context.mount.settle(ino).await?) }).await
+    }
+
+    /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
+    async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
+        let mount = &self.context.mount;
+        Ok(try_join(mount.settle_as_shown(open.opening()), mount.settle_paths()).await.map(drop)?)
+    }
+
+    /// Waits for `saving`, unless closes of `ino` are deferred.
+    async fn unless_deferred(
+        &self,
+        ino: Ino,
+        saving: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         if !self.context.options.async_close {
             // Finding out where the file is may need a lease, and must not make a durable close slower.
             tokio::select! {
                 biased;
                 true = self.rebuildable.is_unsaved_and_rebuildable(ino) => {}
-                settled = self.context.mount.settle(ino) => return Ok(settled?),
+                saved = saving => return saved,
             }
         }
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
@@ -156,7 +175,7 @@ impl Handles {
         if open.is_directory {
             self.context.mount.flush().await?;
         }
-        self.context.mount.settle(open.file.ino).await?;
+        self.await_saved(&open).await?;
         self.context.mount.confirm_lease().await?;
         let mount = &self.context.mount;
         Ok(mount.check_life(open.life).and(mount.report_loss(open.file.ino))?)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Stake};
+use tarn_coordination::{Generation, InUse, Life, Opening, Stake};
 use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
@@ -24,6 +24,8 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises with each commit.
     pub(crate) round: AtomicU64,
+    /// The last round in which anything was written, and the oldest handle that wrote in it.
+    first_writer: Mutex<Option<(u64, Opening)>>,
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
@@ -45,7 +47,7 @@ pub(crate) struct OpenHandle {
     pub(crate) whole_in: Mutex<Option<Generation>>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
-    _in_use: InUse,
+    in_use: InUse,
 }
 
 #[derive(Default)]
@@ -59,9 +61,28 @@ struct Tables {
     handles_issued: u64,
 }
 
+impl OpenFile {
+    /// The oldest handle through which any of the staged writes came.
+    pub(crate) fn oldest_writer(&self) -> Option<Opening> {
+        let (round, oldest) = (*self.first_writer.lock())?;
+        (round == self.round.load(Ordering::Relaxed)).then_some(oldest)
+    }
+}
+
 impl OpenHandle {
     pub(crate) fn note_write(&self) {
-        self.wrote_in.store(self.file.round.load(Ordering::Relaxed), Ordering::Relaxed);
+        let oldest = self.file.oldest_writer().unwrap_or(self.opening()).min(self.opening());
+        let round = self.file.round.load(Ordering::Relaxed);
+        *self.file.first_writer.lock() = Some((round, oldest));
+        self.wrote_in.store(round, Ordering::Relaxed);
+    }
+
+    pub(crate) fn opening(&self) -> Opening {
+        self.in_use.opening()
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.stake.is_some()
     }
 
     /// Whether any of the file's staged writes came through this handle.
@@ -104,6 +125,7 @@ impl OpenFiles {
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
+                first_writer: Mutex::default(),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
             })
@@ -120,7 +142,7 @@ impl OpenFiles {
             stream: Mutex::default(),
             whole_in: Mutex::default(),
             stake,
-            _in_use: in_use,
+            in_use,
         };
         tables.handles_issued += 1;
         let handle = Handle(tables.handles_issued);

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 
+use super::doubts::Opening;
 use super::outbox::Pending;
 use super::pacing::Role;
 use super::shared::{Mount, Shared};
@@ -75,28 +76,29 @@ impl Mount {
         self.check_lease()
     }
 
-    /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
-    ///
-    /// `ino` must be open. Another mount may have made it, and this mount may have been suspended
-    /// before either had stored that. There is then nothing left to wait for, and yet the file may
-    /// not exist, so that is checked.
-    pub async fn settle(&self, ino: Ino) -> Result<(), Unavailable> {
-        let mut doubts_cleared = 0;
+    /// Like [`Self::settle`], but also fails if the inode has lost a change by another mount that this
+    /// one had shown since it was opened. Nothing is left to wait for then, and yet the file is not saved.
+    pub async fn settle_as_shown(&self, open: Opening) -> Result<(), Unavailable> {
+        let doubts_raised = || self.shared.in_use.with_doubts(|doubts| doubts.raised);
         loop {
-            self.await_last_change(ino).await?;
-            let doubts = self.shared.in_use.doubts(ino);
-            if std::mem::replace(&mut doubts_cleared, doubts) == doubts {
+            let before = doubts_raised();
+            if self.shared.in_use.is_in_doubt(open.ino) {
+                let check = self.transact(|transaction| match transaction.is_as_shown(open) {
+                    Ok(true) => Ok(()),
+                    Ok(false) => Err(Unavailable::Vanished),
+                    Err(_) => Err(Unavailable::Unreadable),
+                });
+                Box::pin(check).await?;
+            }
+            self.settle(open.ino).await?;
+            if doubts_raised() == before {
                 return Ok(());
             }
-            let exists = self.transact(|transaction| {
-                let found = transaction.get_bytes(&Key::first_of(ino));
-                found.map_err(|_| Unavailable::Unreadable)?.map(drop).ok_or(Unavailable::Vanished)
-            });
-            Box::pin(exists).await?;
         }
     }
 
-    async fn await_last_change(&self, ino: Ino) -> Result<(), Unavailable> {
+    /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
+    pub async fn settle(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
             if state.lost.contains(&ino) {
                 return Err(Unavailable::Lapsed);
@@ -112,6 +114,19 @@ impl Mount {
             // The last change may be another mount's, made on top of this one's.
             let sequence = writer.outbox.sequence_through(ticket);
             Ok(Barrier::unless_passed(state, ticket, sequence))
+        })
+        .await
+    }
+
+    /// Waits until every move of a directory that this mount has made or seen is durable. A file does not
+    /// know which directories are above it, and is not saved while it could come back under another path.
+    pub async fn settle_paths(&self) -> Result<(), Unavailable> {
+        self.pass(|state| {
+            if state.writer.as_ref().is_some_and(|writer| writer.outbox.is_changing_paths()) {
+                self.shared.barrier_after_everything(state);
+            }
+            let last = state.writer.as_ref().and_then(|it| it.outbox.last_change_of_paths());
+            Ok(last.and_then(|ticket| Barrier::unless_passed(state, ticket, 0)))
         })
         .await
     }

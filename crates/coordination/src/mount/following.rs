@@ -248,7 +248,9 @@ impl Shared {
         if let Some(writer) = &state.writer {
             state.uses.follow(&roster, writer);
         }
+        self.in_use.with_doubts(|doubts| doubts.review(&roster, &state.view));
         state.roster = roster;
+        self.progress.notify_waiters();
     }
 }
 

@@ -7,6 +7,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+use super::doubts::{Doubts, Opening};
+use super::outbox::Outbox;
+use super::view::View;
+
 #[derive(Default)]
 pub(super) struct Registry {
     inodes: Arc<Mutex<Inodes>>,
@@ -18,8 +22,7 @@ pub(super) struct Registry {
 #[derive(Debug, Default)]
 struct Inodes {
     open: BTreeMap<Ino, usize>,
-    /// For each open inode, how often this mount has dropped another mount's unsaved change to it.
-    doubts: BTreeMap<Ino, u32>,
+    doubts: Doubts,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -28,6 +31,8 @@ struct Inodes {
 #[derive(Debug)]
 pub struct InUse {
     ino: Ino,
+    /// How many doubts had been raised when it was opened.
+    since: u64,
     inodes: Arc<Mutex<Inodes>>,
 }
 
@@ -49,7 +54,7 @@ impl Registry {
             return None;
         }
         *inodes.open.entry(ino).or_default() += 1;
-        Some(InUse { ino, inodes: self.inodes.clone() })
+        Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
     }
 
     /// Lets go of the `orphans` that are not open, and returns the others.
@@ -61,17 +66,18 @@ impl Registry {
         spared
     }
 
-    /// Notes that `inodes` may no longer exist, since the batches that made them may be lost.
-    pub(super) fn doubt(&self, inodes: impl Iterator<Item = Ino>) {
+    /// Notes that the open inodes may lose the changes that `outbox` carries, which is being given up.
+    pub(super) fn doubt(&self, outbox: &Outbox, view: &View) {
         let Inodes { open, doubts, .. } = &mut *self.inodes.lock();
-        inodes
-            .filter(|ino| open.contains_key(ino))
-            .for_each(|ino| *doubts.entry(ino).or_default() += 1);
+        doubts.raise(outbox.carried().filter(|(key, _)| open.contains_key(&key.ino())), view);
     }
 
-    /// How often [`Self::doubt`] has named `ino` since it was opened.
-    pub(super) fn doubts(&self, ino: Ino) -> u32 {
-        self.inodes.lock().doubts.get(&ino).copied().unwrap_or(0)
+    pub(super) fn with_doubts<T>(&self, action: impl FnOnce(&mut Doubts) -> T) -> T {
+        action(&mut self.inodes.lock().doubts)
+    }
+
+    pub(super) fn is_in_doubt(&self, ino: Ino) -> bool {
+        self.with_doubts(|doubts| !doubts.about(ino, 0).is_empty())
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -94,12 +100,19 @@ impl Registry {
     }
 }
 
+impl InUse {
+    /// When this began, as far as other mounts' lost changes go.
+    pub fn opening(&self) -> Opening {
+        Opening { ino: self.ino, since: self.since }
+    }
+}
+
 impl Drop for InUse {
     fn drop(&mut self) {
         let mut inodes = self.inodes.lock();
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
-            inodes.doubts.remove(&self.ino);
+            inodes.doubts.forget(self.ino);
         }
     }
 }

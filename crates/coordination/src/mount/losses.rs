@@ -48,8 +48,9 @@ impl Shared {
         tracing::warn!(%writer, "this mount has been suspended, and will ask to resume");
         self.disconnect(state);
         let writer = state.writer.as_mut().expect("just seen");
-        self.in_use.doubt(writer.outbox.carried_inodes());
-        writer.outbox.redo.suspend(&state.view, writer.seat);
+        self.in_use.doubt(&writer.outbox, &state.view);
+        let carried = writer.outbox.carried().map(|(key, batch)| (key.clone(), batch)).collect();
+        writer.outbox.redo.suspend(&state.view, writer.seat, carried);
         writer.outbox.restart(writer.outbox.open_id());
         writer.lane = OwnLane::after(writer.lane.settled_slot());
         (writer.retained, writer.changed_files) = Default::default();
@@ -94,7 +95,7 @@ impl Shared {
     fn start_afresh(&self, state: &mut State) {
         state.send(&ToSteward::Forfeit);
         if let Some(writer) = state.writer.take() {
-            self.in_use.doubt(writer.outbox.carried_inodes());
+            self.in_use.doubt(&writer.outbox, &state.view);
         }
         self.disconnect(state);
         self.tell_election(Event::Restart);

@@ -10,6 +10,7 @@
 mod alerts;
 mod callers;
 mod commit;
+mod doubts;
 mod feed;
 mod following;
 mod glimpse;
@@ -43,6 +44,7 @@ mod vitals;
 mod writer;
 
 pub use self::alerts::Alerts;
+pub use self::doubts::Opening;
 pub use self::feed::Feed;
 pub use self::holdings::Tenure;
 pub use self::in_use::{InUse, Stake};

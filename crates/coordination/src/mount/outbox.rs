@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tarn_format::{Batch, BatchId, Ino, Key, KeyRange, LooseBatch};
+use bytes::Bytes;
+use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
 use super::record::Record;
@@ -23,6 +24,7 @@ pub(super) struct Outbox {
     open_id: BatchId,
     open: Record,
     open_bytes: usize,
+    open_names_directory: bool,
     /// When the open batch must be closed, if it holds anything.
     pub(super) close_at: Option<Moment>,
     closed: VecDeque<Pending>,
@@ -45,6 +47,7 @@ pub(super) struct Pending {
     pub(super) in_lane: bool,
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
+    names_directory: bool,
 }
 
 impl Outbox {
@@ -54,6 +57,7 @@ impl Outbox {
             open_id,
             open: Record::default(),
             open_bytes: 0,
+            open_names_directory: false,
             close_at: None,
             closed: VecDeque::new(),
             closed_bytes: 0,
@@ -75,6 +79,7 @@ impl Outbox {
     pub(super) fn append(&mut self, now: Moment, record: Record) {
         let chunk_bytes: usize = record.chunks.iter().map(|(_, frame)| frame.len()).sum();
         self.open_bytes += record.metadata_bytes() + chunk_bytes;
+        self.open_names_directory |= record.changes.iter().any(names_directory);
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;
@@ -101,7 +106,7 @@ impl Outbox {
             freed_bytes,
         });
         self.open_id.sequence += 1;
-        self.open_bytes = 0;
+        (self.open_bytes, self.open_names_directory) = (0, false);
         self.push(now, LooseBatch { batch: batch.clone(), frames });
         Some(batch)
     }
@@ -112,6 +117,7 @@ impl Outbox {
         self.closed_bytes += bytes;
         self.closed.push_back(Pending {
             ticket: self.tickets_issued,
+            names_directory: loose.batch.changes.iter().any(|(key, it)| names_directory((key, it))),
             loose,
             bytes,
             since: now,
@@ -175,6 +181,16 @@ impl Outbox {
         batch == self.open_id || self.closed().any(|pending| pending.loose.batch.id == batch)
     }
 
+    /// Whether the open batch gives a directory a name, and so may change the paths of many files.
+    pub(super) fn is_changing_paths(&self) -> bool {
+        self.open_names_directory
+    }
+
+    /// The ticket of the last closed batch that does.
+    pub(super) fn last_change_of_paths(&self) -> Option<u64> {
+        self.closed.iter().rfind(|pending| pending.names_directory).map(|pending| pending.ticket)
+    }
+
     /// Whether any of this writer's own changes is not yet durable.
     pub(super) fn has_own(&self) -> bool {
         self.close_at.is_some() || self.sequence_through(0) + 1 < self.open_id.sequence
@@ -189,11 +205,13 @@ impl Outbox {
             })
     }
 
-    /// The inodes that have changes in the carried batches.
-    pub(super) fn carried_inodes(&self) -> impl Iterator<Item = Ino> {
+    /// The attributes and names that the carried batches change, each with its batch, in order.
+    pub(super) fn carried(&self) -> impl Iterator<Item = (&Key, BatchId)> {
         let batches = self.closed.iter().map(|pending| &pending.loose.batch);
         let carried = batches.filter(|batch| batch.id.writer != self.open_id.writer);
-        carried.flat_map(|batch| &batch.changes).map(|(key, _)| key.ino())
+        let changes =
+            carried.flat_map(|batch| batch.changes.iter().map(|(key, _)| (key, batch.id)));
+        changes.filter(|(key, _)| matches!(key.part(), Some(Part::Attributes | Part::Entry(_))))
     }
 
     /// The inodes that have changes here.
@@ -202,4 +220,9 @@ impl Outbox {
             self.closed.iter().flat_map(|pending| &pending.loose.batch.changes).map(|(key, _)| key);
         self.open.changes.keys().chain(closed).map(Key::ino).chain(self.redo.inodes())
     }
+}
+
+fn names_directory((key, value): (&Key, &Option<Bytes>)) -> bool {
+    let entry = value.as_ref().filter(|_| matches!(key.part(), Some(Part::Entry(_))));
+    entry.is_some_and(|bytes| Entry::decode(bytes).is_ok_and(|it| it.kind == Kind::Directory))
 }

@@ -11,7 +11,9 @@ pub(super) mod replay;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{Entry, FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId};
+use tarn_format::{
+    BatchId, Entry, FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId,
+};
 
 use self::meanwhile::Meanwhile;
 use super::record::Record;
@@ -29,6 +31,8 @@ pub(super) struct Redo {
     pending: VecDeque<Step>,
     /// The other writers' tallies of each directory concerned, as they were at the suspension.
     tallies: BTreeMap<Ino, Option<Tallies>>,
+    /// The keys of the batches that the writer was carrying, on which its own changes may be built.
+    dropped: BTreeMap<Key, BatchId>,
     pub(super) meanwhile: Meanwhile,
     /// From when the writer resumes until it is no longer absent: the last batch that survived.
     resumed_after: Option<u64>,
@@ -140,12 +144,13 @@ impl Redo {
     }
 
     pub(super) fn end_absence(&mut self) {
-        (self.meanwhile, self.resumed_after, self.last_batch) = Default::default();
+        (self.meanwhile, self.dropped, self.resumed_after, self.last_batch) = Default::default();
     }
 
-    /// Notes the other writers' tallies, for comparison on resuming. Call it while the `view` is
-    /// still as it was before the suspension.
-    pub(super) fn suspend(&mut self, view: &View, seat: Seat) {
+    /// Notes the other writers' tallies, for comparison on resuming, and the `carried` changes that are
+    /// being dropped. Call it while the `view` is still as it was before the suspension.
+    pub(super) fn suspend(&mut self, view: &View, seat: Seat, carried: Vec<(Key, BatchId)>) {
+        self.dropped.extend(carried);
         let keys = self.logged.iter().flat_map(|(_, change)| change.record.changes.keys());
         for name in keys.filter(|key| matches!(key.part(), Some(Part::Entry(_)))) {
             self.tallies.entry(name.ino()).or_insert_with(|| {

@@ -20,7 +20,7 @@ use super::transaction::{Effects, Transaction};
 use super::view::Generation;
 use crate::Unavailable;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
-use crate::message::ToSteward;
+use crate::message::{Absence, ToSteward};
 use crate::timing::{COMPLAINT, OPERATION_DEADLINE, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
@@ -36,6 +36,8 @@ enum Lack {
     Checkpoint,
     /// The attempt needs the read leases of sealed mounts to have run out.
     Quiet,
+    /// The attempt needs one of these absences to end.
+    Maker(Vec<Absence>),
     Blocks(Box<(Index, Miss)>, Generation),
     Grant {
         request: u64,
@@ -115,6 +117,9 @@ impl Shared {
                 Lack::ReadLease => shared.wait_for_steward(look, is_ready).await?,
                 Lack::Quiet => {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
+                }
+                Lack::Maker(absent) => {
+                    shared.wait_for_steward(look, |state| state.roster.absent != absent).await?
                 }
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
@@ -219,6 +224,8 @@ impl Shared {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
+        } else if effects.awaits_maker {
+            Err(Lack::Maker(state.roster.absent.clone()))
         } else if effects.is_damaged {
             Ok(Err(Unavailable::Unreadable.into()))
         } else {

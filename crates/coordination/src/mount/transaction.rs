@@ -20,7 +20,7 @@ use crate::message::{Roster, Use};
 
 /// The attempt cannot go on. Pass this up, and the operation will be run again or failed.
 #[derive(Clone, Copy, Debug)]
-pub struct Incomplete(());
+pub struct Incomplete(pub(super) ());
 
 /// Where a chunk's bytes are.
 #[derive(Clone, Debug)]
@@ -51,6 +51,8 @@ pub(super) struct Effects {
     pub(super) leases: Vec<Lease>,
     pub(super) lacks_lease: bool,
     pub(super) awaits_strays: bool,
+    /// Whether it needs a change that an absent writer may yet make again.
+    pub(super) awaits_maker: bool,
     pub(super) miss: Option<Miss>,
     pub(super) is_damaged: bool,
     pub(super) writes: bool,
@@ -67,7 +69,7 @@ impl Effects {
     pub(super) fn is_plain_read(&self) -> bool {
         let lacks =
             self.lacks_lease || self.awaits_strays || self.miss.is_some() || self.is_damaged;
-        !lacks && !self.writes && self.watches.is_empty()
+        !lacks && !self.awaits_maker && !self.writes && self.watches.is_empty()
     }
 }
 
@@ -88,6 +90,15 @@ impl Transaction<'_> {
         if let Some(written) = self.effects.record.changes.get(key) {
             return Ok(written.clone());
         }
+        let value = self.get_leased(key)?;
+        if value.is_none() && key.part() == Some(Part::Attributes) {
+            self.await_remaking(key.ino())?;
+        }
+        Ok(value)
+    }
+
+    /// The value that `key` had before this transaction.
+    pub(super) fn get_leased(&mut self, key: &Key) -> Result<Option<Bytes>, Incomplete> {
         self.lease(key, Mode::Shared);
         self.view.get(key).map_err(|miss| self.missed(miss))
     }

@@ -1,31 +1,40 @@
 //! Taking the steps that a suspension has left, each as a transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Attributes, FileLock, Ino, Key, Part, Seat, Tally, Time, Value};
+use tarn_format::{Attributes, BatchId, FileLock, Ino, Key, Part, Seat, Tally, Time, Value};
+use tokio::time::sleep;
 
 use super::{Change, Premise, Redo, Step, held, held_by, locks_of, tallies_of, without_seat};
 use crate::Unavailable;
+use crate::mount::doubts::Fate;
 use crate::mount::record::Record;
 use crate::mount::shared::Shared;
 use crate::mount::state::State;
 use crate::mount::transaction::{Incomplete, Transaction};
+use crate::timing::{COMPLAINT, MOMENT};
 
 /// Why a step was not taken.
 #[derive(Clone, Copy, Debug)]
 enum Setback {
     /// The mount must lapse, for this reason.
     Conflict(&'static str),
+    /// The step is built on a change that an absent writer has yet to make again.
+    Early {
+        is_maker_back: bool,
+    },
     Unavailable(Unavailable),
 }
 
-const CHANGED: Setback =
-    Setback::Conflict("another mount has changed what its unsaved changes were based on");
+const BASIS_CHANGED: &str = "another mount has changed what its unsaved changes were based on";
+const CHANGED: Setback = Setback::Conflict(BASIS_CHANGED);
 const LOCK_LOST: Setback = Setback::Conflict("a lock that it held has been given to another mount");
 
 /// Takes the steps that each suspension leaves, while every other operation waits.
 pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
+    let mut waited = Duration::ZERO;
     loop {
         shared.until(|state| (state.must_redo() && !state.is_leaving).then_some(())).await;
         let is_due = |state: &State| state.has_read_lease() && state.must_redo();
@@ -34,7 +43,17 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
             writer = Some(transaction.writer());
             transaction.writer.outbox.redo.step(transaction, shared.setup.host.wall_clock_ns())
         });
-        let reason = match step.await {
+        let outcome = step.await;
+        let waited_before = std::mem::take(&mut waited);
+        let reason = match outcome {
+            // A maker that is back needs only moments. If it takes longer, it has met a conflict
+            // itself, and may be waiting for this mount in turn.
+            Err(Setback::Early { .. }) if waited_before > COMPLAINT => BASIS_CHANGED,
+            Err(Setback::Early { is_maker_back }) => {
+                waited = if is_maker_back { waited_before + MOMENT } else { Duration::ZERO };
+                sleep(MOMENT).await;
+                continue;
+            }
             Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
             Err(Setback::Conflict(reason)) => reason,
             Err(Setback::Unavailable(_)) => "its unsaved changes could not be made again",
@@ -75,18 +94,35 @@ impl Redo {
             Some(Step::Repeat(change)) => {
                 // The transaction runs to its end even if a premise fails, so that all its leases
                 // are asked for at once.
-                let mut holds = true;
+                let (mut holds, mut early) = (true, None);
                 for premise in &change.premises {
-                    holds &= self.holds(premise, transaction)?;
+                    if !self.holds(premise, transaction)? {
+                        let awaited = self.awaited_for(premise, transaction);
+                        (holds, early) = (holds && awaited.is_some(), early.or(awaited));
+                    }
                 }
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
                 if !holds || self.meanwhile.is_undone_by(change) {
                     return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
                 }
+                early.map_or(Ok(()), Err)?;
             }
         }
         Ok(())
+    }
+
+    /// If `premise` may fail only because a batch that this writer dropped is still missing, says so.
+    fn awaited_for(&self, premise: &Premise, reader: &Transaction<'_>) -> Option<Setback> {
+        let keys = match premise {
+            Premise::Value(key, _) => key.alone(),
+            Premise::Empty(range) => range.clone(),
+            Premise::Unknown => return None,
+        };
+        let mut batches = self.dropped.range(keys).map(|(_, batch)| *batch);
+        let missing =
+            batches.find(|it| Fate::of(*it, reader.roster, reader.view) == Fate::Undecided)?;
+        Some(Setback::Early { is_maker_back: !reader.is_suspended(missing.writer) })
     }
 
     /// What `change` writes this time. That differs from the first time only in its times.
@@ -99,7 +135,7 @@ impl Redo {
         let mut record = change.record.clone();
         for (key, value) in &change.record.changes {
             match (key.part(), value, change.found(key)) {
-                (Some(Part::Attributes), _, Some(then)) if self.meanwhile.is_redated(key.ino()) => {
+                (Some(Part::Attributes), _, Some(then)) if self.may_be_redated(key, reader) => {
                     let then: Attributes = reader.decode(key, then)?;
                     let Some(current) = reader.get::<Attributes>(key)? else { continue };
                     record.edit_attributes(key.ino(), |attributes| {
@@ -126,6 +162,15 @@ impl Redo {
         Ok(record)
     }
 
+    /// Whether a redo, this writer's or another's, may have moved the times in the attributes `key`.
+    fn may_be_redated(&self, key: &Key, reader: &Transaction<'_>) -> bool {
+        // While a dropped change is missing, the times may be all that shows it.
+        let is_back = |batch: &BatchId| {
+            matches!(Fate::of(*batch, reader.roster, reader.view), Fate::Found | Fate::WithItsMaker)
+        };
+        self.meanwhile.is_redated(key.ino()) || self.dropped.get(key).is_some_and(is_back)
+    }
+
     fn holds(&self, premise: &Premise, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
         let (key, then) = match premise {
             Premise::Value(key, then) => (key, then),
@@ -137,7 +182,7 @@ impl Redo {
         Ok(match (key.part(), was_untouched) {
             // Only this writer's own steps can have changed the queue or the counter.
             (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
-            (Some(Part::Attributes), _) if self.meanwhile.is_redated(key.ino()) => {
+            (Some(Part::Attributes), _) if self.may_be_redated(key, reader) => {
                 without_times(&now) == without_times(then)
             }
             _ if now != *then => false,

@@ -1,0 +1,167 @@
+//! Other mounts' unsaved changes that this mount had shown, and has dropped.
+//!
+//! A mount that is suspended drops the batches that it carries. They are nearly always stored by
+//! another route. But if their maker was suspended too, they are missing until it has made them again,
+//! or for good. Whatever was built on them waits until that is decided, and fails if they are lost.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tarn_format::{BatchId, Ino, Key};
+
+use super::transaction::{Incomplete, Transaction};
+use super::view::View;
+use crate::message::Roster;
+
+/// The number of a dropped batch whose maker has since used that number for another.
+const REUSED: u64 = u64::MAX;
+
+/// What has become of a batch that was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// The view has it.
+    Found,
+    /// Its maker is at work and has lost nothing, so its changes come with the leases on their keys.
+    WithItsMaker,
+    /// Its maker is absent.
+    Undecided,
+    /// Its maker has lapsed or gone.
+    Lost,
+}
+
+/// One opening of an inode. Of two, the lesser is subject to every doubt that the other is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Opening {
+    pub(super) ino: Ino,
+    /// How many doubts had been raised by then.
+    pub(super) since: u64,
+}
+
+/// The doubts about each open inode.
+#[derive(Debug, Default)]
+pub(super) struct Doubts {
+    by_inode: BTreeMap<Ino, Vec<Doubt>>,
+    /// How many have been raised. A doubt concerns only those who opened its inode before it.
+    pub(super) raised: u64,
+}
+
+/// One maker's dropped changes to one inode.
+#[derive(Clone, Debug)]
+pub(super) struct Doubt {
+    number: u64,
+    /// The last batch that held any of them.
+    batch: BatchId,
+    /// The keys that they changed, as this mount last showed them.
+    shown: Vec<(Key, Option<Bytes>)>,
+}
+
+impl Fate {
+    pub(super) fn of(batch: BatchId, roster: &Roster, view: &View) -> Self {
+        let absence = roster.absence_of(batch.writer);
+        let survived = absence.and_then(|absence| absence.resumed_after);
+        match absence {
+            _ if survived.map_or(view.has_applied(batch), |last| batch.sequence <= last) => {
+                Self::Found
+            }
+            Some(absence) if !absence.has_lapsed => Self::Undecided,
+            None if roster.members.iter().any(|it| it.0 == batch.writer) => Self::WithItsMaker,
+            _ => Self::Lost,
+        }
+    }
+}
+
+impl Doubts {
+    /// Doubts the `dropped` changes, each a key and its batch. The `view` must still show them.
+    pub(super) fn raise<'a>(
+        &mut self,
+        dropped: impl Iterator<Item = (&'a Key, BatchId)>,
+        view: &View,
+    ) {
+        let earlier = self.raised;
+        for (key, batch) in dropped {
+            let doubts = self.by_inode.entry(key.ino()).or_default();
+            let is_same = |it: &Doubt| it.number > earlier && it.batch.writer == batch.writer;
+            let position = doubts.iter().position(is_same).unwrap_or_else(|| {
+                self.raised += 1;
+                doubts.push(Doubt { number: self.raised, batch, shown: Vec::new() });
+                doubts.len() - 1
+            });
+            doubts[position].batch = batch;
+            doubts[position].shown.push((key.clone(), view.get(key).unwrap_or_default()));
+        }
+    }
+
+    /// Decides what can be decided now, since the roster will not always say what it says now.
+    pub(super) fn review(&mut self, roster: &Roster, view: &View) {
+        let stands = |Doubt { batch, .. }: &mut Doubt| match Fate::of(*batch, roster, view) {
+            Fate::Found => false,
+            // Its absence has ended, so all that it made again is durable.
+            Fate::WithItsMaker => batch.sequence != REUSED,
+            Fate::Undecided | Fate::Lost => {
+                if roster.absence_of(batch.writer).is_some_and(|it| it.resumed_after.is_some()) {
+                    batch.sequence = REUSED;
+                }
+                true
+            }
+        };
+        self.by_inode.values_mut().for_each(|doubts| doubts.retain_mut(stands));
+    }
+
+    /// The doubts about `ino` that came after the first `since`.
+    pub(super) fn about(&self, ino: Ino, since: u64) -> Vec<Doubt> {
+        let doubts = self.by_inode.get(&ino).into_iter().flatten();
+        doubts.filter(|doubt| doubt.number > since).cloned().collect()
+    }
+
+    fn dismiss(&mut self, ino: Ino, number: u64) {
+        if let Some(doubts) = self.by_inode.get_mut(&ino) {
+            doubts.retain(|doubt| doubt.number != number);
+        }
+    }
+
+    pub(super) fn forget(&mut self, ino: Ino) {
+        self.by_inode.remove(&ino);
+    }
+}
+
+impl Transaction<'_> {
+    /// Whether the inode still has every change by another mount that this mount has shown since it was
+    /// opened. If that is not yet decided, the operation waits.
+    pub fn is_as_shown(&mut self, open: Opening) -> Result<bool, Incomplete> {
+        for doubt in self.in_use.with_doubts(|doubts| doubts.about(open.ino, open.since)) {
+            let mut is_unchanged = true;
+            for (key, shown) in &doubt.shown {
+                is_unchanged &= self.get_leased(key)? == *shown;
+            }
+            if self.effects.lacks_lease {
+                return Err(Incomplete(()));
+            }
+            match Fate::of(doubt.batch, self.roster, self.view) {
+                Fate::Undecided if !is_unchanged => return Err(self.await_maker()),
+                Fate::Lost if !is_unchanged => {
+                    tracing::error!("inode {} has lost another mount's unsaved change", open.ino);
+                    return Ok(false);
+                }
+                _ => self.in_use.with_doubts(|doubts| doubts.dismiss(open.ino, doubt.number)),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Has the operation wait if `ino`, which is missing, is open here and may yet be made again.
+    pub(super) fn await_remaking(&mut self, ino: Ino) -> Result<(), Incomplete> {
+        // A redo does its own waiting, since the maker may be waiting for it in turn.
+        if !self.is_anybody_absent() || self.writer.outbox.redo.is_pending() {
+            return Ok(());
+        }
+        let doubts = self.in_use.with_doubts(|doubts| doubts.about(ino, 0));
+        let is_undecided =
+            |it: &Doubt| Fate::of(it.batch, self.roster, self.view) == Fate::Undecided;
+        if doubts.iter().any(is_undecided) { Err(self.await_maker()) } else { Ok(()) }
+    }
+
+    fn await_maker(&mut self) -> Incomplete {
+        self.effects.awaits_maker = true;
+        Incomplete(())
+    }
+}
