@@ -267,7 +267,7 @@ fn two_suspended_mounts_do_not_both_keep_a_lock() {
 /// Its maker is the steward, so nobody else has it when both are suspended before it is stored.
 #[test]
 fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives() {
-    for maker_is_first in [false, true] {
+    for (maker_is_first, maker_dies) in [(false, false), (true, false), (false, true)] {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
             let mut clients = Vec::new();
             for _ in 0..5 {
@@ -293,16 +293,22 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
                     workload::sync(maker).await.unwrap();
                 }
                 opener.process.resume();
+                if maker_dies {
+                    world.kill(&world.node(maker.process.id).unwrap());
+                } else if !maker_is_first {
+                    sleep(seconds(20)).await;
+                    other.call(Call::Lookup(root("file"))).await.unwrap_err();
+                    maker.process.resume();
+                }
             };
-            let synced = join(opener.sync(file, 0), stall).await.0;
-            assert_eq!(other.call(Call::Lookup(root("file"))).await.is_ok(), maker_is_first);
-            assert_eq!(synced, if maker_is_first { Ok(()) } else { Err(EIO) });
-            if !maker_is_first {
-                // Once its maker is back, the descriptor is good again.
-                maker.process.resume();
-                workload::sync(maker).await.unwrap();
-            }
-            opener.sync(file, 0).await.unwrap();
+            let sync = async {
+                let synced = opener.sync(file, 0).await;
+                (synced, other.call(Call::Lookup(root("file"))).await.is_ok())
+            };
+            let (synced, exists) = join(sync, stall).await.0;
+            assert_eq!(exists, !maker_dies);
+            assert_eq!(synced, if maker_dies { Err(EIO) } else { Ok(()) });
+            assert_eq!(opener.sync(file, 0).await, synced);
         });
         assert_sound(&outcome);
         assert_eq!(outcome.mentions("has lapsed"), 0);
