@@ -91,6 +91,9 @@ impl Client {
         let open = async move |client: Self| {
             let mode = OpenMode { write, truncate: false };
             let (handle, _) = client.filesystem.handles.open(ino, mode).await?;
+            if write {
+                chronicle::record(client.process.id, Fact::OpenedForWriting(ino));
+            }
             let _ = opened.send(File { ino, handle, opened: chronicle::position().0 });
             Ok(Answer::Done)
         };

@@ -1,6 +1,7 @@
 //! Holding a history against the promises. Each judge reports only the first breach that it finds,
 //! since the rest tend to follow from it.
 
+mod absences;
 mod answers;
 mod directories;
 mod durability;
@@ -31,6 +32,7 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
         ("answers", answers::judge(chronicle)),
         ("durability", durability::judge(chronicle)),
         ("sharing", sharing::judge(chronicle)),
+        ("absences", absences::judge(chronicle)),
         ("lapse", lapses::judge(chronicle)),
         ("directory times", directories::judge(chronicle)),
         ("locks", locks::judge(chronicle)),

@@ -206,7 +206,7 @@ impl Reference {
         self.names.range((directory, String::new())..(Ino(directory.0 + 1), String::new()))
     }
 
-    fn find(&self, name: &Name) -> Result<Ino> {
+    pub(crate) fn find(&self, name: &Name) -> Result<Ino> {
         self.names.get(name).copied().ok_or(Errno(ENOENT))
     }
 
