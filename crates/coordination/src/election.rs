@@ -206,7 +206,8 @@ pub(crate) enum Succession {
     /// A newcomer watched the head stand for longer than even an idle steward lets it, and in all
     /// that time no other mount took over.
     Desertion,
-    /// A newcomer found that the head had stood for longer than a lease.
+    /// A newcomer found that the head had stood for longer than a lease. The listed mounts may be alive
+    /// all the same, since the head also stands while the store is down.
     Abandonment,
 }
 

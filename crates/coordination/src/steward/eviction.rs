@@ -48,7 +48,8 @@ impl Steward {
             (Standing::Absent, Summoned::Refused) if !peer.is_presumed_dead => peer.is_gone = true,
             (Standing::Absent, _) => {
                 peer.is_gone = true;
-                self.seal(writer, "it is gone");
+                let is_old = self.succession == Succession::Abandonment;
+                self.seal(writer, if is_old { "its lease ran out long ago" } else { "it is gone" });
             }
             _ => {}
         }

@@ -24,17 +24,17 @@ impl Steward {
             peer.valid_until = self.inherited_read_lease;
             let is_predecessor =
                 matches!(succession, Succession::Silence(silent) if silent == writer);
-            peer.is_presumed_dead =
-                is_predecessor || matches!(succession, Succession::Crash | Succession::Desertion);
+            peer.is_presumed_dead = is_predecessor
+                || matches!(
+                    succession,
+                    Succession::Crash | Succession::Desertion | Succession::Abandonment
+                );
             self.peers.insert(peer);
             if let Some(end) = end {
-                let may_return = end.sealed && succession != Succession::Abandonment;
                 self.peers[writer].standing =
-                    if may_return { Standing::Suspended } else { Standing::Ended };
+                    if end.sealed { Standing::Suspended } else { Standing::Ended };
                 self.peers[writer].valid_until = Moment::default();
                 self.read_lane(writer, Duration::ZERO);
-            } else if !self.peers.is_host(writer) && matches!(succession, Succession::Abandonment) {
-                self.seal(writer, "its lease ran out long ago");
             } else if is_predecessor {
                 self.survey_lane(writer, Duration::ZERO);
             } else if !self.peers.is_host(writer) && matches!(succession, Succession::Silence(_)) {

@@ -133,7 +133,7 @@ impl Situation {
             (false, _) => rivals / 2,
             // The listed mounts let the head stand for seconds without taking over, so the steward
             // does not wait for their support.
-            (true, Succession::Desertion) => 0,
+            (true, Succession::Desertion | Succession::Abandonment) => 0,
             // During a recovery one supporter is enough. If most mounts have died, the survivors
             // would otherwise keep standing aside for each other.
             (true, _) => (rivals / 2).min(1),

@@ -53,9 +53,11 @@ impl Steward {
         let is_in_the_way = self.chores.collections.is_busy()
             || self.retirement.is_some()
             || !self.lobby.is_empty();
-        if self.renewal.waited(self.now, peer.heard_at) > timing::LEASE + timing::GRACE
-            || (peer.is_gone && is_in_the_way)
-        {
+        // A mount cannot ask to resume while the store is down, which only a swap's absence shows.
+        let is_overdue = self.renewal.waited(self.now, peer.heard_at)
+            > timing::LEASE + timing::GRACE
+            && self.now < self.renewal.renewed_at() + timing::GRACE;
+        if is_overdue || (peer.is_gone && is_in_the_way) {
             tracing::debug!(%writer, "a suspended mount has not come back");
             let peer = &mut self.peers[writer];
             (peer.standing, peer.missed) = (Standing::Ended, None);

@@ -1,0 +1,14 @@
+# An outage lapsed a mount that had been suspended just before it
+
+**How it showed.** A mount stalled for two seconds, and the store went down for 35 s before it had resumed. It lapsed, with no conflict.
+
+**Cause.** The steward counted the outage against it while its own swap was still unanswered. And a newcomer that found the head old gave up every
+suspended member at once.
+
+**Fix.** A steward gives a suspended mount up only just after a swap has won, by when an outage has restarted the count. A newcomer keeps such a
+mount's place for 30 s, however old the head is.
+
+**Cost.** A dead mount that was suspended when the volume was last used holds its seat, and keeps orphans from being reclaimed, until a
+steward has been in office for 30 s or has found its port closed.
+
+**Test.** `outage-lapses-suspended-mount`.
