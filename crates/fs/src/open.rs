@@ -11,6 +11,7 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::quota::{Nameless, Removals, Rewrite};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -27,11 +28,16 @@ pub(crate) struct OpenFile {
     pub(crate) round: AtomicU64,
     /// The last round in which anything was written, and the oldest handle that wrote in it.
     first_writer: Mutex<Option<(u64, Opening)>>,
+    /// The round in which pages of a mapping were last staged; 0 if none ever were.
+    pub(crate) written_back_in: AtomicU64,
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
-    /// What it holds that the quota's tallies do not show.
+    /// What its staged writes add to the volume.
     pub(crate) charge: Mutex<Option<Charge>>,
+    pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
+    pub(crate) rewrite: Mutex<Option<Rewrite>>,
+    pub(crate) removals: Mutex<Removals>,
 }
 
 pub(crate) struct OpenHandle {
@@ -67,6 +73,10 @@ struct Tables {
 }
 
 impl OpenFile {
+    pub(crate) fn note_write_back(&self) {
+        self.written_back_in.store(self.round.load(Ordering::Relaxed), Ordering::Relaxed);
+    }
+
     /// The oldest handle through which any of the staged writes came.
     pub(crate) fn oldest_writer(&self) -> Option<Opening> {
         let (round, oldest) = (*self.first_writer.lock())?;
@@ -90,9 +100,12 @@ impl OpenHandle {
         self.stake.is_some()
     }
 
-    /// Whether any of the file's staged writes came through this handle.
+    /// Whether any of the file's staged writes may be this handle's. The pages of a mapping may be
+    /// any writer's, whichever handle they came through.
     pub(crate) fn has_staged(&self) -> bool {
-        self.wrote_in.load(Ordering::Relaxed) == self.file.round.load(Ordering::Relaxed)
+        let round = self.file.round.load(Ordering::Relaxed);
+        self.wrote_in.load(Ordering::Relaxed) == round
+            || self.stake.is_some() && self.file.written_back_in.load(Ordering::Relaxed) == round
     }
 }
 
@@ -131,8 +144,12 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 first_writer: Mutex::default(),
+                written_back_in: AtomicU64::new(0),
                 largest_size: AtomicU64::new(0),
                 charge: Mutex::default(),
+                nameless: Mutex::default(),
+                rewrite: Mutex::default(),
+                removals: Mutex::default(),
             })
         };
         tables.handles_issued += 1;

@@ -1,20 +1,25 @@
 //! Changing a file's bytes, which stages the change until its commit.
 
 mod crowding;
+mod mapped;
+mod survey;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_format::Ino;
 
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
 use crate::losses::Loss;
+use crate::open::OpenHandle;
 use crate::quota::Quotas;
+use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Errno, Handle, Result, inode};
+use crate::{Errno, Handle, Result};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -22,6 +27,7 @@ pub struct Writes {
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
     commits: Arc<Commits>,
+    reads: Arc<Reads>,
 }
 
 impl Writes {
@@ -30,17 +36,19 @@ impl Writes {
         quotas: Arc<Quotas>,
         spiller: Arc<Spiller>,
         commits: Arc<Commits>,
+        reads: Arc<Reads>,
     ) -> Self {
-        Self { context, quotas, spiller, commits }
+        Self { context, quotas, spiller, commits, reads }
     }
 
     /// Stages a write.
     pub async fn write(&self, handle: Handle, position: Position, data: Bytes) -> Result<()> {
         match position {
             _ if data.is_empty() => Ok(()),
-            Position::At(offset) => {
+            Position::At(offset) | Position::InDoubt(offset) => {
                 require_fits(offset, data.len() as u64)?;
-                self.edit(handle, Edit::Write(offset, &data)).await
+                let is_in_doubt = matches!(position, Position::InDoubt(_));
+                self.stage(handle, Edit::Write(offset, &data), is_in_doubt).await
             }
             Position::End => {
                 let open = self.context.open.writable(handle)?;
@@ -54,6 +62,38 @@ impl Writes {
                 self.spiller.bound_memory(&open.file).await
             }
         }
+    }
+
+    /// Notes that a call is about to write `length` bytes to `ino` in several pieces, so that
+    /// [`Self::roll_back`] can undo it. A commit ends the savepoint, as does any edit but a write.
+    pub fn set_savepoint(&self, ino: Ino, position: Position, length: u64) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().set_savepoint(position, length);
+        }
+    }
+
+    /// Keeps what has been written since the savepoint.
+    pub fn release_savepoint(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().savepoint = None;
+        }
+    }
+
+    /// Undoes the call that the savepoint was set for.
+    pub async fn roll_back(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            let _turn = file.turn.lock().await;
+            file.staged.lock().roll_back();
+        }
+    }
+
+    /// Has the commit of the next edit take the file's capabilities, and these set-id bits. The caller
+    /// sees to it that no commit comes before that edit.
+    pub fn drop_privileges(&self, handle: Handle, set_id_bits: u16) -> Result<()> {
+        let open = self.context.open.writable(handle)?;
+        let lost = &mut open.file.staged.lock().lost_privileges;
+        (lost.set_id_bits, lost.capabilities) = (lost.set_id_bits | set_id_bits, true);
+        Ok(())
     }
 
     /// Records that pages of a mapping could not be staged. The program that stored to them is in no
@@ -83,20 +123,37 @@ impl Writes {
         self.edit(handle, Edit::Truncate(size)).await
     }
 
-    async fn edit(&self, handle: Handle, mut edit: Edit<'_>) -> Result<()> {
+    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
+        self.stage(handle, edit, false).await
+    }
+
+    async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
         let open = self.context.open.writable(handle)?;
+        let _turn = open.file.turn.lock().await;
+        self.edit_in_turn(&open, edit, is_in_doubt).await
+    }
+
+    async fn edit_in_turn(
+        &self,
+        open: &OpenHandle,
+        edit: Edit<'_>,
+        is_in_doubt: bool,
+    ) -> Result<()> {
         let file = &open.file;
-        let _turn = file.turn.lock().await;
         self.context.require_writer(open.life)?;
         open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
+        if let Edit::Truncate(_) = edit {
+            self.quotas.note_truncation(file).await?;
+        }
         self.admit_edit(file, edit.replaces()).await?;
-        if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {
-            let committed =
-                self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
-            edit = file.staged.lock().fit(edit, &committed);
+        // In a file that has been emptied, an append has a fixed offset like any other write.
+        let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
+        let edit = self.survey(open, edit, is_in_doubt).await?;
+        if is_in_doubt {
+            file.staged.lock().doubt(edit.replaces());
         }
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();

@@ -20,7 +20,7 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of};
 use crate::dentry::NodeId;
-use crate::device;
+use crate::device::{self, Errand};
 use crate::mount_table::MountEntry;
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
@@ -28,7 +28,7 @@ use crate::threads::Thread;
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 pub(crate) struct OwnCalls {
-    mount: MountEntry,
+    pub(crate) mount: MountEntry,
     /// All our descriptors of the connection to the kernel.
     devices: [RawFd; 2],
     /// A descriptor of the root, which is opened only once we are unmounting, since it keeps the
@@ -94,6 +94,16 @@ impl OwnCalls {
         call.await.await.ok()
     }
 
+    /// Has a new thread `make` any call on `target`, which `caller` is using.
+    pub(crate) async fn on_inode<T: Send + 'static>(
+        &'static self,
+        target: Target,
+        caller: Thread,
+        make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        self.start(target, Some(caller), None, make).await.await.ok()
+    }
+
     /// Runs `make` on a new thread, with a descriptor of the root from which it can make any number
     /// of calls. That root is a private second mount's if possible, since the first mount can then
     /// be unmounted meanwhile, and the second has nothing mounted on its directories.
@@ -109,7 +119,7 @@ impl OwnCalls {
             self.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, "own-calls", work).await.await.ok()
+        device::apart(self.devices, Errand::ManyCalls, work).await.await.ok()
     }
 
     /// The node that `thread` is making a call on, if it is ours.
@@ -139,6 +149,7 @@ impl OwnCalls {
         locked: Option<Sender<Unlock>>,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
+        let errand = if locked.is_some() { Errand::Lock } else { Errand::Call };
         let work = move |copies: device::Copies<2>| {
             self.running.insert(Thread::current(), Call { node: target.node(), locked });
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());
@@ -150,7 +161,7 @@ impl OwnCalls {
             self.running.remove(&Thread::current());
             outcome
         };
-        device::apart(self.devices, "own-call", work).await
+        device::apart(self.devices, errand, work).await
     }
 
     /// Reaches `target` from any directory or file that `caller` has open. With no caller, it tries

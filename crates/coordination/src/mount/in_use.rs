@@ -2,17 +2,24 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
 use super::doubts::{Doubts, Opening};
 use super::outbox::Outbox;
+use super::shown::Hearing;
 use super::view::View;
+use crate::message::Shown;
+
+/// Finds, among some orphans, those that programs hold without having opened them.
+pub type FindHeld = Box<dyn Fn(Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> + Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct Registry {
+    pub(super) find_held: OnceLock<FindHeld>,
     inodes: Arc<Mutex<Inodes>>,
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
@@ -23,6 +30,9 @@ pub(super) struct Registry {
 struct Inodes {
     open: BTreeMap<Ino, usize>,
     doubts: Doubts,
+    /// For each open inode, how far its appends are known to have been read.
+    shown: BTreeMap<Ino, Shown>,
+    hearing: Hearing,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -57,6 +67,20 @@ impl Registry {
         Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
     }
 
+    /// Keeps those of `orphans` that are open or held.
+    pub(super) async fn keep_held(&self, orphans: &[Ino]) -> Vec<InUse> {
+        let (open, others): (Vec<_>, _) = {
+            let inodes = self.inodes.lock();
+            orphans.iter().partition(|ino| inodes.open.contains_key(ino))
+        };
+        // One that is closed while the others are looked at may be held all the same.
+        let mut kept = Vec::from_iter(open.into_iter().filter_map(|ino| self.keep(ino)));
+        if let Some(find_held) = self.find_held.get() {
+            kept.extend(find_held(others).await.into_iter().filter_map(|ino| self.keep(ino)));
+        }
+        kept
+    }
+
     /// Lets go of the `orphans` that are not open, and returns the others.
     pub(super) fn condemn(&self, orphans: Vec<Ino>) -> Vec<Ino> {
         let mut inodes = self.inodes.lock();
@@ -78,6 +102,29 @@ impl Registry {
 
     pub(super) fn is_in_doubt(&self, ino: Ino) -> bool {
         self.with_doubts(|doubts| !doubts.about(ino, 0).is_empty())
+    }
+
+    pub(super) fn note_shown(&self, news: Shown) {
+        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
+        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
+        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
+            shown.insert(news.ino, news);
+        }
+    }
+
+    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
+        self.inodes.lock().shown.get(&ino).copied()
+    }
+
+    pub(super) fn begin_hearing(&self) {
+        let mut inodes = self.inodes.lock();
+        inodes.hearing.0 += 1;
+        // What this mount has said on its last link may never have arrived, so it must say it again.
+        inodes.shown.clear();
+    }
+
+    pub(super) fn hearing(&self) -> Hearing {
+        self.inodes.lock().hearing
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -113,6 +160,7 @@ impl Drop for InUse {
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
             inodes.doubts.forget(self.ino);
+            inodes.shown.remove(&self.ino);
         }
     }
 }

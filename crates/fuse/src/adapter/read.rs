@@ -30,7 +30,7 @@ pub(crate) struct Read {
     pub(crate) caller: Option<Thread>,
 }
 
-/// Answers READ.
+/// Answers READ and LSEEK.
 pub(crate) struct Reads {
     cache: &'static KernelCache,
     filesystem: &'static Filesystem,
@@ -59,15 +59,18 @@ impl Reads {
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
+        let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
         loop {
             let bytes = self.read_bytes(handle, read).await?;
             let end = offset + bytes.len() as u64;
-            self.nodes.padding(ino, |padding| padding.note_read(offset..end));
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end);
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
+                if self.nodes.note_pages_read(ino, offset, &bytes, size) {
+                    tokio::spawn(self.cache.catch_up(ino.into(), None));
+                }
                 return Ok(bytes);
             }
             // The file has shrunk, and after a short reply the kernel would fill the remaining
@@ -83,6 +86,19 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// The first offset from `offset` that is in a hole (or, if not `hole`, in data).
+    pub(crate) async fn seek(&self, handle: Handle, offset: u64, hole: bool) -> Result<u64> {
+        let ino = self.files.get(handle)?.ino;
+        if !self.nodes.may_be_dirty(ino) {
+            return self.filesystem.reads.seek(handle, offset, hole).await;
+        }
+        // The kernel writes no page back before it asks, so a mapping may have filled any hole.
+        match self.filesystem.inodes.stat(ino).await?.attributes.size {
+            size if offset >= size => Err(Errno(libc::ENXIO)),
+            size => Ok(if hole { size } else { offset }),
         }
     }
 

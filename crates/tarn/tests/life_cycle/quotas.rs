@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::statvfs;
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, open, statvfs};
 use tarn_testbed::{
     Mount, Placement, Testbed, VOLUME, run_script, side_by_side, succeed, wait_until,
 };
@@ -220,4 +221,78 @@ fn an_import_counts_and_a_fork_starts_with_its_parents_quota_and_use() {
     quota(&testbed, url, &["6MiB"]);
     fork.run("head -c 2M /dev/zero >d");
     assert_refused(fs::write(parent.join("d"), mebibytes(6)));
+}
+
+/// Opens a file as a shell does for `>`, which commits the truncation.
+fn redirect(mount: &Mount<'_>, name: &str) -> File {
+    let file = File::create(mount.join(name)).unwrap();
+    file.try_clone().unwrap()
+}
+
+#[test]
+fn the_room_of_a_truncated_file_is_not_given_out_twice() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let mount = testbed.mount();
+    mount.run("head -c 4M /dev/zero | tee one >two; head -c 4K /dev/zero >small");
+    quota(&testbed, VOLUME, &["5MiB"]);
+    // Rewrites that overlap all fit, however far over its limit the volume is.
+    for mut file in ["one", "two"].map(|name| redirect(&mount, name)) {
+        file.write_all(&mebibytes(4)).unwrap();
+    }
+    let mut longer = redirect(&mount, "one");
+    longer.write_all(&mebibytes(4)).unwrap();
+    assert_refused(longer.write(b"1"));
+    drop(longer);
+
+    let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
+    fs::write(mount.join("other"), mebibytes(5)).unwrap();
+    small.write_all(&[7; 4096]).unwrap();
+    for _ in 0..8 {
+        for file in [&mut one, &mut two] {
+            file.set_len(file.metadata().unwrap().len()).unwrap();
+            let _ = file.write(&[7; 256 << 10]);
+            file.sync_all().unwrap();
+        }
+    }
+    assert!(found(&mount).0 <= 6 * MIB);
+}
+
+#[test]
+fn a_file_that_could_be_opened_again_counts_on_every_mount_and_any_other_stops_at_once() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let [here, there] = testbed.mounts();
+    for _ in 0..20 {
+        here.run("head -c 8M /dev/zero >file");
+        fs::remove_file(here.join("file")).unwrap();
+        fs::write(here.join("next"), mebibytes(8)).unwrap();
+        fs::remove_file(here.join("next")).unwrap();
+        assert_eq!(used(&here), (0, 1));
+    }
+    here.run("head -c 8M /dev/zero >file; touch other");
+    let held = open(here.join("file"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+    here.run("mv other file");
+    assert_eq!(used(&here), (8 * MIB, 2));
+    drop(File::open(format!("/proc/self/fd/{}", held.as_raw_fd())).unwrap());
+    assert_refused(fs::write(here.join("file"), mebibytes(3)));
+    here.run("rm file; sync .");
+    await_use(&there, (8 * MIB, 1));
+    drop(held);
+    [here, there].iter().for_each(|mount| await_use(mount, (0, 1)));
+}
+
+#[test]
+fn removals_free_room_on_every_mount_but_a_rewrite_stays_whole() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let [here, there] = testbed.mounts();
+    here.run("head -c 8M /dev/zero >log; head -c 2M /dev/zero >rewritten");
+    let log = File::options().write(true).open(here.join("log")).unwrap();
+    log.set_len(8 * MIB - 4096).unwrap();
+    assert_eq!(used(&here), (10 * MIB - 4096, 3));
+    fallocate(&log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 4 * MIB).unwrap();
+    assert_eq!(used(&here), (6 * MIB - 4096, 3));
+    await_use(&there, (6 * MIB - 4096, 3));
+
+    let rewritten = File::create(here.join("rewritten")).unwrap();
+    rewritten.set_len(1).unwrap();
+    assert_eq!(fs::metadata(there.join("rewritten")).unwrap().len(), 2 * MIB);
 }
