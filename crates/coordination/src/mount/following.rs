@@ -120,6 +120,7 @@ impl Shared {
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
+            ToMount::Shown(shown) => self.in_use.note_shown(shown),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
@@ -264,7 +265,9 @@ impl Shared {
         if let Some(writer) = &state.writer {
             state.uses.follow(&roster, writer);
         }
+        self.in_use.with_doubts(|doubts| doubts.review(&roster, &state.view));
         state.roster = roster;
+        self.progress.notify_waiters();
     }
 }
 

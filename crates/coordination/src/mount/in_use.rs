@@ -8,6 +8,12 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
+use super::doubts::{Doubts, Opening};
+use super::outbox::Outbox;
+use super::shown::Hearing;
+use super::view::View;
+use crate::message::Shown;
+
 /// Finds, among some orphans, those that programs hold without having opened them.
 pub type FindHeld = Box<dyn Fn(Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> + Send + Sync>;
 
@@ -23,8 +29,10 @@ pub(super) struct Registry {
 #[derive(Debug, Default)]
 struct Inodes {
     open: BTreeMap<Ino, usize>,
-    /// For each open inode, how often this mount has dropped another mount's unsaved change to it.
-    doubts: BTreeMap<Ino, u32>,
+    doubts: Doubts,
+    /// For each open inode, how far its appends are known to have been read.
+    shown: BTreeMap<Ino, Shown>,
+    hearing: Hearing,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -33,6 +41,8 @@ struct Inodes {
 #[derive(Debug)]
 pub struct InUse {
     ino: Ino,
+    /// How many doubts had been raised when it was opened.
+    since: u64,
     inodes: Arc<Mutex<Inodes>>,
 }
 
@@ -54,7 +64,7 @@ impl Registry {
             return None;
         }
         *inodes.open.entry(ino).or_default() += 1;
-        Some(InUse { ino, inodes: self.inodes.clone() })
+        Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
     }
 
     /// Keeps those of `orphans` that are open or held.
@@ -80,17 +90,41 @@ impl Registry {
         spared
     }
 
-    /// Notes that `inodes` may no longer exist, since the batches that made them may be lost.
-    pub(super) fn doubt(&self, inodes: impl Iterator<Item = Ino>) {
+    /// Notes that the open inodes may lose the changes that `outbox` carries, which is being given up.
+    pub(super) fn doubt(&self, outbox: &Outbox, view: &View) {
         let Inodes { open, doubts, .. } = &mut *self.inodes.lock();
-        inodes
-            .filter(|ino| open.contains_key(ino))
-            .for_each(|ino| *doubts.entry(ino).or_default() += 1);
+        doubts.raise(outbox.carried().filter(|(key, _)| open.contains_key(&key.ino())), view);
     }
 
-    /// How often [`Self::doubt`] has named `ino` since it was opened.
-    pub(super) fn doubts(&self, ino: Ino) -> u32 {
-        self.inodes.lock().doubts.get(&ino).copied().unwrap_or(0)
+    pub(super) fn with_doubts<T>(&self, action: impl FnOnce(&mut Doubts) -> T) -> T {
+        action(&mut self.inodes.lock().doubts)
+    }
+
+    pub(super) fn is_in_doubt(&self, ino: Ino) -> bool {
+        self.with_doubts(|doubts| !doubts.about(ino, 0).is_empty())
+    }
+
+    pub(super) fn note_shown(&self, news: Shown) {
+        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
+        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
+        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
+            shown.insert(news.ino, news);
+        }
+    }
+
+    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
+        self.inodes.lock().shown.get(&ino).copied()
+    }
+
+    pub(super) fn begin_hearing(&self) {
+        let mut inodes = self.inodes.lock();
+        inodes.hearing.0 += 1;
+        // What this mount has said on its last link may never have arrived, so it must say it again.
+        inodes.shown.clear();
+    }
+
+    pub(super) fn hearing(&self) -> Hearing {
+        self.inodes.lock().hearing
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -113,12 +147,20 @@ impl Registry {
     }
 }
 
+impl InUse {
+    /// When this began, as far as other mounts' lost changes go.
+    pub fn opening(&self) -> Opening {
+        Opening { ino: self.ino, since: self.since }
+    }
+}
+
 impl Drop for InUse {
     fn drop(&mut self) {
         let mut inodes = self.inodes.lock();
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
-            inodes.doubts.remove(&self.ino);
+            inodes.doubts.forget(self.ino);
+            inodes.shown.remove(&self.ino);
         }
     }
 }
