@@ -41,7 +41,7 @@ impl Writes {
         let position = match piece.intent.placement {
             _ if appends => Position::End,
             Placement::AtEnd if piece.may_append || piece.intent.is_certain() => Position::End,
-            Placement::Unknown if piece.may_append => Position::At(offset),
+            Placement::Unknown if piece.may_append => Position::InDoubt(offset),
             _ => Position::At(offset),
         };
         let call_length = if needs_sync {
