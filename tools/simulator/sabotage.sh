@@ -108,7 +108,11 @@ without "silence counts only while the store answers" cut_off_while_mounts_are_j
 without "an fsync needs a read lease" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \
-    fs 's/let mut committed = self.commits.commit_inode(ino).await;/let mut committed = Ok(());/'
+    fs 's/let committed = self.commits.commit_inode(ino).await;/let committed = Ok(());/'
+without "an exclusive lock ends only once its work is stored" an_unlock_stores \
+    fs 's/self.context.mount.store_changes().await?;//g'
+without "an fsync receives the changes of other mounts" random_plans \
+    fs 's/self.receive_changes(&open).await?;//'
 without "an offer brings what it depends on" an_offer_depends \
     coordination 's/depends_on: origin.depends_on.clone()/depends_on: Frontier([(id.writer, id.sequence)].into())/'
 without "a view is kept only on the same index" a_seal_is_never_deleted \
@@ -206,7 +210,9 @@ without "fix for feuding newcomers" newcomers_that_refuse \
 without "fix for a deadline that overflows" a_request_outlasts \
     store 's/(deadline \* 2 - DEADLINE).min(self.patience + transfer)/deadline * 2 - DEADLINE/;s/is_retry) = (None, true)/is_retry) = (None, false)/'
 without "a lost change is made again only on its premises" is_not_made_again \
-    coordination 's/if !holds {/if false \&\& !holds {/'
+    coordination 's/if !holds ||/if false \&\& !holds ||/'
+without "a lost change undoes nothing that was written meanwhile" is_not_taken_again \
+    coordination 's/ || self.meanwhile.is_undone_by(change)//'
 without "a name that came and went is a conflict" has_made_and_removed \
     coordination 's/(Some(Part::Entry(_)), Some(was_untouched)) => was_untouched/(Some(Part::Entry(_)), Some(_)) => true/'
 without "a resuming mount confirms its locks" a_lock_is_lost_only_if \
@@ -220,7 +226,7 @@ without "fix for survivors that are all suspended" survivors_that_have_all \
 without "fix for a deposed steward's missing object" does_not_call_an_object_missing \
     coordination 's/state.has_read_lease() && self.liveness/(true || state.has_read_lease()) \&\& self.liveness/'
 without "an fsync doubts a file that it carried" only_if_the_file_survives \
-    coordination 's/let doubts = self.shared.in_use.doubts(ino);/let doubts = 0 * self.shared.in_use.doubts(ino);/'
+    coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \
     coordination 's/self.has_failed && candidates/false \&\& &/'
 exit $missed
