@@ -5,11 +5,13 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::handles::Handles;
+use crate::staged::Staged;
 use crate::write::Writes;
 use crate::{Errno, Handle, OpenMode, Permissions, Result, Stat, inode};
 
@@ -80,7 +82,8 @@ impl Inodes {
             .await
     }
 
-    /// Changes attributes. A change of size through a `handle` is staged with its writes.
+    /// Changes attributes. A change of size through a `handle` is staged with its writes. Any other change
+    /// may commit those, so the caller sees to it that no `write()` call is half-way through.
     pub async fn set_attributes(
         &self,
         caller: &dyn Permissions,
@@ -96,29 +99,37 @@ impl Inodes {
             // The truncation brings its own time, which must not be published ahead of it.
             changes.modified.take_if(|time| matches!(time, SetTime::Now));
         }
-        if changes.mode.is_some_and(|mode| mode & 0o6000 != 0) {
-            // Their commit would clear the bits, though the writes came first.
-            self.commits.commit_inode(ino).await?;
-        }
         let modified = changes.modified;
         let sets_nothing = AttributeChanges { size: None, ..changes }.is_empty();
+        let store = |transaction: &mut Transaction<'_>, now| -> Result<Attributes> {
+            let old = inode::load(transaction, ino)?;
+            let changes = caller.set_attributes(&Stat { ino, attributes: old.clone() }, changes)?;
+            let mut new = changed(&old, &changes, now);
+            if sets_nothing && changes.size.is_some() && new.mode == old.mode {
+                return Ok(old);
+            }
+            if old.kind == Kind::Directory && modified.is_some() {
+                // Starts a new generation of tallies, or the old ones would override the time.
+                new.version = self.context.host.random();
+            }
+            inode::store(transaction, ino, &new);
+            if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
+                transaction.note_dated(ino);
+            }
+            Ok(new)
+        };
+        if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
+            let _turn = file.turn.lock().await;
+            if describes(&changes, &file.staged.lock()) {
+                let step =
+                    |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
+                Box::pin(self.commits.commit_with(&file, &step)).await?;
+                return self.stat(ino).await;
+            }
+        }
         self.context
             .change(|transaction, now| {
-                let old = inode::load(transaction, ino)?;
-                let changes =
-                    caller.set_attributes(&Stat { ino, attributes: old.clone() }, changes)?;
-                let mut new = changed(&old, &changes, now);
-                if sets_nothing && changes.size.is_some() && new.mode == old.mode {
-                    return self.context.stat_in(transaction, ino);
-                }
-                if old.kind == Kind::Directory && modified.is_some() {
-                    // Starts a new generation of tallies, or the old ones would override the time.
-                    new.version = self.context.host.random();
-                }
-                inode::store(transaction, ino, &new);
-                if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
-                    transaction.note_dated(ino);
-                }
+                let new = store(transaction, now)?;
                 if let (Some(file), Some(_)) = (self.context.open.file(ino), modified) {
                     // Reading first means that nothing can fail once the staged time has been changed.
                     self.context.stat_in(transaction, ino)?;
@@ -146,6 +157,17 @@ impl Inodes {
         self.context.open.remove(handle);
         truncated
     }
+}
+
+/// Whether `changes` must be committed along with what is `staged`, or they would describe the old bytes.
+///
+/// A truncation that no bytes have followed is normally the beginning of a rewrite, and committing it would show
+/// an empty file. But a program that sets the time has finished writing. And a later commit would clear set-id bits.
+fn describes(changes: &AttributeChanges, staged: &Staged) -> bool {
+    let awaits_bytes = staged.cut == Some(0) && staged.data_bytes() == 0;
+    let cannot_wait = matches!(changes.modified, Some(SetTime::To(_)))
+        || changes.mode.is_some_and(|mode| mode & 0o6000 != 0);
+    !staged.is_empty() && (!awaits_bytes || cannot_wait)
 }
 
 fn changed(old: &Attributes, changes: &AttributeChanges, now: Time) -> Attributes {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use tarn_coordination::Life;
-use tarn_format::{Identity, Ino, frame};
+use tarn_coordination::{Life, Transaction};
+use tarn_format::{Identity, Ino, Time, frame};
 
 use self::record::{Prepared, write_record};
 use crate::context::Context;
@@ -25,6 +25,9 @@ use crate::{Errno, Handle, Result, inode};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
+
+/// A further change that is part of a commit, which is given the time to record.
+type Step<'a> = dyn Fn(&mut Transaction<'_>, Time) -> Result<()> + Sync + 'a;
 
 /// How the transaction of a commit has ended.
 enum Attempt {
@@ -158,23 +161,31 @@ impl Commits {
 
     /// Like [`Self::commit_file`], for a caller that has the file's turn.
     pub(crate) async fn commit_in_turn(&self, file: &OpenFile) -> Result<()> {
-        self.commit_or_refuse(file).await.inspect_err(|_| {
-            let mut staged = file.staged.lock();
-            if !staged.is_empty() {
-                staged.note_failure();
-            }
-        })
+        if file.staged.lock().is_empty() {
+            return Ok(());
+        }
+        self.commit_with(file, &|_, _| Ok(())).await
     }
 
-    async fn commit_or_refuse(&self, file: &OpenFile) -> Result<()> {
+    /// Commits the file's staged writes, of which there must be some, and takes `step` after them in the
+    /// same transaction. The caller has the file's turn.
+    pub(crate) async fn commit_with(&self, file: &OpenFile, step: &Step<'_>) -> Result<()> {
+        let committed = self.commit_or_refuse(file, step).await;
+        let mut staged = file.staged.lock();
+        if committed == Err(Errno(libc::EIO)) && !staged.is_empty() {
+            staged.note_failure();
+        }
+        committed
+    }
+
+    async fn commit_or_refuse(&self, file: &OpenFile, step: &Step<'_>) -> Result<()> {
         let life = match &*file.staged.lock() {
-            staged if staged.is_empty() => return Ok(()),
             staged if self.is_abandoned(staged) => return Err(Errno(libc::EIO)),
             staged => staged.life,
         };
         self.context.require_writer(life)?;
         let committed = loop {
-            match self.try_commit(file, life).await? {
+            match self.try_commit(file, life, step).await? {
                 Attempt::Committed { .. } => break Ok(()),
                 Attempt::GaveWay => {}
                 Attempt::Conflict => {
@@ -187,7 +198,7 @@ impl Commits {
         committed
     }
 
-    async fn try_commit(&self, file: &OpenFile, life: Life) -> Result<Attempt> {
+    async fn try_commit(&self, file: &OpenFile, life: Life, step: &Step<'_>) -> Result<Attempt> {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
@@ -203,8 +214,10 @@ impl Commits {
             else {
                 return Ok(Attempt::Conflict);
             };
+            step(transaction, now)?;
+            let keeps_time = inode::load(transaction, file.ino)?.modified == attributes.modified;
             transaction.confirm()?;
-            if !staged.has_set_time() {
+            if keeps_time && !staged.has_set_time() {
                 transaction.note_dated(file.ino);
                 self.clock_times.note(file.ino, attributes.modified);
             }

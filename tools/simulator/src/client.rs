@@ -29,7 +29,7 @@ pub(crate) struct Client {
     claimed: Arc<Mutex<BTreeSet<Ino>>>,
     /// The directories that it has looked up.
     directories: Arc<Mutex<BTreeSet<Ino>>>,
-    /// A rename or a link would commit another program's staged writes, so it waits for them.
+    /// A rename, a link or a change of mode would commit another program's staged writes, so it waits for them.
     staging: Arc<tokio::sync::RwLock<()>>,
 }
 
@@ -73,7 +73,7 @@ impl Client {
 
     /// Makes any call that needs no open file.
     pub(crate) async fn call(&self, call: Call) -> Result<Answer> {
-        let commits = matches!(call, Call::Rename(..) | Call::Link(..));
+        let commits = matches!(call, Call::Rename(..) | Call::Link(..) | Call::SetMode(..));
         let _alone = if commits { Some(self.staging.write().await) } else { None };
         self.submit(call.clone(), async move |client| client.perform(&call).await).await
     }

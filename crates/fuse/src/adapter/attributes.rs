@@ -89,7 +89,7 @@ impl InodeAttributes {
         self.nodes.copy(node, |copy| copy.note_lock_taken(node));
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.
-        if is_truncation || changes.mode.is_some_and(|mode| mode & (SET_USER | SET_GROUP) != 0) {
+        if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
         }
         if let Some((handle, size)) = handle.zip(changes.size) {

@@ -2,9 +2,9 @@
 //!
 //! No test starts a process while it has writes staged, since its `exec` would commit them.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use rustix::io::Errno;
 use tarn_testbed::Mount;
@@ -123,4 +123,17 @@ fn a_truncation_that_is_no_rewrite_cuts_nothing_from_a_later_one() {
     assert_eq!(content(&file), b"a later rewrite");
     drop(file);
     assert_eq!(text(&there, "file"), "a later rewrite");
+}
+
+#[test]
+fn a_change_of_mode_commits_bytes_but_shows_no_empty_file() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    fs::write(here.join("file"), "old").unwrap();
+    let mut file = File::create(here.join("file")).unwrap();
+    file.set_permissions(Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(text(&there, "file"), "old");
+    file.write_all(b"new").unwrap();
+    file.set_permissions(Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(text(&there, "file"), "new");
 }

@@ -1,0 +1,16 @@
+# A mode or a time was shared and stored before the write that it followed
+
+**How it showed.** `cp -p` truncates, writes, sets the time and the mode, and closes. Until the close, and for good after a crash, the file had its old bytes with the new time and mode.
+
+**Cause.** A change of attributes was a transaction of its own, whatever was staged.
+
+**Fix.** It commits the file's staged writes, in the same transaction. Two transactions would have let a crash leave new, private bytes under the old mode.
+Staging the attributes instead would have hidden a `chmod` that had returned.
+
+Many programs call `fchmod` or `fchown` between `O_TRUNC` and their first write. That commits nothing, since other mounts would see an empty file, so such a mode
+does apply to the old bytes until the commit. Setting the modification time commits even an empty file, since a program does that last.
+
+**Cost.** The call waits for a large file's upload, which its close would have waited for, and fails if the commit does. Like a `rename`, a `chmod` by
+another program shows the other mounts what has been written so far.
+
+**Test.** `attributes-overtake-their-bytes`, and `posix/late_commits.rs` for the empty file.
