@@ -18,6 +18,8 @@ impl Timing {
     pub const READ_LEASE: Duration = READ_LEASE;
     /// How long a stall can last and cost its mount only time.
     pub const LEASE: Duration = LEASE;
+    /// How long an operation waits before it fails.
+    pub const OPERATION_DEADLINE: Duration = OPERATION_DEADLINE;
 }
 
 // The three.

@@ -213,8 +213,7 @@ impl Commits {
                 return Ok(Attempt::GaveWay);
             }
             let stamp = (self.context.host.random(), now);
-            let Some(attributes) =
-                write_record(transaction, file.ino, &mut staged, &prepared, stamp)?
+            let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {
                 return Ok(Attempt::Conflict);
             };
@@ -243,7 +242,7 @@ impl Commits {
                 > if staged.uploads.is_empty() { INLINE_BYTES_MAX } else { INLINE_BYTES_MAX / 16 }
         };
         if is_large {
-            self.spiller.spill(file).await?;
+            self.spiller.spill(file)?;
         }
         let (contents, origins, uploads) = {
             let staged = file.staged.lock();
@@ -262,7 +261,8 @@ impl Commits {
             ));
         }
         for upload in uploads {
-            prepared.packs.push((upload.pack, upload.stored.await.ok_or(Errno(libc::EIO))?));
+            let size = self.spiller.wait_for(upload.stored).await?;
+            prepared.packs.push((upload.pack, size.ok_or(Errno(libc::EIO))?));
         }
         Ok(prepared)
     }

@@ -17,7 +17,7 @@ use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, orphans, uses};
+use crate::{Errno, Handle, Result, blank, inode, orphans, uses};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -67,7 +67,11 @@ impl Handles {
                 if stat.attributes.kind == Kind::File {
                     transaction.note_use(ino, Use::Read);
                 }
-                return Ok((stat, transaction.life(), None));
+                if stat.attributes.size == 0 {
+                    let committed = inode::load(transaction, ino)?;
+                    blank::note_shown(transaction, ino, &committed);
+                }
+                return Ok((stat, (transaction.life(), transaction.hearing()), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
@@ -75,13 +79,17 @@ impl Handles {
             if let Some(directory) = self.rebuildable.directory_of(ino) {
                 uses::note_write_in(transaction, directory)?;
             }
-            Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
+            Ok((
+                stat,
+                (transaction.life(), transaction.hearing()),
+                Some(transaction.confirm_with_stake()?),
+            ))
         });
-        let (mut stat, life, stake) = opened.await?;
+        let (mut stat, moment, stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
-        let handle = self.context.open.insert(&stat, life, stake, in_use)?;
+        let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
         if mode.truncate {
             self.writes
                 .truncate(handle, 0)

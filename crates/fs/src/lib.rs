@@ -15,6 +15,7 @@
 mod attributes;
 mod baseline;
 mod batches;
+mod blank;
 mod commit;
 mod context;
 mod errno;

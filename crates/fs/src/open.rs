@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Opening, Stake};
+use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
 use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
@@ -20,6 +20,8 @@ use crate::{Errno, Handle, Result, Stat};
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
+    /// The mount's hearing when the first of them was opened.
+    pub(crate) hearing: Hearing,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     pub(crate) staged: Mutex<Staged>,
     /// Held by whoever adds to `staged` or commits it, through any wait.
@@ -128,7 +130,7 @@ impl OpenFiles {
     pub(crate) fn insert(
         &self,
         stat: &Stat,
-        life: Life,
+        (life, hearing): (Life, Hearing),
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
@@ -140,6 +142,7 @@ impl OpenFiles {
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
+                hearing,
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),

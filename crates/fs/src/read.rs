@@ -28,7 +28,7 @@ use crate::origin::Origin;
 use crate::pieces::Piece;
 use crate::spilled::SpilledBytes;
 use crate::streams::Streams;
-use crate::{Errno, Handle, Result, inode, lineage, orphans};
+use crate::{Errno, Handle, Result, blank, inode, lineage, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 /// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
@@ -193,6 +193,9 @@ impl Reads {
             if transaction.has_lapsed_since(guard.life) { &mut unstaged } else { &mut *guard };
         let merge = Merge::of(transaction, ino, &attributes, staged)?;
         let committed_size = merge.base_size;
+        if staged.is_empty() {
+            blank::note_shown(transaction, ino, &attributes);
+        }
         if transaction.has_lapsed_since(open.life) {
             // Whoever wrote here, or holds a lock, would not be reading what they think.
             let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;

@@ -4,20 +4,25 @@
 //! until the commit, so a crash leaves the file as it was.
 
 use std::cmp::Reverse;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
-use tarn_coordination::ChunkSource;
+use tarn_coordination::{ChunkSource, Timing};
 use tarn_format::{Identity, ObjectId, PackBuilder, Place, frame};
-use tarn_store::{Created, Store, StoreError, Urgency};
+use tarn_host::Moment;
+use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
 
 use crate::Result;
 use crate::context::Context;
+use crate::errno::require;
 use crate::open::OpenFile;
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
@@ -36,6 +41,11 @@ const SPILL_BYTES_MIN: usize = 64 << 10;
 const TOTAL_MEMORY_MAX: usize = 96 << 20;
 /// Files spill sooner, too, once this much is waiting for its turn to be uploaded.
 const WAITING_BYTES_HIGH: usize = 128 << 20;
+/// With this much waiting, so do the writes to every file.
+const WAITING_BYTES_MAX: usize = 192 << 20;
+
+/// How long an upload that has failed waits before it is sent again.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Bounds the memory of staged writes by uploading them.
 pub(crate) struct Spiller {
@@ -43,6 +53,8 @@ pub(crate) struct Spiller {
     store: Store,
     uploads: Arc<Semaphore>,
     usage: Arc<MemoryUse>,
+    /// When the first upload was sent that has failed since one last ended.
+    failing_since: Arc<Mutex<Option<Moment>>>,
 }
 
 impl Spiller {
@@ -52,27 +64,27 @@ impl Spiller {
             store,
             uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)),
             usage: Arc::default(),
+            failing_since: Arc::default(),
         }
     }
 
     /// Spills `file` if it holds too much. The caller has its turn.
-    pub(crate) async fn bound_memory(&self, file: &OpenFile) -> Result<()> {
+    pub(crate) fn bound_memory(&self, file: &OpenFile) -> Result<()> {
         let bytes = self.account(&mut file.staged.lock());
         let total = self.usage.bytes.load(Ordering::Relaxed);
         let is_tight = total > TOTAL_MEMORY_HIGH
             || self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_HIGH;
         if bytes >= if is_tight { SPILL_BYTES_MIN } else { FILE_MEMORY_MAX } {
-            self.spill(file).await
+            self.spill(file)?;
         } else if total > TOTAL_MEMORY_MAX {
-            Box::pin(self.spill_largest(file)).await
-        } else {
-            Ok(())
+            self.spill_largest(file)?;
         }
+        Ok(())
     }
 
     /// Spills the files that hold the most, which frees at least as much as `own` holds. The caller
     /// has the turn of that one. Any other whose turn is taken is passed over.
-    async fn spill_largest(&self, own: &OpenFile) -> Result<()> {
+    fn spill_largest(&self, own: &OpenFile) -> Result<()> {
         let mut files = self.context.open.files();
         files.sort_by_cached_key(|file| Reverse(file.staged.lock().memory_bytes()));
         let turns = files.iter().filter_map(|file| match file.ino == own.ino {
@@ -80,13 +92,13 @@ impl Spiller {
             false => Some((file, Some(file.turn.try_lock().ok()?))),
         });
         for (file, _turn) in turns.take(UPLOADS_AT_ONCE) {
-            self.spill(file).await?;
+            self.spill(file)?;
         }
         Ok(())
     }
 
     /// Starts uploading all that `file` has in memory. The caller has its turn.
-    pub(crate) async fn spill(&self, file: &OpenFile) -> Result<()> {
+    pub(crate) fn spill(&self, file: &OpenFile) -> Result<()> {
         // Names come first, since a transaction may be waiting for `staged` with the mount locked.
         let (origins, bytes) = {
             let staged = file.staged.lock();
@@ -117,15 +129,46 @@ impl Spiller {
             staged.appended.spill(&mut add_chunk);
             self.account(&mut staged);
         }
-        self.usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         for (pack, chunks) in names.into_iter().zip(packs).filter(|(_, chunks)| !chunks.is_empty())
         {
             let is_streaming = file.staged.lock().uploads.len() >= PACKS_KEPT_IN_MEMORY;
-            let upload = self.start(pack, chunks, is_streaming).await;
+            let upload = self.start(pack, chunks, is_streaming);
             file.staged.lock().uploads.push(upload);
         }
-        self.usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Waits for an upload, or for its turn. That fails once packs have been failing for as long as an
+    /// operation may wait, but not for a store that is only slow. The uploads go on regardless.
+    pub(crate) async fn wait_for<T>(&self, upload: impl Future<Output = T>) -> Result<T> {
+        let (mut upload, began) = (pin!(upload), self.context.host.now());
+        loop {
+            if let Ok(outcome) = timeout(RETRY_PAUSE, &mut upload).await {
+                return Ok(outcome);
+            }
+            let (now, failing_since) = (self.context.host.now(), *self.failing_since.lock());
+            let is_overdue = |since: Moment| now - since.max(began) >= Timing::OPERATION_DEADLINE;
+            require(!failing_since.is_some_and(is_overdue), libc::EIO)?;
+        }
+    }
+
+    /// Waits until more may be staged in `file`: until its own uploads have had their turn, and all others
+    /// too if they hold too much memory. This comes before a write, so that one which fails stages nothing.
+    pub(crate) async fn admit(&self, file: &OpenFile) -> Result<()> {
+        let last = file.staged.lock().uploads.last().map(|upload| upload.started.clone());
+        let own = last.filter(|started| started.peek().is_none());
+        let is_full = self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX;
+        if own.is_none() && !is_full {
+            return Ok(());
+        }
+        let turn = async {
+            match own {
+                Some(started) => started.await,
+                // Turns are given in order.
+                None => drop(self.uploads.acquire().await),
+            }
+        };
+        Box::pin(self.wait_for(turn)).await
     }
 
     /// How many stretches all files together have staged.
@@ -143,19 +186,36 @@ impl Spiller {
         bytes
     }
 
-    async fn start(&self, pack: ObjectId, chunks: Vec<Arc<Spilled>>, is_streaming: bool) -> Upload {
-        let permit = self.uploads.clone().acquire_owned().await;
-        let (store, reader, (done, stored)) =
-            (self.store.clone(), self.context.mount.reader().clone(), oneshot::channel());
+    fn start(&self, pack: ObjectId, chunks: Vec<Arc<Spilled>>, is_streaming: bool) -> Upload {
+        let (store, reader) = (self.store.clone(), self.context.mount.reader().clone());
+        let (host, usage) = (self.context.host.clone(), self.usage.clone());
+        let (turns, failing_since) = (self.uploads.clone(), self.failing_since.clone());
+        let ((begun, started), (done, stored)) = (oneshot::channel::<()>(), oneshot::channel());
+        let bytes = chunks.iter().map(|chunk| chunk.raw().len()).sum();
+        usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         let upload = async move {
+            let permit = turns.acquire_owned().await;
+            usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            drop(begun);
+            // Its writes have been discarded meanwhile.
+            if done.is_closed() {
+                return;
+            }
             let (body, places) = encode(&reader, pack, &chunks);
             let created = loop {
+                let sent_at = host.now();
                 match store.create(&pack.to_string(), body.clone(), Urgency::Foreground).await {
-                    // The file is still open, and must outlast an outage of any length.
-                    Err(StoreError::Unavailable(_)) if !done.is_closed() => {}
+                    // The file is still open, and must outlast an outage of any length and kind.
+                    Err(error) if !done.is_closed() => {
+                        if failing_since.lock().get_or_insert(sent_at) == &sent_at {
+                            tracing::warn!("cannot store {pack} yet: {error}");
+                        }
+                        sleep(RETRY_PAUSE).await;
+                    }
                     created => break created,
                 }
             };
+            *failing_since.lock() = None;
             match created {
                 Ok(Created::Won) => {
                     let size = body.len() as u64;
@@ -176,18 +236,19 @@ impl Spiller {
             drop(permit);
         };
         self.context.host.spawn(upload.boxed());
-        Upload { pack, stored: stored.map(Result::ok).boxed().shared() }
+        Upload {
+            pack,
+            started: started.map(drop).boxed().shared(),
+            stored: stored.map(Result::ok).boxed().shared(),
+        }
     }
 }
 
 /// Builds the pack, and has its chunks share its memory instead of keeping their own.
 fn encode(reader: &Reader, pack: ObjectId, chunks: &[Arc<Spilled>]) -> (Bytes, Vec<Place>) {
     let mut builder = PackBuilder::new(pack);
-    let push = |chunk: &Arc<Spilled>| match chunk.bytes() {
-        SpilledBytes::Raw(raw) => {
-            builder.push(&frame::encode(Identity::Chunk(reader.volume(), chunk.id), &raw))
-        }
-        SpilledBytes::Encoded(_) => unreachable!("a chunk goes into one pack"),
+    let push = |chunk: &Arc<Spilled>| {
+        builder.push(&frame::encode(Identity::Chunk(reader.volume(), chunk.id), &chunk.raw()))
     };
     let places: Vec<_> = chunks.iter().map(push).collect();
     let (_, body) = builder.finish();

@@ -27,6 +27,8 @@ pub(crate) enum SpilledBytes {
 #[derive(Clone)]
 pub(crate) struct Upload {
     pub(crate) pack: ObjectId,
+    /// Ends when its turn to be sent has come.
+    pub(crate) started: Shared<BoxFuture<'static, ()>>,
     pub(crate) stored: Shared<BoxFuture<'static, Option<u64>>>,
 }
 
@@ -49,6 +51,14 @@ pub(crate) struct MemoryShare {
 impl Spilled {
     pub(crate) fn bytes(&self) -> SpilledBytes {
         self.bytes.lock().clone()
+    }
+
+    /// Its content, before its pack has been built.
+    pub(crate) fn raw(&self) -> Bytes {
+        match self.bytes() {
+            SpilledBytes::Raw(raw) => raw,
+            SpilledBytes::Encoded(_) => unreachable!("a chunk goes into one pack"),
+        }
     }
 
     pub(crate) fn place(&self) -> Result<Place> {

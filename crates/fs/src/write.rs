@@ -56,11 +56,12 @@ impl Writes {
                 let _turn = open.file.turn.lock().await;
                 self.context.require_writer(open.life)?;
                 open.losses.lock().check_write()?;
+                self.spiller.admit(&open.file).await?;
                 self.admit_edit(&open.file, 0..0).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
                 open.note_write();
-                self.spiller.bound_memory(&open.file).await
+                self.spiller.bound_memory(&open.file)
             }
         }
     }
@@ -147,6 +148,7 @@ impl Writes {
         self.context.require_writer(open.life)?;
         open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
+            self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
         if let Edit::Truncate(_) = edit {
@@ -161,7 +163,7 @@ impl Writes {
         }
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
-        self.spiller.bound_memory(file).await
+        self.spiller.bound_memory(file)
     }
 }
 

@@ -5,15 +5,16 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, Usage};
+use tarn_format::{Attributes, ChunkId, Extent, Key, ObjectId, Part, Time, Usage};
 
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
 use crate::merge::Merge;
+use crate::open::OpenFile;
 use crate::pieces::Piece;
 use crate::staged::Staged;
-use crate::{Result, inode, lineage, privileges, usage};
+use crate::{Result, blank, inode, lineage, privileges, usage};
 
 /// The parts of a commit that can be made ready without a lease.
 pub(super) struct Prepared {
@@ -25,13 +26,14 @@ pub(super) struct Prepared {
 /// Returns the attributes that the file then has. If there is a conflict it writes nothing.
 pub(super) fn write_record(
     transaction: &mut Transaction<'_>,
-    ino: Ino,
+    &OpenFile { ino, hearing, .. }: &OpenFile,
     staged: &mut Staged,
     prepared: &Prepared,
     (random, now): (u64, Time),
 ) -> Result<Option<Attributes>> {
     let mut attributes = inode::load(transaction, ino)?;
     let (committed_size, usage) = (attributes.size, Usage::of(&attributes));
+    let is_unread = blank::is_unread(transaction, (ino, &attributes), hearing);
     let merge = Merge::of(transaction, ino, &attributes, staged)?;
     if merge.is_conflict {
         return Ok(None);
@@ -85,7 +87,7 @@ pub(super) fn write_record(
     staged.show_in(&mut attributes, now);
     // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise
     // the time stays as `fstat` has shown it, which git records.
-    if transaction.change_bytes(ino) {
+    if transaction.change_bytes(ino) && !is_unread {
         staged.date_in(&mut attributes, now);
     }
     (attributes.size, attributes.allocated) = (merge.size, allocated);

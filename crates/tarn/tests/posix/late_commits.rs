@@ -137,3 +137,22 @@ fn a_change_of_mode_commits_bytes_but_shows_no_empty_file() {
     file.set_permissions(Permissions::from_mode(0o644)).unwrap();
     assert_eq!(text(&there, "file"), "new");
 }
+
+/// git records a new file's time before it closes it, and `make` must see that an empty one has been filled.
+#[test]
+fn a_new_file_is_dated_afresh_only_if_it_has_been_read() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for (name, is_read) in [("seen", false), ("read", true)] {
+        let file = open(here.join(name));
+        file.write_all_at(b"bytes", 0).unwrap();
+        let written = file.metadata().unwrap().modified().unwrap();
+        assert_eq!(fs::metadata(there.join(name)).unwrap().len(), 0);
+        if is_read {
+            File::open(there.join(name)).unwrap();
+        }
+        drop(file);
+        let committed = fs::metadata(there.join(name)).unwrap().modified().unwrap();
+        assert_eq!(committed > written, is_read);
+    }
+}

@@ -1,0 +1,13 @@
+# `git rebase` stopped when another mount looked at the files
+
+**How it showed.** Beside a `git status` on another mount, a rebase stopped with "Your local changes would be overwritten by merge".
+
+**Cause.** git records a new file's `fstat` before it closes it. If another mount had seen the file, the commit moved its times, so that whatever was built from the old bytes would be older.
+A large file's commit often falls in a later second, and git took that for an edit.
+
+**Fix.** A file's first commit keeps its times unless the empty file has been opened for reading, or read (`fs/src/blank.rs`). Never moving them would have been simpler, but `make`
+would then take an object that was compiled from the empty file for up to date. The readers tell the other mounts, as they do of [appends](truncation-erases-later-writes.md).
+
+**Cost.** Opening an empty file that has never been written sends the steward one message. A program that does read git's files while they are being checked out can still stop a rebase.
+
+**Test.** `git-rebase-stops-when-another-mount-looks`, and `posix/late_commits.rs` for both sides of the rule.
