@@ -10,7 +10,8 @@ that call agrees. A write that is still not understood, at a size that the kerne
 than replace a stored byte. A size counts until the kernel has taken a later one and the file's lock has changed hands. For a file with a writer that
 it cannot see, the daemon passes that lock on itself, so that a program which has seen the file grow can overwrite its old end.
 
-**Cost.** 10 µs for a small write, and a read of the ring for a queued write at the end of a file. An unseen plain write fails with `EIO` if it
-starts just where its kernel believes the file to end, and another mount has stored bytes there.
+**Cost.** 10 µs for a small write, and a read of the ring for a queued write at the end of a file. An unseen write can fail if it
+starts just where its kernel believes the file to end, and another mount stores bytes there. If they are there already, the error is `EINTR`, and the kernel
+is first given the true size, so that a second try succeeds.
 
 **Test.** `rwf-append-overwrites`, `queued-appends-keep-both-sides`, `unseen-append-outlives-its-size` and `unseen-callers-meet-no-needless-errors`.

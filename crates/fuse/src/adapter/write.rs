@@ -108,9 +108,15 @@ impl Writes {
             stage.await?;
             drop(turn);
         } else {
-            let change = file.bypass.begin(offset..end, stage).await?;
+            let change = file.bypass.begin(offset..end, stage).await;
             // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
             drop(turn);
+            let change = match (change, position) {
+                (Err(Errno(libc::EIO)), Position::InDoubt(_)) if file.access.is_direct => {
+                    return Err(Box::pin(self.dispel_doubt(thread, ino, offset)).await);
+                }
+                (change, _) => change?,
+            };
             let drop_pages = self.drop_pages_before(file, change);
             match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
                 true => drop_pages.await,

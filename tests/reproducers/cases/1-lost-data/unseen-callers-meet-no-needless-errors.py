@@ -52,6 +52,15 @@ def run(rig):
         os.fstat(file), change(file), os.close(file)
         rig.expect((a / name).read_bytes() == expected, f"the file that was {name} holds {(a / name).read_bytes()}")
 
+    # These have not been told, and may have to try again, which Python does.
+    for flags, expected in (os.RWF_APPEND, b"first\nsecond\nours\n"), (0, b"first\nours\nd\n"):
+        (a / "stale").write_bytes(b"first\n")
+        file = os.open(contained / "stale", os.O_WRONLY)
+        with open(a / "stale", "ab") as other:
+            other.write(b"second\n")
+        os.pwritev(file, [b"ours\n"], 6, flags), os.close(file)
+        rig.expect((a / "stale").read_bytes() == expected, f"a write with flags {flags} left {(a / 'stale').read_bytes()}")
+
     (a / "failed").write_bytes(b"first\n")
     file = os.open(contained / "failed", os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
     with open(a / "failed", "ab") as other:

@@ -1,10 +1,18 @@
 //! Working out what a WRITE is to do: where its bytes go, and whether its call ends with it.
 
-use tarn_fs::{Handle, Position};
+use std::time::Duration;
+
+use tarn_format::Ino;
+use tarn_fs::{Errno, Handle, Position};
+use tokio::time::timeout;
 
 use super::{Write, Writes};
 use crate::adapter::open_files::OpenFile;
+use crate::threads::Thread;
 use crate::write_calls::{Intent, Piece, Placement, Sought};
+
+/// Refreshing the kernel's size may need the file's lock, which the writer has.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Meaning {
     /// It may be shorter than the request.
@@ -51,5 +59,20 @@ impl Writes {
             piece.measure(last, self.cache, ino).await
         };
         Meaning { piece, position, call_length, needs_sync }
+    }
+
+    /// The error for a direct write in doubt at `offset` that could not be staged.
+    ///
+    /// If the file has grown beyond that, the kernel is given the true size. EINTR then asks the program
+    /// to try again, and this time an append comes at another offset than a plain write.
+    pub(super) async fn dispel_doubt(&self, thread: Thread, ino: Ino, offset: u64) -> Errno {
+        let refresh = self.cache.catch_up(ino.into(), Some(thread));
+        match timeout(REFRESH_PATIENCE, refresh).await {
+            Ok(Ok(stat)) if stat.attributes.size > offset => {
+                self.nodes.copy(ino, |copy| copy.note_writers_excluded());
+                Errno(libc::EINTR)
+            }
+            _ => Errno(libc::EIO),
+        }
     }
 }
