@@ -15,7 +15,8 @@ as on a local disk, it goes by a mode that was read during the call.
 
 **Cost.** A few reads of `/proc` after another mount's change, and for a removal from a sticky directory of somebody else's file. A caller whose
 right is hidden from the daemon then pays for the call twice. The kernel does not repeat a call on a descriptor, so such a caller's first `fchmod`,
-`fchown` or `futimens` can fail if another mount has changed the owner since the open. No format or protocol changed.
+`fchown` or `futimens` can fail if another mount has changed the owner since the open. That has no cure, since its request is the same as that of a
+namespace's root whose power covers only the old owner (`unseen-capability-refused-after-chown`, which is expected to fail). No format or protocol changed.
 
 **Test.** `sticky-directory-race-across-mounts`, `former-owner-makes-set-uid-root-file`, `set-gid-for-a-foreign-group` and
 `closed-directory-still-changes`. `posix/access.rs` and `posix/permissions.rs` have the callers that the daemon cannot see.
