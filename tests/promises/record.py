@@ -1,0 +1,423 @@
+"""Starts a store, mounts and their programs, injects one fault after another, and writes down what it did in `events`."""
+import contextlib
+import ctypes
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import client
+from rig import Rig
+
+# shared: contends for everything. apart: writes only in its own directories. beside: also makes its own names in shared ones.
+# quiet: changes things and never syncs. reader: holds no write lease.
+ROLES = ["shared", "shared", "shared", "apart", "quiet", "reader", "beside"]
+READING = dict(look=6, hold=2, fetch=12, tail=4, follow=3, spy=3, send=10, execute=2, rewrite=4, slots=5, attributes=5, exchange=3)
+WRITING = dict(solo=15, create=4, churn=10, open_log=3, probe=4)
+CONTENDING = dict(touch=1.5, save=3, append=8, lock=4, claim=0, head=0, batch=.5, large=.008, database=.3, execute=4, rewrite=8, slots=10, attributes=10)
+QUIET = [dict(churn=20), dict(open_log=10), dict(defer=20)]
+FLAGS = [["--rejoin"], ["--async-close"], ["--rejoin", "--async-close", "--frugal", "--threads", "4"], ["--async-close", "--frugal"]]
+
+SHORT = ("kill:shared kill:steward kill:quiet kill:quiet kill:quiet kill:all blackout term:any handover clients flaky:15 outage:10 "
+         "pause:shared:5 pause:steward:5 pause:steward+beside:5 pause:apart:5 cut:shared:8:peers cut:steward:8:any cut:shared:8:store cut:apart:8:both")
+LONG = "pause:shared+reader:40 pause:steward:40 pause:apart+quiet:28 cut:shared:50:both outage:50"
+PROFILES = {
+    "mixed": f"{SHORT} {LONG}",
+    "short": SHORT,
+    "flags": f"{SHORT} pause:shared+shared+shared:40 pause:shared:5 pause:shared:5 cut:shared:8:both cut:shared:50:both",
+    "fast-log": f"{SHORT} outage:10 blackout outage:50 pause:steward:40",
+    "load": "kill:shared kill:steward kill:all handover clients flaky:15 outage:10 pause:steward:5 cut:shared:8:any pause:shared+reader:40",
+    "lapses": "pause:shared:5 pause:shared:3 pause:steward:5 cut:shared:5:peers cut:shared:5:both pause:steward+beside:5 pause:beside+apart:5",
+    "overlaps": "pause:apart:4&outage:40 cut:apart:10:both&kill:steward pause:beside:8&handover pause:beside:8&kill:steward pause:apart:20&term:steward "
+                "flaky:15&pause:steward:5 flaky:15&kill:steward&pause:apart:5 flaky:15&handover&cut:shared:5:any pause:shared:5&pause:steward:5 "
+                "outage:8&pause:apart:10 outage:8&kill:steward cut:shared:8:peers&cut:shared:8:store clients&pause:steward:5 outage:8&term:shared",
+    "races": "clients handover rest:30",
+    "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients",
+}
+
+
+class Node:
+    def __init__(self, number, role, flags):
+        self.number, self.name, self.role, self.flags = number, f"m{number}", role, flags
+        self.life, self.lives, self.clients, self.is_steward, self.lapsed_at, self.revivals = None, 0, None, False, None, 0
+
+
+class Run:
+    def __init__(self, options, home):
+        self.options, self.home, self.zero = options, Path(home), time.monotonic()
+        self.rig, self.random = Rig(options.tarn, home), random.Random(options.seed)
+        self.events, self.numbers, self.views, self.ending = open(self.home / "events", "a", buffering=1), itertools.count(1), [], threading.Event()
+        roles = (ROLES + ["shared"] * options.mounts)[:options.mounts]
+        flagged = {"flags": len(roles), "self-test": 1}.get(options.profile, 0)
+        self.nodes = [Node(n, role, FLAGS[n % len(FLAGS)] if n < flagged and role not in ("quiet", "reader") else []) for n, role in enumerate(roles)]
+        self.racers = [node for node in self.nodes if node.role == "shared"][:4]
+
+    def now(self):
+        return time.monotonic() - self.zero
+
+    def event(self, kind, **facts):
+        self.events.write(json.dumps(dict(kind=kind, t=self.now()) | facts) + "\n")
+
+    def thread(self, function, *args):
+        def guarded():
+            try:
+                function(*args)
+            except Exception:
+                self.event("broken", why=traceback.format_exc())
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
+
+    def command(self, *argv, timeout=150):
+        start = self.now()
+        try:
+            done = self.rig.tarn(*argv, prefix=self.rig.host("tools"), timeout=timeout)
+            status, said = done.returncode, (done.stdout + done.stderr)[-400:]
+        except subprocess.TimeoutExpired:
+            status, said = "timeout", ""
+        facts = dict(name=argv[0], argv=list(map(str, argv)), start=start, t=self.now(), status=status, said=said)
+        self.event("command", **facts)
+        return facts
+
+    def play(self):
+        options, rig, home = self.options, self.rig, self.home
+        (home / "history").mkdir()
+        (home / "board").write_bytes(bytes(8 * client.COLUMNS * len(self.nodes)))
+        self.board = client.board(home)
+        rig.compile(client.HELPERS, "-shared", "-fPIC").rename(home / "helpers.so")
+        self.template = rig.compile(client.PROGRAM).rename(home / "program").read_bytes()
+        self.uring = ctypes.CDLL(home / "helpers.so").ring_write(-1, None, 0, 0) == 0
+        client.seed_tree(home / "seed", self.template)
+        for key in range(client.KEYS):
+            os.setxattr(home / f"seed/attributes/{key}", "user.id", b"1")
+            os.utime(home / f"seed/attributes/{key}", ns=(1, 1))
+        if fast := options.profile == "fast-log":
+            rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log-store", "--profile", "express")
+        rig.start("--from", home / "seed", *["--log", "s3://logs/v"] * fast)
+        self.stores = [rig.env["AWS_ENDPOINT_URL"]] + [rig.env.get("TARN_LOG_ENDPOINT_URL")] * fast  # the last one takes the commits
+        for name in [node.name for node in self.nodes] + ["tools"]:
+            rig.host(name)
+        self.event("begun", **vars(options), uring=self.uring, unix=time.time() - self.now())
+        self.thread(self.watch_lag)
+        self.start(self.nodes[0], lambda point: rig.tarn("rebuildable", point / "new/deferred", check=True))
+        self.each(self.start, self.nodes[1:])
+        for node in self.nodes:
+            self.thread(self.watch, node)
+        time.sleep(5)
+        self.rest(20 if options.profile == "load" else 3)
+        chores = [self.thread(self.collect), self.thread(self.copy)]
+        deck = (options.faults or PROFILES[options.profile]).replace(",", " ").split()
+        for fault in self.deal(deck):
+            print(f"{self.now():6.1f} {fault}", flush=True)
+            self.struck, threads = [], []
+            for name, *args in (part.split(":") for part in fault.split("&")):
+                time.sleep(self.random.uniform(.2, 3) * bool(threads))
+                threads.append(self.thread(getattr(self, name), *args))
+            for thread in threads:
+                thread.join()
+            self.settle()
+        self.struck = []
+        self.ending.set()
+        for chore in chores:
+            chore.join()
+        self.kill("all", again=False)
+        self.audit()
+        self.event("ended")
+
+    def deal(self, deck):
+        """The whole deck once, or as much of it, again and again, as fits in the minutes asked for."""
+        while True:
+            for fault in self.random.sample(deck, len(deck)):
+                if self.options.minutes and self.now() > self.options.minutes * 60:
+                    return
+                yield fault
+            if not self.options.minutes:
+                return
+
+    def each(self, function, nodes):
+        with ThreadPoolExecutor(max(1, len(nodes))) as pool:
+            list(pool.map(function, nodes))
+
+    # Mounts and their programs.
+
+    def programs(self, node):
+        if node.role == "quiet":
+            return QUIET[node.lives % 3]
+        programs = dict(READING) if node.role == "reader" else READING | WRITING
+        if node in self.racers:
+            programs |= CONTENDING | {f"grow-{family}": 0 for family in client.GROWN} | (dict(rotate=1, victim=.3) if node.number == 0 else {})
+        elif node.role != "reader" and len(self.nodes) > 8:
+            programs = dict(look=2, fetch=4, spy=1, attributes=1) | WRITING | dict(solo=3) | (dict(save=.3, append=.5) if node.role == "shared" else {})
+        if node.role == "beside":
+            programs["litter"] = 20
+        if node.role in ("reader", "beside") or node.number == 1:
+            programs |= {"listen-watch": 4, "listen-inotify": 4}
+        if self.options.profile == "load" and node.role != "reader":
+            writers = sum(other.role not in ("reader", "quiet") for other in self.nodes)
+            programs |= dict(churn=1850 / writers, create=140 / writers, probe=230 / writers)
+        if self.options.profile == "lapses":
+            programs |= dict(execute=30) | (dict(lock=30) if node in self.racers else {})
+        return programs
+
+    def start(self, node, prepare=None):
+        cache, old = self.home / f"{node.name}.cache", self.home / f"{node.name}.old"
+        choice = "empty" if not node.lives or self.wipe else self.random.choice(["empty", "kept", "old"])
+        if choice != "kept" and cache.exists():
+            cache.rename(spare := self.home / f"{node.name}.spare")
+            if old.exists():
+                old.rename(cache) if choice == "old" else shutil.rmtree(old)
+            spare.rename(old)
+        for attempt in range(8):
+            start = self.now()
+            try:
+                point = self.rig.mount(node.name, "--metrics-listen", "0.0.0.0:9400", "--cache-size", "60MB", *node.flags)
+                break
+            except RuntimeError as error:
+                self.event("unmountable", node=node.number, start=start, said=str(error))
+        else:
+            raise RuntimeError(f"{node.name} cannot be mounted")
+        node.lapsed_at, node.revivals, node.lives, life = None, 0, node.lives + 1, next(self.numbers)
+        self.event("mounted", life=life, node=node.number, role=node.role, flags=node.flags, cache=choice, start=start, programs=list(self.programs(node)))
+        if prepare:
+            prepare(point)
+        self.board[node.number * client.COLUMNS + client.STOP] = 0
+        plan = dict(home=str(self.home), point=str(point), tarn=self.rig.binary, zero=self.zero, seed=self.options.seed, life=life, node=node.number, role=node.role,
+                    flags=node.flags, mounts=len(self.nodes), uring=self.uring, programs=self.programs(node), pace=8 if self.options.profile == "races" else 1,
+                    racers=len(self.racers), racer=self.racers.index(node) if node in self.racers else None)
+        node.clients, node.life = subprocess.Popen([sys.executable, "-BS", client.__file__, json.dumps(plan)], start_new_session=True), life
+
+    wipe = False
+
+    def children(self, node):
+        return [int(pid) for pid in Path(f"/proc/{node.clients.pid}/task/{node.clients.pid}/children").read_text().split()]
+
+    def stop_clients(self, node):
+        self.board[node.number * client.COLUMNS + client.STOP] = 1
+        try:
+            if node.clients.wait(50):
+                self.event("broken", why=f"a program of {node.name} crashed; see `output`")
+            self.event("stopped", life=node.life, hung=[])
+        except subprocess.TimeoutExpired:
+            self.event("stopped", life=node.life, hung=[Path(f"/proc/{pid}/wchan").read_text() for pid in self.children(node)])
+            os.killpg(node.clients.pid, signal.SIGKILL)
+
+    def unmount(self, node):
+        self.stop_clients(node)
+        life, start = node.life, self.now()
+        done = self.rig.umount(node.name)
+        self.event("unmounted", life=life, start=start, status=done.returncode, said=done.stderr[-300:])
+        node.life = None
+        self.rig.kill(node.name)
+
+    def watch(self, node):
+        """Asks a daemon's metrics whether it is the steward, and whether it has lapsed."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        while not time.sleep(.4):
+            with contextlib.suppress(OSError, KeyError, urllib.request.http.client.HTTPException):
+                life, text = node.life, opener.open(f"http://10.200.0.{node.number + 2}:9400/metrics", timeout=1).read().decode()
+                figures = {name: int(value) for name, value in re.findall(r"^tarn_(steward|lapsed|revivals_total)\{.*} (\d+)", text, re.M)}
+                if life and life == node.life:
+                    node.is_steward = figures["steward"]
+                    if "--rejoin" in node.flags:
+                        if figures["revivals_total"] > node.revivals:
+                            node.revivals = figures["revivals_total"]
+                            self.event("lapsed", life=life)
+                    elif figures["lapsed"] and node.lapsed_at is None:
+                        node.lapsed_at = self.now()
+                        self.event("lapsed", life=life)
+
+    def watch_lag(self):
+        """A machine that starves its processes, or whose disk stalls, excuses waits by as much."""
+        canary = os.open(self.home / "canary", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        while before := self.now():
+            time.sleep(.05)
+            os.write(canary, b"." * 100)
+            if self.now() - before > .25:
+                self.event("lag", start=before)
+
+    def settle(self):
+        """Lets a fault's effects show, and gives a lapsed mount some seconds of use before it is mounted again."""
+        def mend(node):
+            if not self.rig.alive(node.name):
+                self.event("crashed", life=node.life)
+                self.rig.kill(node.name)
+                self.stop_clients(node)
+            else:
+                time.sleep(max(0, node.lapsed_at + 6 - self.now()))
+                self.unmount(node)
+            self.start(node)
+        time.sleep(5)
+        while unwell := [node for node in self.nodes if node.lapsed_at is not None or not self.rig.alive(node.name)]:
+            self.each(mend, unwell)
+            time.sleep(2)
+
+    # Faults.
+
+    def pick(self, whom):
+        picked = []
+        for word in whom.split("+"):
+            free = [node for node in self.nodes if node not in picked + self.struck]
+            fitting = [node for node in free if word in ("all", "any", node.role) or word == "steward" and node.is_steward]
+            picked += fitting if word == "all" else [self.random.choice(fitting or free)]
+        self.struck += picked
+        return picked
+
+    @contextlib.contextmanager
+    def fault(self, name, nodes=(), **facts):
+        """A fault may act from `start` to `t`, and is sure to from `firm` to `until`."""
+        facts |= dict(name=name, lives=[node.life for node in nodes], steward=any(node.is_steward for node in nodes), start=self.now())
+
+        def hold(seconds):
+            facts["firm"] = self.now()
+            time.sleep(float(seconds))
+            facts["until"] = self.now()
+        yield hold
+        self.event("fault", **facts)
+
+    def rest(self, seconds):
+        with self.fault("rest") as hold:
+            hold(seconds)
+
+    def kill(self, whom, again=True, then=None):
+        nodes = self.pick(whom)
+        with self.fault("kill", nodes):
+            for node in nodes:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(self.rig.pids[node.name], signal.SIGKILL)
+            for node in nodes:
+                self.rig.kill(node.name)
+        if then:
+            then()
+        self.each(self.stop_clients, nodes)
+        for node in nodes:
+            node.life = None
+        if again:
+            time.sleep(self.random.choice([0, 0, 3]))
+            self.wipe = whom == "all"
+            self.each(self.start, nodes)
+            self.wipe = False
+
+    def blackout(self):
+        """Kills every mount while the store is silent, so that no write in flight can land."""
+        with contextlib.ExitStack() as outage:
+            hold = outage.enter_context(self.fault("outage", commits=True))
+            outage.callback(self.rig.control, self.stores[-1], silent=False)
+            self.rig.control(self.stores[-1], silent=True)
+            hold(self.random.choice([.3, 1, 4]))
+            self.kill("all", then=outage.close)
+
+    def term(self, whom):
+        node, = self.pick(whom)
+        with self.fault("term", [node]):
+            os.kill(self.rig.pids[node.name], signal.SIGTERM)
+            deadline = self.now() + 60
+            while self.rig.alive(node.name) and self.now() < deadline:
+                time.sleep(.02)
+        self.event("terminated", life=node.life, hung=self.rig.alive(node.name))
+        self.rig.kill(node.name)
+        self.stop_clients(node)
+        node.life = None
+        self.start(node)
+
+    def handover(self):
+        node, = self.pick("steward")
+        with self.fault("handover"):
+            self.unmount(node)
+        self.start(node)
+
+    def clients(self):
+        """Kills programs, wherever they are in their work."""
+        with self.fault("clients"):
+            for _ in range(60):
+                node = self.random.choice(self.racers)
+                with contextlib.suppress(OSError, IndexError):
+                    os.kill(self.random.choice(self.children(node)), signal.SIGKILL)
+                time.sleep(.1)
+
+    def pause(self, whom, seconds):
+        nodes = self.pick(whom)
+        with self.fault("pause", nodes) as hold:
+            for node in nodes:
+                self.rig.pause(node.name)
+            if float(seconds) > 34:
+                threading.Timer(32, self.thread, (self.command, "gc", self.rig.url)).start()
+            hold(seconds)
+            for node in nodes:
+                self.rig.resume(node.name)
+
+    def cut(self, whom, seconds, what):
+        nodes, what = self.pick(whom), self.random.choice(["peers", "store", "both"]) if what == "any" else what
+        with self.fault("cut", nodes, what=what) as hold:
+            for node in nodes:
+                self.rig.cut(node.name, peers=what != "store", store=what != "peers")
+            hold(seconds)
+            for node in nodes:
+                self.rig.heal(node.name)
+
+    def outage(self, seconds):
+        stores, how = self.random.sample(self.stores, self.random.randint(1, len(self.stores))), self.random.choice(["down", "silent"])
+        with self.fault("outage", how=how, commits=self.stores[-1] in stores) as hold:
+            for store in stores:
+                self.rig.control(store, **{how: True})
+            hold(seconds)
+            for store in stores:
+                self.rig.control(store, **{how: False})
+
+    def flaky(self, seconds):
+        rates = dict(lost_reply_rate=.1, late_write_rate=.1, error_rate=.05, throttle_rate=.05, conflict_rate=.05)
+        with self.fault("flaky") as hold:
+            for store in self.stores:
+                self.rig.control(store, **rates)
+            hold(seconds)
+            for store in self.stores:
+                self.rig.control(store, **dict.fromkeys(rates, 0))
+
+    # What goes on beside the faults, and after them.
+
+    def collect(self):
+        while not self.ending.wait(self.random.uniform(15, 40)):
+            self.command("gc", self.rig.url)
+
+    def copy(self):
+        for how in itertools.cycle(["snapshot", "fork", "export"]):
+            if self.ending.wait(self.random.uniform(10, 25) * (1 + len(self.views) / 3)):
+                return
+            life, url = next(self.numbers), self.rig.url
+            argument, place = {"snapshot": (f"s{life}", f"{url}@s{life}"), "fork": (f"{url}{life}",) * 2, "export": (self.home / f"export{life}",) * 2}[how]
+            done = self.command(how, url, argument)
+            if done["status"] == 0:
+                self.views.append((life, place, done))
+
+    def audit(self):
+        """Reads the volume from a mount with no cache, and then each copy once the volume has been cleaned up."""
+        def read(life, place, done):
+            history = client.History(self.home / f"history/{life}.0.audit", self.zero)
+            self.event("view", life=life, name=done["name"], start=done["start"], end=done["t"])
+            if done["name"] == "export":
+                return client.audit(place, history, self.template)
+            try:
+                point = self.rig.mount(name := f"view{life}", "--cache-size", "0", url=place)
+            except RuntimeError as error:
+                return self.event("unmountable", life=life, start=self.now(), said=str(error))
+            client.audit(point, history, self.template)
+            self.rig.umount(name)
+        self.event("auditing")
+        for store in self.stores:
+            self.rig.control(store, latency_ms="0-1")
+        self.command("fsck", self.rig.url, "--data")
+        read(next(self.numbers), self.rig.url, dict(name="final", start=self.now(), t=self.now()))
+        self.command("gc", self.rig.url)
+        self.command("fsck", self.rig.url, "--data")
+        for view in self.views:
+            read(*view)
