@@ -26,14 +26,18 @@ ROLES = ["shared", "shared", "shared", "apart", "quiet", "reader", "beside"]
 READING = dict(look=6, hold=2, fetch=12, tail=4, follow=3, spy=3, send=10, execute=2, rewrite=4, slots=5, attributes=5, exchange=3)
 WRITING = dict(solo=15, create=4, churn=10, open_log=3, probe=4)
 CONTENDING = dict(touch=1.5, save=3, append=8, lock=4, claim=0, head=0, batch=.5, large=.008, database=.3, execute=4, rewrite=8, slots=10, attributes=10)
+MEDDLING = dict(stage=0, store=.5, poke=5)
+NEWCOMING = dict(lock=20, save=3, create=4, attributes=10, append=4)
 QUIET = [dict(churn=20), dict(open_log=10), dict(defer=20)]
 FLAGS = [["--rejoin"], ["--async-close"], ["--rejoin", "--async-close", "--frugal", "--threads", "4"], ["--async-close", "--frugal"]]
 
 SHORT = ("kill:shared kill:steward kill:quiet kill:quiet kill:quiet kill:all blackout term:any handover clients flaky:15 outage:10 "
          "pause:shared:5 pause:steward:5 pause:steward+beside:5 pause:apart:5 cut:shared:8:peers cut:steward:8:any cut:shared:8:store cut:apart:8:both")
 LONG = "pause:shared+reader:40 pause:steward:40 pause:apart+quiet:28 cut:shared:50:both outage:50"
+LAST = "last:sqlite:pause last:unlock:kill last:fsync:kill last:directory:kill last:removal:pause"
 PROFILES = {
-    "mixed": f"{SHORT} {LONG}",
+    "mixed": f"{SHORT} {LONG} {LAST} newcomer:33",
+    "last-calls": f"{LAST} {LAST} last:sqlite:kill last:sqlite:cut last:unlock:pause last:unlock:cut last:fsync:pause last:directory:cut last:removal:cut newcomer:33 newcomer:10",
     "short": SHORT,
     "flags": f"{SHORT} pause:shared+shared+shared:40 pause:shared:5 pause:shared:5 cut:shared:8:both cut:shared:50:both",
     "fast-log": f"{SHORT} outage:10 blackout outage:50 pause:steward:40",
@@ -41,9 +45,11 @@ PROFILES = {
     "lapses": "pause:shared:5 pause:shared:3 pause:steward:5 cut:shared:5:peers cut:shared:5:both pause:steward+beside:5 pause:beside+apart:5",
     "overlaps": "pause:apart:4&outage:40 cut:apart:10:both&kill:steward pause:beside:8&handover pause:beside:8&kill:steward pause:apart:20&term:steward "
                 "flaky:15&pause:steward:5 flaky:15&kill:steward&pause:apart:5 flaky:15&handover&cut:shared:5:any pause:shared:5&pause:steward:5 "
-                "outage:8&pause:apart:10 outage:8&kill:steward cut:shared:8:peers&cut:shared:8:store clients&pause:steward:5 outage:8&term:shared",
+                "outage:8&pause:apart:10 outage:8&kill:steward cut:shared:8:peers&cut:shared:8:store clients&pause:steward:5 outage:8&term:shared "
+                "flaky:8&last:sqlite:kill last:removal:pause&handover last:unlock:pause&kill:steward",
     "races": "clients handover rest:30",
-    "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients",
+    "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
+                 "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause",
 }
 
 
@@ -61,6 +67,7 @@ class Run:
         roles = (ROLES + ["shared"] * options.mounts)[:options.mounts]
         flagged = {"flags": len(roles), "self-test": 1}.get(options.profile, 0)
         self.nodes = [Node(n, role, FLAGS[n % len(FLAGS)] if n < flagged and role not in ("quiet", "reader") else []) for n, role in enumerate(roles)]
+        self.guest = Node(len(roles), "shared", [])  # mounted only for a scene, or as an outage ends
         self.racers = [node for node in self.nodes if node.role == "shared"][:4]
 
     def now(self):
@@ -93,7 +100,7 @@ class Run:
     def play(self):
         options, rig, home = self.options, self.rig, self.home
         (home / "history").mkdir()
-        (home / "board").write_bytes(bytes(8 * client.COLUMNS * len(self.nodes)))
+        (home / "board").write_bytes(bytes(8 * client.COLUMNS * (len(self.nodes) + 1)))
         self.board = client.board(home)
         rig.compile(client.HELPERS, "-shared", "-fPIC").rename(home / "helpers.so")
         self.template = rig.compile(client.PROGRAM).rename(home / "program").read_bytes()
@@ -106,13 +113,13 @@ class Run:
             rig.env["TARN_LOG_ENDPOINT_URL"] = rig.store("log-store", "--profile", "express")
         rig.start("--from", home / "seed", *["--log", "s3://logs/v"] * fast)
         self.stores = [rig.env["AWS_ENDPOINT_URL"]] + [rig.env.get("TARN_LOG_ENDPOINT_URL")] * fast  # the last one takes the commits
-        for name in [node.name for node in self.nodes] + ["tools"]:
+        for name in [node.name for node in self.nodes] + [self.guest.name, "tools"]:
             rig.host(name)
         self.event("begun", **vars(options), uring=self.uring, unix=time.time() - self.now())
         self.thread(self.watch_lag)
         self.start(self.nodes[0], lambda point: rig.tarn("rebuildable", point / "new/deferred", check=True))
         self.each(self.start, self.nodes[1:])
-        for node in self.nodes:
+        for node in self.nodes + [self.guest]:
             self.thread(self.watch, node)
         time.sleep(5)
         self.rest(20 if options.profile == "load" else 3)
@@ -152,11 +159,13 @@ class Run:
     # Mounts and their programs.
 
     def programs(self, node):
+        if node is self.guest:
+            return self.guest_programs
         if node.role == "quiet":
             return QUIET[node.lives % 3]
         programs = dict(READING) if node.role == "reader" else READING | WRITING
         if node in self.racers:
-            programs |= CONTENDING | {f"grow-{family}": 0 for family in client.GROWN} | (dict(rotate=1, victim=.3) if node.number == 0 else {})
+            programs |= CONTENDING | {f"grow-{family}": 0 for family in client.GROWN} | (dict(rotate=1, victim=.3) if node.number == 0 else {}) | MEDDLING
         elif node.role != "reader" and len(self.nodes) > 8:
             programs = dict(look=2, fetch=4, spy=1, attributes=1) | WRITING | dict(solo=3) | (dict(save=.3, append=.5) if node.role == "shared" else {})
         if node.role == "beside":
@@ -373,6 +382,60 @@ class Run:
             hold(seconds)
             for store in stores:
                 self.rig.control(store, **{how: False})
+
+    def last(self, scene, blow):
+        """Plays one of scenes.py on the guest, and kills, pauses or cuts that mount at the moment that the scene names."""
+        guest, rig, self.guest_programs = self.guest, self.rig, {}
+        witness = self.random.choice([node for node in self.racers if node not in self.struck and not node.is_steward] or self.racers)
+        self.struck.append(witness)
+        self.start(guest)
+        plan = dict(home=str(self.home), zero=self.zero, seed=self.options.seed, scene=scene, number=next(self.numbers),
+                    **{part: dict(life=node.life, point=str(self.home / node.name)) for part, node in dict(guest=guest, witness=witness).items()})
+        actor = subprocess.Popen([sys.executable, "-BS", Path(__file__).with_name("scenes.py"), json.dumps(plan)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+        def answer():
+            print(file=actor.stdin, flush=True)
+        if actor.stdout.readline():
+            with self.fault(blow, [guest], **dict(what="both") if blow == "cut" else {}) as hold:
+                getattr(rig, blow)(guest.name)
+                answer()
+                hold(0 if blow == "kill" else 4)
+                relents = blow != "kill" and actor.stdout.readline()
+                if blow != "kill":
+                    (rig.resume if blow == "pause" else rig.heal)(guest.name)
+            while relents or actor.stdout.readline():
+                relents = answer()
+        if actor.wait():
+            self.event("broken", why=f"the scene {scene} crashed; see `output`")
+        self.dismiss()
+
+    def newcomer(self, seconds):
+        """The guest is mounted as an outage ends, and finds the store a moment before the others do."""
+        self.guest_programs = NEWCOMING
+        with self.fault("outage", how="down", commits=True) as hold:
+            for store in self.stores:
+                self.rig.control(store, down=True)
+            hold(float(seconds) - 1)
+            self.each(lambda node: self.rig.cut(node.name, peers=False), self.nodes)
+            for store in self.stores:
+                self.rig.control(store, down=False)
+            arrival = self.thread(self.start, self.guest)
+            time.sleep(self.random.uniform(.2, .8))
+            self.each(lambda node: self.rig.heal(node.name), self.nodes)
+        arrival.join()
+        time.sleep(5)
+        self.dismiss()
+
+    def dismiss(self):
+        guest = self.guest
+        if guest.name in self.rig.pids and self.rig.alive(guest.name):
+            time.sleep(1.5)  # for a lapse to show in its metrics
+            return self.unmount(guest)
+        if guest.name in self.rig.pids:
+            self.event("crashed", life=guest.life)
+            self.rig.kill(guest.name)
+        self.stop_clients(guest)
+        guest.life = None
 
     def flaky(self, seconds):
         rates = dict(lost_reply_rate=.1, late_write_rate=.1, error_rate=.05, throttle_rate=.05, conflict_rate=.05)
