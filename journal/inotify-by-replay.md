@@ -31,7 +31,8 @@ filesystem, where they would be real, so nothing is opened without `RESOLVE_NO_X
 The plan was to replay in every directory that the kernel holds. On a worker that is nearly all of them, `target/` and
 `node_modules` included. But the `fdinfo` that shows that a process has watches also lists them, with their nodes, so only what is
 watched is replayed. A change that matches no known watch is kept until a look that began after it came, so a new watch loses nothing.
-Looks follow requests, rest for a hundred times the processor time that they took, and so use at most 1% of one core.
+Looks follow requests, rest for a hundred times the processor time that they took, and so use about 1% of one core
+([since limited](bugs/one-user-turns-inotify-off.md) for each user).
 Beside four loops of `find`, they took 27 to 29 ms in six seconds, of the daemon's 3.5 to 4.2 s.
 A mount that nobody watches keeps no table, and one that gets no requests has no timer.
 

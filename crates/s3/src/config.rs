@@ -3,20 +3,18 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::executor::block_on;
+use http::uri::Authority;
+use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{Certificate, ClientOptions, RetryConfig};
 use reqsign_aws_core::SharedConfig;
+use reqwest::Certificate;
 
 use crate::credentials::{self, Credentials};
+use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
 use crate::transport::Connector;
-
-/// Below the 20 seconds after which S3 closes an idle connection, so that we never race it.
-const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(18);
-const IDLE_CONNECTIONS_MAX: usize = 256;
 
 // The variables that give each setting. The first that is set wins.
 const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
@@ -47,6 +45,8 @@ pub enum ConfigError {
 #[derive(Clone)]
 pub struct S3Config {
     variables: BTreeMap<String, String>,
+    /// The CA bundle, once it and the profile have been [read](Self::with_files_read).
+    roots: Option<Roots>,
 }
 
 impl S3Config {
@@ -62,7 +62,8 @@ impl S3Config {
         variables: impl IntoIterator<Item = (impl Into<String>, impl Into<String>)>,
     ) -> Self {
         let variables = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
-        Self { variables: variables.filter(|(_, value)| !value.is_empty()).collect() }
+        let variables = variables.filter(|(_, value)| !value.is_empty()).collect();
+        Self { variables, roots: None }.without_passwords()
     }
 
     /// The settings for a volume's fast log: these, with each `TARN_LOG_X` in place of `AWS_X`.
@@ -80,13 +81,17 @@ impl S3Config {
             }
         }
         variables.extend(overrides);
-        Self { variables }
+        Self { variables, roots: None }
     }
 
-    /// Adds the region, the endpoint and the CA bundle of the selected profile. Variables come
-    /// first.
-    pub(crate) fn completed_from_profile(&self) -> Result<Self, ConfigError> {
-        let context = credentials::context(self.variables.clone(), ClientOptions::new());
+    /// Adds the region, the endpoint and the CA bundle of the selected profile, where variables do
+    /// not give them, and reads that bundle. Making a client from the result reads neither again, so
+    /// a daemon may do that even if they have since been hidden by its own mount.
+    pub fn with_files_read(&self) -> Result<Self, ConfigError> {
+        if self.roots.is_some() {
+            return Ok(self.clone());
+        }
+        let context = credentials::context(self.variables.clone(), None);
         let profile = block_on(SharedConfig::new().load(&context))
             .map_err(|error| ConfigError::Invalid(error.to_string()))?;
         let mut completed = self.clone();
@@ -97,16 +102,37 @@ impl S3Config {
                 completed.variables.insert(names[0].to_owned(), value.to_owned());
             }
         }
-        Ok(completed)
+        // A store that is reached by plain HTTP, with keys at hand, needs no bundle.
+        let is_needed = !(completed.has_keys() && completed.endpoint().starts_with("http://"));
+        completed.roots = Some(if is_needed { completed.read_roots()? } else { None });
+        Ok(completed.without_passwords())
+    }
+
+    /// A user's name and password in an endpoint are never sent, since a request is signed instead.
+    /// But libraries and errors would quote them.
+    fn without_passwords(mut self) -> Self {
+        for (_, url) in self.variables.iter_mut().filter(|(name, _)| name.contains("_ENDPOINT")) {
+            let start = url.find("://").map_or(0, |scheme| scheme + "://".len());
+            // A password may hold a slash, so an @ is part of the path only after a proper host.
+            let authority = url[start..].split('/').next().unwrap_or_default();
+            let is_host = authority.parse::<Authority>().is_ok_and(|it| match it.port() {
+                Some(port) => format!("{}:{port}", it.host()) == authority,
+                None => it.host() == authority,
+            });
+            if let Some(at) = url.rfind('@').filter(|at| !is_host && *at >= start) {
+                url.replace_range(start..=at, "");
+            }
+        }
+        self
     }
 
     /// Where keys come from, unless they are among the variables.
-    pub(crate) fn credentials(&self) -> Result<Option<Credentials>, ConfigError> {
+    pub(crate) fn credentials(&self) -> Option<Credentials> {
         if self.has_keys() {
-            return Ok(None);
+            return None;
         }
-        let context = credentials::context(self.variables.clone(), self.trust()?);
-        Ok(Some(Credentials::new(context)))
+        let context = credentials::context(self.variables.clone(), self.roots());
+        Some(Credentials::new(context))
     }
 
     /// The files that are read again whenever keys are renewed.
@@ -144,7 +170,7 @@ impl S3Config {
         bucket: &str,
         credentials: Option<Arc<Credentials>>,
     ) -> Result<AmazonS3, ConfigError> {
-        let mut builder = AmazonS3Builder::new().with_client_options(self.client_options()?);
+        let mut builder = AmazonS3Builder::new();
         for (name, value) in self.variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if let Ok(setting) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(setting, value);
@@ -160,54 +186,60 @@ impl S3Config {
         builder
             .with_bucket_name(bucket)
             .with_region(self.region())
-            .with_http_connector(Connector)
+            .with_http_connector(self.connector()?)
             // A hidden retry would report our own write as somebody else's.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
             .map_err(|error| ConfigError::Invalid(root_cause(&error)))
     }
 
-    fn client_options(&self) -> Result<ClientOptions, ConfigError> {
+    fn connector(&self) -> Result<Connector, ConfigError> {
         let endpoint = self.endpoint();
         let is_plain = match endpoint.split_once("://") {
             Some(("http", _)) => true,
             Some(("https", _)) => false,
             _ => return Err(ConfigError::Scheme(endpoint)),
         };
-        let allow_http = self.first_of(&["AWS_ALLOW_HTTP"]).unwrap_or("").to_ascii_lowercase();
-        if is_plain && !["true", "1", "yes", "on"].contains(&allow_http.as_str()) {
+        if is_plain && !self.first_of(&["AWS_ALLOW_HTTP"]).is_some_and(is_yes) {
             return Err(ConfigError::Unencrypted(endpoint));
         }
-        let options = match is_plain {
-            // Loading the system's roots takes up to 36 ms.
-            true => ClientOptions::new().with_no_system_certificates(true),
-            false => self.trust()?,
-        };
-        Ok(options
-            .with_timeout_disabled()
-            // A swamped store is slow to accept, and it is for the caller to say when to give up.
-            .with_connect_timeout_disabled()
-            .with_pool_idle_timeout(IDLE_CONNECTION_LIFETIME)
-            .with_pool_max_idle_per_host(IDLE_CONNECTIONS_MAX))
+        // Loading the system's roots takes up to 36 ms.
+        Ok(Connector(if is_plain { Some(Vec::new()) } else { self.roots() }))
     }
 
-    /// A client that trusts the CA bundle alone, as AWS's own do, or else the system's roots.
-    fn trust(&self) -> Result<ClientOptions, ConfigError> {
-        let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(ClientOptions::new()) };
+    fn roots(&self) -> Roots {
+        self.roots.clone().flatten()
+    }
+
+    fn read_roots(&self) -> Result<Roots, ConfigError> {
+        let Some(path) = self.first_of(CA_BUNDLE) else { return Ok(None) };
         let unusable = |why: String| ConfigError::Bundle(path.to_owned(), why);
         let bundle = std::fs::read(path).map_err(|error| unusable(error.kind().to_string()))?;
         let roots = Certificate::from_pem_bundle(&bundle).unwrap_or_default();
         if roots.is_empty() {
             return Err(unusable("it holds no certificate in PEM form".to_owned()));
         }
-        let options = ClientOptions::new().with_no_system_certificates(true);
-        Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
+        Ok(Some(roots))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_endpoint_loses_its_password_and_nothing_else() {
+        for (given, kept) in [
+            ("https://user:secret@host:9000/path", "https://host:9000/path"),
+            ("https://user:se/cr@et@host", "https://host"),
+            ("https://token@[::1]:9000", "https://[::1]:9000"),
+            ("user:secret@host", "host"),
+            ("https://host:9000/a@b", "https://host:9000/a@b"),
+        ] {
+            let config = S3Config::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
+            assert_eq!(config.for_fast_log().endpoint(), kept);
+        }
+    }
 
     #[test]
     fn a_fast_log_inherits_only_the_settings_that_it_does_not_give() {

@@ -16,6 +16,11 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// The bytes of its chunks' frames.
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.chunks.iter().map(|(_, frame)| frame.len()).sum()
+    }
+
     /// Edits the attributes that this gives `ino`, if it gives it any.
     pub(super) fn edit_attributes(&mut self, ino: Ino, edit: impl FnOnce(&mut Attributes)) {
         if let Some(Some(bytes)) = self.changes.get_mut(&Key::first_of(ino))

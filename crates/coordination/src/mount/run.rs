@@ -20,8 +20,8 @@ use super::transaction::{Effects, Transaction};
 use super::view::Generation;
 use crate::Unavailable;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
-use crate::message::ToSteward;
-use crate::timing::{COMPLAINT, OPERATION_DEADLINE, PIN};
+use crate::message::{Absence, ToSteward};
+use crate::timing::{CHECKPOINTING, COMPLAINT, OPERATION_DEADLINE, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
@@ -34,8 +34,12 @@ enum Lack {
     ReadLease,
     Room,
     Checkpoint,
+    /// The attempt would add this many bytes to lanes that hold too many already.
+    Backlog(usize),
     /// The attempt needs the read leases of sealed mounts to have run out.
     Quiet,
+    /// The attempt needs one of these absences to end.
+    Maker(Vec<Absence>),
     Blocks(Box<(Index, Miss)>, Generation),
     Grant {
         request: u64,
@@ -84,10 +88,18 @@ impl Shared {
         let shared = self;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
         let (mut first_look, mut turns) = (None, 0);
+        let mut may_be_slowed = true;
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                let outcome = shared.attempt(state, is_ready(state), look, &pins, &mut operation);
+                let outcome = shared.attempt(
+                    state,
+                    is_ready(state),
+                    may_be_slowed,
+                    look,
+                    &pins,
+                    &mut operation,
+                );
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
@@ -116,9 +128,19 @@ impl Shared {
                 Lack::Quiet => {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
                 }
+                Lack::Maker(absent) => {
+                    shared.wait_for_steward(look, |state| state.roster.absent != absent).await?
+                }
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
                     shared.wait_for_steward(look, |state| !state.view.is_full()).await?
+                }
+                Lack::Backlog(bytes) => {
+                    // A slow checkpoint slows writers down, but is no reason to fail them.
+                    let has_shrunk =
+                        |state: &mut State| (!state.view.is_backlogged_for(bytes)).then_some(());
+                    let _ = timeout(CHECKPOINTING, shared.until(has_shrunk)).await;
+                    may_be_slowed = false;
                 }
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
@@ -177,6 +199,7 @@ impl Shared {
         self: &Arc<Self>,
         state: &mut State,
         is_ready: bool,
+        may_be_slowed: bool,
         look: Look,
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -215,10 +238,14 @@ impl Shared {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
+        } else if may_be_slowed && state.view.is_backlogged_for(effects.record.chunk_bytes()) {
+            Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
+        } else if effects.awaits_maker {
+            Err(Lack::Maker(state.roster.absent.clone()))
         } else if effects.is_damaged {
             Ok(Err(Unavailable::Unreadable.into()))
         } else {
@@ -253,6 +280,10 @@ impl Shared {
                 self.rearm.notify_one();
                 self.progress.notify_waiters();
             }
+        }
+        if let Some(shown) = effects.shown {
+            self.in_use.note_shown(shown);
+            session.sender.send(&ToSteward::Shown(shown));
         }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);

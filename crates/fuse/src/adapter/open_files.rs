@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 
-use super::lock_owners::LastLocker;
+use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
 use crate::nodes::Access;
 use crate::own_calls::OwnCalls;
@@ -17,13 +17,12 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
-    /// The owners that have taken a lock through this handle, each with whether it used `flock`.
-    pub(super) lock_owners: Mutex<BTreeMap<(u64, bool), Arc<LastLocker>>>,
+    /// The owners that have taken a lock through this handle.
+    pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
-    /// Where the handle's last write ended, if that write is known not to have been an append.
-    pub(super) plain_end: Mutex<Option<u64>>,
-    pub(super) has_written: AtomicBool,
+    /// The latest change that the kernel's copy of the file had when the handle was opened.
+    pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
     pub(super) write_calls: Arc<WriteCalls>,

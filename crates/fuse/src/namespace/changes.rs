@@ -7,12 +7,13 @@ use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{Unconditional, Unsent};
 use crate::notifier::Holding;
+use crate::permissions::Check;
 use crate::threads::Thread;
 
 impl Namespace {
     pub(crate) async fn make(
         &self,
-        thread: Thread,
+        check: &Check,
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
@@ -20,9 +21,10 @@ impl Namespace {
         let made = self
             .filesystem
             .names
-            .make(self.nodes.ino(dentry.directory), &dentry.name, &node)
+            .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
-        let (node, unsent) = self.begin_naming(thread, &dentry, &made);
+        let (node, unsent) = self.begin_naming(check.caller.thread, &dentry, &made);
+        self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
@@ -30,58 +32,73 @@ impl Namespace {
 
     pub(crate) async fn link(
         &self,
-        thread: Thread,
+        check: &Check,
         ino: Ino,
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
         let node = NodeId::from(ino);
-        let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let stat =
-            self.filesystem.names.link(ino, self.nodes.ino(dentry.directory), &dentry.name).await?;
+        self.cache.end_write_call(ino).await;
+        let unsent =
+            self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
+        let stat = self
+            .filesystem
+            .names
+            .link(check, ino, self.nodes.ino(dentry.directory), &dentry.name)
+            .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
     }
 
-    pub(crate) async fn unlink(&self, dentry: Dentry) -> Result<()> {
+    pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.filesystem.names.unlink(self.nodes.ino(dentry.directory), &dentry.name).await?;
+        self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
         Ok(())
     }
 
     pub(crate) async fn remove_directory(
         &self,
-        thread: Thread,
+        check: &Check,
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         self.filesystem
             .names
-            .remove_directory(self.nodes.ino(dentry.directory), &dentry.name)
+            .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
-        Ok(self.cached_names.note_moves(thread, &[(&dentry, None)]).await)
+        Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
     pub(crate) async fn rename(
         &self,
-        thread: Thread,
+        check: &Check,
         from: Dentry,
         to: Dentry,
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
+        let thread = check.caller.thread;
         let locked = self.sightings.note_rename(thread, [&from, &to]);
         let _changing = [&from, &to].map(|dentry| self.changing(dentry.directory));
         let [source, target] =
             [&from, &to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         let is_locked = |ino| locked.contains(&Some(ino));
+        let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
+        for ino in moving.iter().flatten() {
+            self.cache.end_write_call(*ino).await;
+        }
         let may_move = |at_source, at_target: Option<Ino>| {
             self.cached_names.may_move(&from, at_source)
                 & at_target.is_none_or(|ino| self.cached_names.may_move(&to, ino))
         };
-        while !self.filesystem.names.rename_if(source, target, mode, is_locked, may_move).await? {
+        while !self
+            .filesystem
+            .names
+            .rename_if(check, source, target, mode, is_locked, may_move)
+            .await?
+        {
             self.cached_names.await_receipts([&from, &to]).await?;
         }
         [&from, &to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
