@@ -95,7 +95,7 @@ Before any code, we read [what other systems did](prior-art.md).
 
 ## How we know
 
-- The instruments: [the model](protocol-model.md), [the history checker](history-checker.md) and [the checks made with it](independent-checks.md),
+- The instruments: [the model](protocol-model.md), [the history checker](history-checker.md) and [the checks made with it](independent-checks.md), [the checks of the promises](promise-checks.md),
   [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
