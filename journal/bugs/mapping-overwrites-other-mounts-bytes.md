@@ -14,4 +14,4 @@ between commits. Beyond those bounds whole pages still win, which `large-mapping
 place on disk for both. A write-back reads the bytes that it replaces, so it can wait for the store. A store of the value that a byte
 already has changes nothing, not even the file's time.
 
-**Test.** `mapping-overwrites-other-mounts-bytes`.
+**Test.** `mapping-overwrites-other-mounts-bytes`, `writers-share-mapped-pages`.

@@ -56,6 +56,12 @@ impl Commits {
         if has_any { self.commit_file(&file).await } else { Ok(()) }
     }
 
+    /// Waits until other mounts' kernels know of `ino`'s commits, as a close does. If that fails, the
+    /// commits stand all the same, and those kernels are told when the steward is back.
+    pub async fn await_alerts(&self, ino: Ino) {
+        let _ = self.context.mount.await_alerts(ino).await;
+    }
+
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
     /// cutting programs off: one that has emptied a file could not fill it again.
     pub fn abandon_rewrites(&self) {
@@ -96,8 +102,7 @@ impl Commits {
             let mut staged = file.staged.lock();
             let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
             if !superseded.is_empty() {
-                staged.give_way(superseded);
-                return Ok(None);
+                return Ok(Err(superseded));
             }
             let stamp = (self.context.host.random(), now);
             let attributes = write_record(transaction, file.ino, &staged, &prepared, stamp)?;
@@ -106,9 +111,12 @@ impl Commits {
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             // Returned so that it is freed with the mount unlocked.
-            Ok(Some(std::mem::replace(&mut *staged, Staged::new(life))))
+            Ok(Ok(std::mem::replace(&mut *staged, Staged::new(life))))
         });
-        Ok(committed.await?.is_some())
+        // Not in the transaction, which may run again with the pieces that were prepared.
+        let Err(superseded) = committed.await? else { return Ok(true) };
+        file.staged.lock().give_way(superseded);
+        Ok(false)
     }
 
     /// A large file's packs are waited for here, before it joins the lane, so it holds up nobody.

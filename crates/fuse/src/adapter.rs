@@ -12,6 +12,7 @@ mod lock_owners;
 mod lock_waits;
 mod locks;
 mod logs;
+mod mapped_buffers;
 mod open_files;
 mod read;
 mod set_id;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tokio::time::{sleep, timeout};
 
@@ -45,13 +46,19 @@ impl KernelCache {
     ) -> Result<Stat> {
         // Wait until the unconditional replies under way have been sent. One of them could
         // otherwise hold older attributes than our answer, and yet be numbered after it.
-        for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
+        let replies = self.nodes.copy(node, |copy| copy.unconditional_replies());
+        // That can take longer than another mount's close waits for us, so old pages go first.
+        let ino = self.nodes.ino(node);
+        if replies.iter().any(|reply| !reply.is_sent()) && self.nodes.may_be_mapped(ino) {
+            Box::pin(self.drop_old_pages(&self.filesystem.inodes.stat(ino).await?)).await;
+        }
+        for reply in replies {
             while !reply.is_sent() {
                 sleep(LOOK_INTERVAL).await;
             }
         }
         let holding = self.notifier.holding(node);
-        let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
+        let stat = self.filesystem.inodes.stat(ino).await?;
         drop(holding);
         let change = self.nodes.tell(node, &stat);
         self.drop_old_pages(&stat).await;
@@ -71,6 +78,20 @@ impl KernelCache {
             self.nodes.note_overreach_dropped(node, overreach);
         }
         Ok(stat)
+    }
+
+    /// Corrects the kernel's size after this mount's appends have been committed. The kernel has
+    /// counted each from the end that it knew, which another mount may have moved.
+    ///
+    /// The appends are saved whether or not this succeeds, and the next `stat` would try again.
+    pub(crate) async fn correct_size(&'static self, ino: Ino, caller: Thread) {
+        if !self.nodes.is_open_to_read(ino) || !self.nodes.has_appended(ino) {
+            return;
+        }
+        let Ok(Stat { attributes, .. }) = self.filesystem.inodes.stat(ino).await else { return };
+        if self.nodes.copy(ino, |copy| !copy.has_size(attributes.size)) {
+            let _ = Box::pin(self.catch_up(ino.into(), Some(caller))).await;
+        }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows

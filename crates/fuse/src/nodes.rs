@@ -77,6 +77,7 @@ struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     is_mapped: bool,
+    has_appended: bool,
     /// Kept while one of the handles could be mapped for writing.
     twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -257,6 +258,15 @@ impl Nodes {
 
     pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
         self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
+    }
+
+    pub(crate) fn note_appended(&self, ino: Ino) {
+        self.with(ino, |node| node.open.as_mut().map(|open| open.has_appended = true));
+    }
+
+    /// Whether the file has been appended to since it was last not open.
+    pub(crate) fn has_appended(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.has_appended))
     }
 
     pub(crate) fn twins(&self, ino: Ino, action: impl FnOnce(&mut Twins)) {

@@ -42,6 +42,8 @@ struct Call {
     /// Set if the call is made to take the file's lock. Once the call has the lock, the means to
     /// give it up is sent here.
     locked: Option<Sender<Unlock>>,
+    /// The size in our last answer to a GETATTR that the call has sent for `node`.
+    size_told: Option<u64>,
 }
 
 /// Dropping this lets the SETATTR whose caller holds the lock be answered, which frees the lock.
@@ -58,6 +60,11 @@ impl OwnCalls {
         Self { mount, devices, held_root: OnceLock::new(), running: sharded() }
     }
 
+    /// The mount's device number, as the mount table has it.
+    pub(crate) fn device(&self) -> &str {
+        &self.mount.device
+    }
+
     /// Keeps the calls working after the mount has been detached, whoever its callers are.
     pub(crate) fn hold_on(&self) {
         self.open_root().map(|root| self.held_root.set(root));
@@ -67,7 +74,7 @@ impl OwnCalls {
     /// gives `None` if there is no way to reach the inode.
     pub(crate) async fn lock(&'static self, node: NodeId, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target::File(node), Some(writer), Some(locked), touch).await;
+        let call = self.start(Target::FileToLock(node), Some(writer), Some(locked), touch).await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
@@ -89,7 +96,10 @@ impl OwnCalls {
                 let seen = statx(inode, "", ITSELF | how, StatxFlags::BASIC_STATS).ok()?;
                 Some((seen.stx_mode, seen.stx_uid, seen.stx_gid, seen.stx_size))
             };
-            Some(look(AtFlags::STATX_FORCE_SYNC)? == look(AtFlags::STATX_DONT_SYNC)?)
+            let (shown, kept) = (look(AtFlags::STATX_FORCE_SYNC)?, look(AtFlags::STATX_DONT_SYNC)?);
+            // While a call may be changing the size, Linux 7.3 shows its own in place of ours.
+            let (.., size) = kept;
+            Some(shown == kept && self.running.get(&Thread::current())?.size_told == Some(size))
         });
         call.await.await.ok()
     }
@@ -104,7 +114,7 @@ impl OwnCalls {
         let work = move |copies: device::Copies<2>| {
             let root = copies.mount_again();
             drop(copies);
-            self.running.insert(Thread::current(), Call { node: NodeId::ROOT, locked: None });
+            self.running.insert(Thread::current(), Call::on(NodeId::ROOT, None));
             let outcome = root.or_else(|| self.open_root()).map(make);
             self.running.remove(&Thread::current());
             outcome
@@ -115,6 +125,13 @@ impl OwnCalls {
     /// The node that `thread` is making a call on, if it is ours.
     pub(crate) fn node_of(&self, thread: Thread) -> Option<NodeId> {
         self.running.get(&thread).map(|call| call.node)
+    }
+
+    /// Notes the size in our answer to a GETATTR for `node` from one of our threads.
+    pub(crate) fn note_size_told(&self, thread: Thread, node: NodeId, size: u64) {
+        if let Some(mut call) = self.running.get_mut(&thread).filter(|call| call.node == node) {
+            call.size_told = Some(size);
+        }
     }
 
     pub(crate) fn is_for_lock(&self, thread: Thread) -> bool {
@@ -140,7 +157,7 @@ impl OwnCalls {
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
         let work = move |copies: device::Copies<2>| {
-            self.running.insert(Thread::current(), Call { node: target.node(), locked });
+            self.running.insert(Thread::current(), Call::on(target.node(), locked));
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());
             let root = root.or_else(|| self.open_root()).or_else(|| copies.mount_again());
             drop(copies);
@@ -177,6 +194,12 @@ impl OwnCalls {
         let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
         let node = (device == self.mount.device).then(|| target::node_of(&opened))??;
         Some((opened, node))
+    }
+}
+
+impl Call {
+    fn on(node: NodeId, locked: Option<Sender<Unlock>>) -> Self {
+        Self { node, locked, size_told: None }
     }
 }
 

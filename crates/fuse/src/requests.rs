@@ -201,9 +201,11 @@ impl Dispatcher {
                     adapter.handles.close(Handle(fh), thread, lock_owner),
                 )
             }
-            FUSE_FSYNC => {
-                self.answer(id, Operation::Fsync, adapter.writes.sync(Handle(request.take()?)))
-            }
+            FUSE_FSYNC => self.answer(
+                id,
+                Operation::Fsync,
+                adapter.writes.sync(Handle(request.take()?), thread),
+            ),
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
             // Open directories.

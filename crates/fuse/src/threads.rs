@@ -1,5 +1,7 @@
 //! What `/proc` shows of the threads that make requests.
 
+mod buffers;
+
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -12,6 +14,7 @@ use rustix::thread::{CapabilitySets, capabilities};
 use tarn_host::blocking;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::buffers::{Mapping, Reading};
 use crate::mount_table::MountEntry;
 
 /// Reading a thread's `syscall` file blocks while its process is in `exec`, and that `exec` may be

@@ -99,6 +99,21 @@ impl Mount {
         .await
     }
 
+    /// Waits until other mounts' kernels have been told of the bytes that this mount has committed
+    /// to `ino`, but not until those are durable. Free if the file is private.
+    pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
+        self.pass(|state| {
+            if state.writer.as_ref().is_some_and(|writer| writer.changed_files.contains(&ino)) {
+                self.shared.close_batch(state);
+                self.shared.dispatch(state);
+            }
+            let unannounced = state.writer.iter().flat_map(|writer| &writer.unannounced);
+            let last = unannounced.rev().find(|(_, news)| news.files.contains(&ino));
+            Ok(last.and_then(|(sequence, _)| Barrier::unless_passed(state, 0, *sequence)))
+        })
+        .await
+    }
+
     /// Starts the commit of what has been done so far within `delay`, and does not wait.
     pub fn hurry(&self, delay: Duration) {
         self.shared.with_state(|state| {

@@ -52,6 +52,7 @@ impl InodeAttributes {
         if self.own_calls.node_of(thread).is_some() {
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             self.nodes.tell(node, &stat);
+            self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             return Ok(stat);
         }

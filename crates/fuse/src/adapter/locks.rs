@@ -53,7 +53,9 @@ impl Locks {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
         if let Locking::Unlock = locking {
-            return self.unlock(&file, request, proof).await;
+            self.unlock(&file, request, proof).await?;
+            self.filesystem.commits.await_alerts(file.ino).await;
+            return Ok(());
         }
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let locker = self.lock_owners.take_over(file.ino, request.owner, handle).await;
@@ -70,6 +72,10 @@ impl Locks {
                 }
                 outcome => outcome?,
             },
+        }
+        if !request.exclusive {
+            // Making an exclusive lock shared commits, as unlocking does.
+            self.filesystem.commits.await_alerts(file.ino).await;
         }
         // The new holder must see what the last one wrote, even through a mapping.
         self.cache.catch_up(file.ino.into(), Some(thread)).await.map(drop)

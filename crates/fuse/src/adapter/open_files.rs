@@ -59,6 +59,14 @@ impl OpenFiles {
         self.files.lock().values().find(|file| is_wanted(file)).cloned()
     }
 
+    /// One of the handles through which `ino` could be mapped for writing.
+    pub(super) fn mappable_for_writing(&self, ino: Ino) -> Option<(Handle, Arc<OpenFile>)> {
+        let files = self.files.lock();
+        let mut of_inode = files.iter().filter(|(_, file)| file.ino == ino);
+        let found = of_inode.find(|(_, file)| file.access.reads && file.access.writes);
+        found.map(|(handle, file)| (*handle, file.clone()))
+    }
+
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
     }

@@ -8,6 +8,7 @@ use rustix::param::page_size;
 use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Result};
 use tokio::time::timeout;
 
+use super::mapped_buffers::{MappedBuffers, Store};
 use super::open_files::OpenFiles;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
@@ -38,24 +39,38 @@ pub(crate) struct Reads {
     notifier: &'static Arc<Notifier>,
     own_calls: &'static OwnCalls,
     files: &'static OpenFiles,
+    buffers: MappedBuffers,
 }
 
 impl Reads {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
-        Self { cache, filesystem, nodes, notifier, own_calls, files }
+        Self {
+            cache,
+            filesystem,
+            nodes,
+            notifier,
+            own_calls,
+            files,
+            buffers: MappedBuffers::new(cache),
+        }
     }
 
     pub(crate) async fn read(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
         let Read { offset, length, caller } = read;
         let ino = self.files.get(handle)?.ino;
-        if caller.is_some() {
+        if let Some(caller) = caller {
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
             // old ones.
             if self.nodes.may_be_mapped(ino) {
                 self.cache.drop_old_pages(&self.filesystem.inodes.stat(ino).await?).await;
             }
-            return self.read_bytes(handle, read).await;
+            let bytes = self.read_bytes(handle, read).await?;
+            for store in self.buffers.stores(caller, ino, offset..offset + bytes.len() as u64).await
+            {
+                Box::pin(self.stage_store(store, &bytes)).await?;
+            }
+            return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
@@ -68,6 +83,7 @@ impl Reads {
                 self.nodes.note_short_page(ino, end);
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
+                self.buffers.note_pages_read(ino);
                 if self.nodes.note_pages_read(ino, offset, &bytes, size) {
                     tokio::spawn(self.cache.catch_up(ino.into(), None));
                 }
@@ -86,6 +102,38 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// Stages the part of the bytes that have been `read` whose buffer is a mapping.
+    async fn stage_store(&self, Store { bytes, ino, offset }: Store, read: &[u8]) -> Result<()> {
+        // A mapping's last page reaches beyond the end of its file.
+        let size = self.filesystem.inodes.stat(ino).await?.attributes.size;
+        let place = offset..size.min(offset + bytes.len() as u64);
+        if place.is_empty() {
+            return Ok(());
+        }
+        let bytes = &read[bytes.start..][..(place.end - offset) as usize];
+        let (writes, is_stored) = (&self.filesystem.writes, vec![true; bytes.len()]);
+        // Earlier stores to these pages are written back now, and not on top of the new bytes.
+        self.notifier.drop_pages_at_once(ino.into(), place.clone()).await;
+        loop {
+            let Some((handle, file)) = self.files.mappable_for_writing(ino) else { return Ok(()) };
+            let stage = async {
+                file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
+                let stage = writes.write_back(handle, offset, bytes, &is_stored);
+                file.bypass.begin(place.clone(), stage).await
+            };
+            match stage.await {
+                Ok(change) => {
+                    self.notifier.drop_pages_at_once(ino.into(), place).await;
+                    file.bypass.end(change).await;
+                    return Ok(());
+                }
+                // That handle has been released meanwhile, but the mapping's own has not.
+                Err(Errno(libc::EBADF)) if self.files.get(handle).is_err() => {}
+                Err(error) => return Err(error),
+            }
         }
     }
 

@@ -38,6 +38,7 @@ pub(crate) struct Write {
 
 /// Answers WRITE, FALLOCATE, COPY_FILE_RANGE and FSYNC.
 pub(crate) struct Writes {
+    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
@@ -58,7 +59,7 @@ impl Writes {
         xattrs: &'static Xattrs,
     ) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
+        Self { cache, filesystem, nodes, notifier, files, reads, logs, set_id, xattrs }
     }
 
     /// Returns how much was written.
@@ -128,21 +129,24 @@ impl Writes {
         }
         self.note_written_to(thread, ino, end);
         if appends {
+            self.nodes.note_appended(ino);
             self.logs.note_append(handle, &file);
         }
         if needs_sync {
-            self.sync(handle).await?;
+            self.sync(handle, thread).await?;
         }
         Ok(length)
     }
 
-    pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
+    pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {
         let file = self.files.get(handle)?;
         file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
         *file.plain_end.lock() = None;
         self.nodes.copy(file.ino, |copy| copy.note_lock_taken(file.ino.into()));
-        self.filesystem.handles.sync(handle).await
+        self.filesystem.handles.sync(handle).await?;
+        self.cache.correct_size(file.ino, thread).await;
+        Ok(())
     }
 
     pub(crate) async fn allocate(

@@ -141,6 +141,16 @@ impl KernelCopy {
         !self.has(self.changes) || self.told.is_none_or(|told| told.size == offset)
     }
 
+    /// Whether the copy is known to have this size.
+    pub(crate) fn has_size(&self, size: u64) -> bool {
+        self.has(self.changes) && self.told.is_some_and(|told| told.size == size)
+    }
+
+    /// Whether a request is waiting for the copy to be brought up to date.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.try_lock().is_err())
+    }
+
     pub(crate) fn is_owned_by(&self, user: u32) -> bool {
         self.told.is_some_and(|told| told.uid == user)
     }

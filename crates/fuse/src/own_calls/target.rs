@@ -1,8 +1,9 @@
 //! Getting a descriptor of an inode, from any other descriptor in the mount.
 //!
-//! A file is opened under a made-up name that is too long to be a real one, and our reply to that
-//! lookup is the file. The kernel allows a directory only one name, so a directory is opened by its
-//! node id, or without that privilege by the path at which the kernel has it.
+//! An inode is opened by its node id, which takes no lock but needs privilege. Without that, a file is
+//! opened under a made-up name that is too long to be a real one, and our reply to that lookup is the
+//! file. The kernel allows a directory only one name, so it is opened by the path at which the kernel
+//! has it.
 
 use std::iter::successors;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -20,13 +21,16 @@ const PATH_ONLY: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLO
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Target {
     File(NodeId),
+    /// A file that is to be locked. Nobody who holds the root's lock waits for that, so it needs no
+    /// other way in than its made-up name.
+    FileToLock(NodeId),
     /// A directory, with its dentry, its parent's and so on up, as far as they are known.
     Directory(NodeId, Vec<Dentry>),
 }
 
 impl Target {
     pub(super) fn node(&self) -> NodeId {
-        let (Self::File(node) | Self::Directory(node, _)) = self;
+        let (Self::File(node) | Self::FileToLock(node) | Self::Directory(node, _)) = self;
         *node
     }
 
@@ -34,14 +38,19 @@ impl Target {
     pub(super) fn open_from(&self, start: OwnedFd) -> Option<OwnedFd> {
         match self {
             _ if node_of(&start) == Some(self.node()) => Some(start),
-            Self::File(NodeId(number)) => {
-                openat(start, format!("{number:0NAME_BYTES$}"), PATH_ONLY, Mode::empty()).ok()
+            Self::File(node) => {
+                open_by_number(start.as_fd(), *node).or_else(|| open_by_name(start, *node))
             }
+            Self::FileToLock(node) => open_by_name(start, *node),
             Self::Directory(node, dentries) => {
                 open_by_number(start.as_fd(), *node).or_else(|| walk(start, *node, dentries))
             }
         }
     }
+}
+
+fn open_by_name(start: OwnedFd, NodeId(number): NodeId) -> Option<OwnedFd> {
+    openat(start, format!("{number:0NAME_BYTES$}"), PATH_ONLY, Mode::empty()).ok()
 }
 
 /// Goes up from `start` until it reaches an ancestor of `goal`, and then down along `dentries`.
@@ -79,11 +88,11 @@ pub(crate) fn node_of(opened: &OwnedFd) -> Option<NodeId> {
     (outcome == 0).then(|| NodeId(u64::from(handle[2]) << 32 | u64::from(handle[3])))
 }
 
-/// Opens a directory by its node id, which needs `CAP_DAC_READ_SEARCH`.
+/// Opens an inode by its node id, which needs `CAP_DAC_READ_SEARCH`.
 fn open_by_number(start: BorrowedFd<'_>, NodeId(number): NodeId) -> Option<OwnedFd> {
     let start = openat(start, ".", OFlags::CLOEXEC, Mode::empty()).ok()?;
     let handle = [12, FILEID_INO64_GEN, (number >> 32) as u32, number as u32, 0];
-    let flags = (OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC).bits();
+    let flags = (OFlags::PATH | OFlags::CLOEXEC).bits();
     // SAFETY: `handle` is a `struct file_handle` of 12 bytes, and the descriptor is a new one.
     unsafe {
         let opened =

@@ -1,10 +1,5 @@
-"""copy_file_range reports the end of a file before bytes that another mount has committed, and that `read` already returns.
-
-One mount appends under a lock and unlocks, which commits. Another, which has the file open, copies it and gets a short copy with
-no error. There is no fault. That breaks semantics.md, "What the kernel does without asking". A close or an fsync in place of the unlock is the control.
-Cause (suspected): the kernel cuts the request at its own size, and only a close or an fsync waits until other mounts have raised
-that. An unlock, a rename and a log's own commit do not (crates/fuse/src/adapter/alerts.rs, crates/fs/src/locks.rs).
-Fix: let every call that commits wait for the alert. io-uring-read-false-end has the same root.
+"""Once another mount has appended to a file and given up its lock, copy_file_range copies those bytes, through a descriptor that was already
+open.
 """
 import fcntl
 import os

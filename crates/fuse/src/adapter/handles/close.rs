@@ -34,7 +34,11 @@ impl Handles {
         if file.access.writes {
             self.nodes.note_closed_by(file.ino, thread);
         }
-        self.filesystem.handles.settle(handle).await
+        self.filesystem.handles.settle(handle).await?;
+        if file.access.writes {
+            self.cache.correct_size(file.ino, thread).await;
+        }
+        Ok(())
     }
 
     /// Ends a handle. Stores through a mapping can arrive after the last close, so this commits

@@ -24,7 +24,11 @@ impl Writes {
             return Err(Errno(libc::EOPNOTSUPP));
         }
         let mut copied = 0;
-        while copied < length {
+        // The kernel takes none of the target's attributes until we reply. So if somebody is waiting
+        // for it to, the copy ends with a short count.
+        let _holding = self.notifier.holding(file.ino);
+        let is_in_the_way = || self.nodes.copy(file.ino, |copy| copy.is_awaited());
+        while copied < length && (copied == 0 || !is_in_the_way()) {
             let piece = async {
                 let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
                 let read = Read { offset: from + done, length: wanted, caller: None };

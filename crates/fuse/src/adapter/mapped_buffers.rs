@@ -1,0 +1,156 @@
+//! Finds the reads whose buffer is a shared mapping of a file on this mount.
+//!
+//! The kernel pins a buffer's pages for as long as the READ takes, and then copies our reply into
+//! them. If it has dropped them meanwhile, as it does at every `mmap` of their file, the bytes reach
+//! no file. Nothing tells us of that, so such a read's bytes must be staged as stores are.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::Ino;
+use tarn_host::blocking;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::kernel_cache::KernelCache;
+use crate::threads::{Mapping, Reading, Thread};
+
+/// A caller decides how long a look at its memory takes, so looks are bounded in number and in time.
+const LOOKS_MAX: usize = 256;
+const LOOK_PATIENCE: Duration = Duration::from_secs(40);
+const BYSTANDERS_MAX: usize = 1024;
+
+pub(super) struct MappedBuffers {
+    cache: &'static KernelCache,
+    known: Mutex<Known>,
+    looks: Semaphore,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Every file that may be mapped for writing, and some that no longer are.
+    files: BTreeSet<Ino>,
+    /// Threads that have mapped none of them. A new mapping has no pages until some are read, so
+    /// that holds until then.
+    bystanders: HashSet<Thread>,
+    pages_read: u64,
+}
+
+/// Some of a READ's bytes, and the place in a file where they belong.
+pub(super) struct Store {
+    pub(super) bytes: Range<usize>,
+    pub(super) ino: Ino,
+    pub(super) offset: u64,
+}
+
+impl MappedBuffers {
+    pub(super) fn new(cache: &'static KernelCache) -> Self {
+        Self { cache, known: Mutex::default(), looks: Semaphore::new(LOOKS_MAX) }
+    }
+
+    /// Notes that the kernel is about to be given pages of `ino`.
+    pub(super) fn note_pages_read(&self, ino: Ino) {
+        if self.cache.nodes.may_be_dirty(ino) {
+            let mut known = self.known.lock();
+            known.files.insert(ino);
+            known.bystanders.clear();
+            known.pages_read += 1;
+        }
+    }
+
+    /// The stores that `reader` makes by reading the bytes of `source` in `read`.
+    pub(super) async fn stores(
+        &'static self,
+        reader: Thread,
+        source: Ino,
+        read: Range<u64>,
+    ) -> Vec<Store> {
+        let pages_read = {
+            let mut known = self.known.lock();
+            while known.files.first().is_some_and(|ino| !self.cache.nodes.may_be_dirty(*ino)) {
+                known.files.pop_first();
+            }
+            if known.files.is_empty() || !reader.is_visible() || known.bystanders.contains(&reader)
+            {
+                return Vec::new();
+            }
+            known.pages_read
+        };
+        let look = async {
+            let place = self.looks.acquire().await;
+            let look = move || (self.look(reader, source, read, pages_read), drop(place)).0;
+            blocking::Thread::wait_for_one().await.run(look).await
+        };
+        Box::pin(timeout(LOOK_PATIENCE, look)).await.ok().flatten().unwrap_or_default()
+    }
+
+    fn look(
+        &self,
+        reader: Thread,
+        source: Ino,
+        read: Range<u64>,
+        pages_read: u64,
+    ) -> Option<Vec<Store>> {
+        let mut mappings =
+            reader.shared_mappings(self.cache.own_calls.device()).unwrap_or_default();
+        mappings.retain(|mapping| self.cache.nodes.may_be_dirty(mapping.ino));
+        if !mappings.is_empty() {
+            return Some(stores(&reader.reading(source)?, &mappings, read));
+        }
+        let mut known = self.known.lock();
+        if known.bystanders.len() == BYSTANDERS_MAX {
+            known.bystanders.clear();
+        }
+        if known.pages_read == pages_read {
+            known.bystanders.insert(reader);
+        }
+        None
+    }
+}
+
+/// Where the part of `call` that reads the bytes in `read` meets `mappings`.
+fn stores(call: &Reading, mappings: &[Mapping], read: Range<u64>) -> Vec<Store> {
+    let (mut stores, mut position) = (Vec::new(), call.offset);
+    for buffer in &call.buffers {
+        let position_of = |address: u64| {
+            position.saturating_add(address.clamp(buffer.start, buffer.end) - buffer.start)
+        };
+        for Mapping { addresses, ino, offset, .. } in mappings.iter().filter(|it| it.is_writable) {
+            let from = position_of(addresses.start).max(read.start);
+            let to = position_of(addresses.end).min(read.end);
+            if from < to {
+                let address = buffer.start + (from - position);
+                let bytes = (from - read.start) as usize..(to - read.start) as usize;
+                stores.push(Store {
+                    bytes,
+                    ino: *ino,
+                    offset: offset + (address - addresses.start),
+                });
+            }
+        }
+        position = position_of(buffer.end);
+    }
+    stores
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_piece_of_a_call_with_two_buffers_lands_where_each_is_mapped() {
+        let call = Reading { offset: 1000, buffers: vec![100..200, 5000..5300] };
+        let mapping =
+            |addresses, is_writable, ino| Mapping { addresses, is_writable, ino, offset: 7 };
+        let mappings = [
+            mapping(0..180, true, Ino(1)),
+            mapping(180..200, false, Ino(2)),
+            mapping(5100..9000, true, Ino(3)),
+        ];
+        let found = stores(&call, &mappings, 1050..1250).into_iter();
+        let found: Vec<_> = found.map(|store| (store.bytes, store.ino, store.offset)).collect();
+        assert_eq!(found, [(0..30, Ino(1), 157), (150..200, Ino(3), 7)]);
+    }
+}

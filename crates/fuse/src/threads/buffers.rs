@@ -1,0 +1,88 @@
+//! Where in a thread's memory the bytes of its `read` go, and which files are mapped there.
+//!
+//! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
+//! which may be waiting for this daemon.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use tarn_format::Ino;
+
+use super::{LOOK_INTERVAL, LOOK_PATIENCE, SystemCall, Thread, field};
+
+/// A shared mapping of a file.
+pub(crate) struct Mapping {
+    pub(crate) addresses: Range<u64>,
+    pub(crate) is_writable: bool,
+    pub(crate) ino: Ino,
+    pub(crate) offset: u64,
+}
+
+/// A call that reads from a file.
+pub(crate) struct Reading {
+    pub(crate) offset: u64,
+    pub(crate) buffers: Vec<Range<u64>>,
+}
+
+impl Thread {
+    /// Its shared mappings of files on `device`, which is written as in the mount table.
+    pub(crate) fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
+        let hex = |number| u64::from_str_radix(number, 16).ok();
+        let maps = self.read("maps")?;
+        let mappings = maps.lines().filter_map(|line| {
+            let mut fields = line.split_whitespace();
+            let (start, end) = fields.next()?.split_once('-')?;
+            let access = fields.next().filter(|access| access.ends_with('s'))?;
+            let (offset, (major, minor)) = (hex(fields.next()?)?, fields.next()?.split_once(':')?);
+            (format!("{}:{}", hex(major)?, hex(minor)?) == device).then_some(Mapping {
+                addresses: hex(start)?..hex(end)?,
+                is_writable: access.contains('w'),
+                ino: Ino(fields.next()?.parse().ok()?),
+                offset,
+            })
+        });
+        Some(mappings.collect())
+    }
+
+    /// The call that it is waiting in, if that is a `read` of `ino` or its like.
+    pub(crate) fn reading(self, ino: Ino) -> Option<Reading> {
+        let mut lines = (0..LOOK_PATIENCE.as_millis()).map_while(|_| self.read("syscall"));
+        let line = lines.find(|line| {
+            let is_running = line.starts_with("running");
+            is_running.then(|| std::thread::sleep(LOOK_INTERVAL));
+            !is_running
+        })?;
+        let SystemCall { number, arguments: [descriptor, address, count, offset, ..] } =
+            SystemCall::parse(&line)?;
+        let buffers = match number {
+            libc::SYS_read | libc::SYS_pread64 => Vec::from_iter([stretch(address, count)]),
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                self.vectors(address, count)?
+            }
+            _ => return None,
+        };
+        // A filesystem that is stacked on this one reads in its caller's name, but into buffers of its own.
+        let info = self.read(&format!("fdinfo/{}", descriptor as u32))?;
+        field(&info, "ino:")?.parse().ok().filter(|read| Ino(*read) == ino)?;
+        // A descriptor's position moves only when the call ends.
+        let offset = match [libc::SYS_read, libc::SYS_readv].contains(&number) || offset == u64::MAX
+        {
+            true => field(&info, "pos:")?.parse().ok()?,
+            false => offset,
+        };
+        Some(Reading { offset, buffers })
+    }
+
+    /// The buffers that `count` of `struct iovec` describe.
+    fn vectors(self, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
+        let mut vectors = vec![[0_u64; 2]; count.min(libc::UIO_MAXIOV as u64) as usize];
+        let memory = File::open(self.path_of("mem")?).ok()?;
+        memory.read_exact_at(zerocopy::IntoBytes::as_mut_bytes(&mut vectors[..]), address).ok()?;
+        Some(vectors.into_iter().map(|[address, length]| stretch(address, length)).collect())
+    }
+}
+
+fn stretch(address: u64, length: u64) -> Range<u64> {
+    address..address.saturating_add(length)
+}

@@ -1,0 +1,13 @@
+# `copy_file_range` stopped before bytes that an unlock had committed
+
+**How it showed.** One mount appended under a lock and unlocked. Another copied the file through an open descriptor, and got a short copy
+with no error.
+
+**Cause.** The kernel cuts the request at its own size, which an alert raises. Only a close or an fsync waited for the alert.
+
+**Fix.** Giving up a lock, or making it shared, waits for the alert too, after the lock has gone (`Mount::await_alerts`). A `rename`, a
+`link` and a log's own commit still do not, and semantics.md does not promise that they do.
+
+**Cost.** An unlock that commits a file which is not private waits for a round.
+
+**Test.** `copy-stops-short-after-unlock`.
