@@ -1,14 +1,14 @@
 //! POSIX operations and open files, on top of leased transactions.
 //!
-//! Permissions are the kernel's business. Every future here must be run to its end, unless its
-//! documentation says that it may be dropped. Most finish on their first poll.
+//! Each change of a name or an attribute asks its caller's [`Permissions`]. Every future here must be run
+//! to its end, unless its documentation says that it may be dropped. Most finish on their first poll.
 //!
 //! A [`Filesystem`] has one part for each kind of operation, and all of them share a `context`.
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones. `limits` and `write::crowding` bound the work of
-//! a call, and `quota` the size of the volume.
+//! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
@@ -24,18 +24,23 @@ mod inode;
 mod limits;
 mod lineage;
 mod locks;
+mod losses;
 mod names;
 mod open;
 mod orphans;
+mod permissions;
 mod pieces;
+mod privileges;
 mod quota;
 mod read;
 mod rebuildable;
+mod references;
 mod spill;
 mod spilled;
 mod staged;
 mod streams;
 mod usage;
+mod uses;
 mod watch;
 mod write;
 mod xattr;
@@ -60,9 +65,12 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
+pub use permissions::{Permissions, Place, Trusted};
+pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
+pub use references::References;
 pub use staged::Position;
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -98,8 +106,9 @@ impl Filesystem {
         if options.rejoin {
             mount.allow_revival();
         }
-        let context = Arc::new(Context { host, options, mount, open: Default::default() });
-        let quotas = Arc::new(Quotas::new(context.clone()));
+        let (open, references) = Default::default();
+        let context = Arc::new(Context { host, options, mount, open, references });
+        let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
         let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
@@ -134,7 +143,7 @@ impl Filesystem {
             writes.clone(),
             handles.clone(),
         ));
-        let xattrs = Arc::new(Xattrs::new(context.clone()));
+        let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
         Ok(Arc::new(Self {
             context,
@@ -176,6 +185,12 @@ impl Filesystem {
     /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
     pub fn alerts(&self) -> Alerts {
         self.context.mount.alerts()
+    }
+
+    /// From now on, what `references` hold is kept as if it were open. Call it at most once.
+    pub fn heed(&self, references: Arc<dyn References>) {
+        let _ = self.context.references.set(references.clone());
+        self.context.mount.spare_also(Box::new(move |orphans| references.among(orphans)));
     }
 
     /// What the volume held at its last checkpoint.

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_chunks::ReadError;
-use tarn_coordination::{ChunkSource, Transaction};
+use tarn_coordination::{ChunkSource, Transaction, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
@@ -100,6 +100,15 @@ impl Reads {
         Ok(Excerpt { bytes: bytes.into(), is_floating })
     }
 
+    /// Whether the file's first byte, as committed, is one that this mount wrote.
+    pub async fn is_start_ours(&self, ino: Ino) -> Result<bool> {
+        let is_ours = |transaction: &mut Transaction<'_>| {
+            let first = extents::find(transaction, ino, 0..1, 1)?.pop();
+            Ok(first.is_some_and(|first| first.extent.chunk.writer == transaction.writer()))
+        };
+        self.context.inspect(is_ours).await
+    }
+
     /// As much of `range` as one page of fragments holds, and whether there is more.
     async fn read_page(
         &self,
@@ -110,6 +119,7 @@ impl Reads {
         loop {
             let planned = self.context.inspect(|transaction| {
                 let plan = self.plan(transaction, open, range.clone())?;
+                transaction.note_use(open.file.ino, Use::Read);
                 let upcoming = ahead
                     .clone()
                     .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))

@@ -4,15 +4,19 @@
 //! then the positioned writes, then the appends. So mounts that write different parts of one
 //! file, or append to it, all keep their bytes.
 
+mod savepoint;
+
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Life;
 use tarn_format::{Attributes, Time};
 
+use self::savepoint::Savepoint;
 use crate::filler::Filler;
 use crate::lineage::Baseline;
 use crate::pieces::{Piece, Pieces};
+use crate::privileges::LostPrivileges;
 use crate::spilled::{MemoryShare, Upload};
 
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    pub(crate) savepoint: Option<Savepoint>,
+    pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,
 }
 
@@ -170,6 +176,7 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
+        self.save_from(&edit);
         self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
@@ -204,6 +211,11 @@ impl Staged {
         }
     }
 
+    /// Whether its commit will remove the file's capabilities.
+    pub(crate) fn drops_capabilities(&self) -> bool {
+        self.lost_privileges.capabilities && !self.is_empty()
+    }
+
     /// How many of the committed bytes survive.
     pub(crate) fn kept(&self, committed_size: u64) -> u64 {
         self.cut.map_or(committed_size, |cut| cut.min(committed_size))
@@ -234,6 +246,7 @@ impl Staged {
     /// Makes committed attributes look as they will after the commit.
     pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
         if let Some(Times { written, set }) = self.times {
+            self.lost_privileges.show_in(attributes);
             attributes.size = self.size(attributes.size);
             // Claiming no holes is safe. Claiming too many makes tar and cp skip real bytes.
             attributes.allocated = attributes.size;
@@ -242,6 +255,11 @@ impl Staged {
             attributes.modified = set.or(since).unwrap_or(written);
             attributes.changed = attributes.changed.max(written);
         }
+    }
+
+    /// Whether a program has chosen the time that the writes are to have.
+    pub(crate) fn has_set_time(&self) -> bool {
+        self.times.is_some_and(|times| times.set.is_some())
     }
 
     /// Dates the writes from `now`, unless a time was set for them.

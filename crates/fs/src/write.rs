@@ -6,17 +6,19 @@ mod mapped;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tarn_format::Ino;
 
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::FILE_BYTES_MAX;
+use crate::losses::Loss;
 use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Edit, Position};
-use crate::{Handle, Result, inode};
+use crate::{Errno, Handle, Result, inode};
 
 /// Stages changes to files' bytes.
 pub struct Writes {
@@ -50,12 +52,53 @@ impl Writes {
                 let open = self.context.open.writable(handle)?;
                 let _turn = open.file.turn.lock().await;
                 self.context.require_writer(open.life)?;
+                open.losses.lock().check_write()?;
                 self.admit_edit(&open.file, 0..0).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
                 open.note_write();
                 self.spiller.bound_memory(&open.file).await
             }
+        }
+    }
+
+    /// Notes that a call is about to write `length` bytes to `ino` in several pieces, so that
+    /// [`Self::roll_back`] can undo it. A commit ends the savepoint, as does any edit but a write.
+    pub fn set_savepoint(&self, ino: Ino, position: Position, length: u64) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().set_savepoint(position, length);
+        }
+    }
+
+    /// Keeps what has been written since the savepoint.
+    pub fn release_savepoint(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.staged.lock().savepoint = None;
+        }
+    }
+
+    /// Undoes the call that the savepoint was set for.
+    pub async fn roll_back(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            let _turn = file.turn.lock().await;
+            file.staged.lock().roll_back();
+        }
+    }
+
+    /// Has the commit of the next edit take the file's capabilities, and these set-id bits. The caller
+    /// sees to it that no commit comes before that edit.
+    pub fn drop_privileges(&self, handle: Handle, set_id_bits: u16) -> Result<()> {
+        let open = self.context.open.writable(handle)?;
+        let lost = &mut open.file.staged.lock().lost_privileges;
+        (lost.set_id_bits, lost.capabilities) = (lost.set_id_bits | set_id_bits, true);
+        Ok(())
+    }
+
+    /// Records that pages of a mapping could not be staged. The program that stored to them is in no
+    /// call that could fail, and the kernel tells only whoever next happens to read or close the file.
+    pub fn note_refused(&self, handle: Handle, errno: Errno) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
         }
     }
 
@@ -87,8 +130,12 @@ impl Writes {
     async fn edit_in_turn(&self, open: &OpenHandle, mut edit: Edit<'_>) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
+        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
+        }
+        if let Edit::Truncate(_) = edit {
+            self.quotas.note_truncation(file).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
         if matches!(edit, Edit::Punch(_) | Edit::Truncate(_)) || file.staged.lock().has_appends() {

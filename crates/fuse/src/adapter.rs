@@ -8,6 +8,7 @@ mod attributes;
 mod handles;
 mod ioctls;
 mod listing;
+mod lmdb;
 mod lock_owners;
 mod lock_waits;
 mod locks;
@@ -37,6 +38,7 @@ use self::open_files::OpenFiles;
 pub(crate) use self::read::Read;
 use self::read::Reads;
 use self::set_id::SetId;
+pub(crate) use self::set_id::bits_lost;
 pub(crate) use self::write::Write;
 use self::write::Writes;
 use self::xattrs::Xattrs;
@@ -45,11 +47,14 @@ use crate::namespace::Namespace;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
+use crate::permissions::Checks;
+use crate::references::KernelReferences;
 use crate::replay::Replay;
 
 /// The parts that answer requests. Each depends only on those above it.
 pub(crate) struct Adapter {
     pub(crate) cache: &'static KernelCache,
+    pub(crate) checks: Checks,
     pub(crate) namespace: &'static Namespace,
     pub(crate) replay: &'static Replay,
     files: &'static OpenFiles,
@@ -71,6 +76,7 @@ impl Adapter {
         own_calls: OwnCalls,
     ) -> Self {
         let cache = leak(KernelCache { filesystem, nodes: Nodes::new(), notifier, own_calls });
+        cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
         let files = leak(OpenFiles::new(&cache.own_calls));
@@ -81,6 +87,7 @@ impl Adapter {
         let reads = leak(Reads::new(cache, files));
         Self {
             cache,
+            checks: Checks::new(cache),
             namespace,
             replay,
             files,
@@ -88,7 +95,7 @@ impl Adapter {
             locks,
             xattrs,
             reads,
-            writes: Writes::new(cache, files, reads, logs, set_id, xattrs),
+            writes: Writes::new(cache, files, reads, logs, set_id),
             handles: Handles::new(cache, namespace, replay, files, locks, set_id),
             attributes: InodeAttributes::new(cache, namespace, replay, files, set_id),
             listings: Listings::new(cache),
@@ -100,8 +107,14 @@ impl Adapter {
     pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
         // Subscribing now, and not in the future, means that no file is opened before it.
         let alerts = heed_alerts(self.cache, self.files, self.cache.filesystem.alerts());
+        let charges = self.cache.filesystem.quotas.follow_changes();
         async {
-            _ = tokio::join!(self.namespace.sightings.sweep(), alerts, self.logs.commit_logs())
+            _ = tokio::join!(
+                self.namespace.sightings.sweep(),
+                alerts,
+                self.logs.commit_logs(),
+                charges
+            )
         }
     }
 }

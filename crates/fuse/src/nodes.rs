@@ -3,9 +3,13 @@
 mod copy;
 mod directories;
 mod family;
+mod former;
+mod former_sizes;
 mod receipts;
 mod twins;
+mod unlinked;
 
+use std::any::Any;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,6 +23,7 @@ use tarn_fs::{Stat, Tenure};
 pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
+pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::twins::Twins;
 use crate::bypass::Bypass;
@@ -29,6 +34,11 @@ use crate::write_calls::WriteCalls;
 
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
+
+/// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
+pub(crate) fn lmdb_data_name(name: &[u8]) -> Option<&[u8]> {
+    if name == b"lock.mdb" { Some(b"data.mdb") } else { name.strip_suffix(b"-lock") }
+}
 
 pub(crate) struct Nodes {
     nodes: Sharded<NodeId, Node>,
@@ -47,6 +57,11 @@ struct Node {
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
+    is_file: bool,
+    /// A name of it has been removed through this mount.
+    is_unlinked: bool,
+    /// What it counts for against the quota, once it has no name.
+    charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
@@ -78,6 +93,8 @@ struct Open {
     /// since the kernel drops them when a direct handle is mapped.
     is_mapped: bool,
     has_appended: bool,
+    /// Whether it has been opened for writing by a thread whose calls may not be open to inspection.
+    has_unseen_writer: bool,
     /// Kept while one of the handles could be mapped for writing.
     twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -120,7 +137,9 @@ impl Nodes {
             return self.with_directory_node(dentry, stat.ino, |node| self.name(node, stat, mark));
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
-        if stat.attributes.kind == Kind::File && dentry.name.ends_with(SHARED_MEMORY_SUFFIX) {
+        let may_be_shared_memory =
+            dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
+        if stat.attributes.kind == Kind::File && may_be_shared_memory {
             node.dentry = Some(Box::new(dentry.clone()));
         }
         (stat.ino.into(), self.name(&mut node, stat, mark))
@@ -247,6 +266,22 @@ impl Nodes {
         });
     }
 
+    pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
+        self.with(ino, |node| Some(node.open.as_ref()?.write_calls.clone()))
+    }
+
+    pub(crate) fn note_unseen_writer(&self, ino: Ino) {
+        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.has_unseen_writer = true));
+    }
+
+    /// Whether a plain write that cannot be inspected could be taken for an append at an earlier size.
+    pub(crate) fn has_doubtful_sizes(&self, id: NodeId) -> bool {
+        self.with(id, |node| {
+            node.copy.has_former_sizes()
+                && node.open.as_ref().is_some_and(|it| it.has_unseen_writer)
+        })
+    }
+
     pub(crate) fn note_closed_by(&self, ino: Ino, writer: Thread) {
         self.with(ino, |node| node.last_writer = Some(writer));
     }
@@ -358,6 +393,7 @@ impl Nodes {
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
         node.is_directory = stat.attributes.kind == Kind::Directory;
+        node.is_file = stat.attributes.kind == Kind::File;
         node.copy.tell((&stat.attributes).into())
     }
 

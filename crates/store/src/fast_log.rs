@@ -140,7 +140,7 @@ impl LogState {
         Ok(())
     }
 
-    fn connect(&self, main: &Bucket, log: &FastLog) -> Result<Bucket, StoreError> {
+    pub(crate) fn connect(&self, main: &Bucket, log: &FastLog) -> Result<Bucket, StoreError> {
         let backend = match &self.connect {
             Some(connect) => connect(log),
             None => Err("this program has no way to it".to_owned()),
@@ -188,6 +188,16 @@ impl Backend for HeadWatcher {
         condition: Condition,
     ) -> Result<Version, RequestError> {
         self.backend.put(key, body, condition).await
+    }
+
+    async fn put_watched(
+        &self,
+        key: &str,
+        body: Bytes,
+        condition: Condition,
+        progress: Progress<'_>,
+    ) -> Result<Version, RequestError> {
+        self.backend.put_watched(key, body, condition, progress).await
     }
 
     async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {

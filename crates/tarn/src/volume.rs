@@ -3,7 +3,6 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hyper::http::uri::Authority;
 use tarn_chunks::CacheConfig;
@@ -18,8 +17,6 @@ use crate::failure::Failure;
 use crate::ports::bind_when_free;
 
 const MEMORY_CACHE_BYTES: u64 = 96 << 20;
-/// A wrong address should be reported while the person who typed it is still looking.
-const FIRST_CONTACT: Duration = Duration::from_secs(4);
 
 /// How the volume's other mounts reach this one.
 #[derive(clap::Args)]
@@ -67,8 +64,13 @@ impl Volume {
             let relative = backend.relative(&url).map_err(|error| error.to_string())?;
             Ok(Arc::new(relative) as Arc<dyn Backend>)
         };
+        // The log is first reached when the volume is mounted, perhaps over these settings' files.
+        let for_log = S3Config::from_env().for_fast_log().with_files_read();
+        let for_log = for_log.map_err(|error| error.to_string());
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
-            .reaching_logs(Box::new(move |log| connect_to_log(&log.directory(&volume_url))));
+            .reaching_logs(Box::new(move |log| {
+                connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
+            }));
         Ok(Self { host, store, is_snapshot: false, url: url.to_string(), endpoint })
     }
 
@@ -83,10 +85,10 @@ impl Volume {
             return Ok(literal);
         };
         let parent = Self::at(&parent)?;
-        let impatient = literal.store.with_patience(FIRST_CONTACT);
-        let (head, snapshot) = tokio::join!(impatient.read_if_present(Head::KEY), async {
-            tarn_volume::open_snapshot(&parent.store.with_patience(FIRST_CONTACT), &name).await
-        });
+        let (head, snapshot) = tokio::join!(
+            tarn_volume::read_first(&literal.store, Head::KEY),
+            tarn_volume::open_snapshot(&parent.store, &name)
+        );
         match head {
             Ok(Some(head)) if Head::decode(&head.bytes).is_ok() => Ok(literal),
             // Keys that are confined to the parent may not look there.
@@ -125,8 +127,8 @@ impl Volume {
     }
 }
 
-fn connect_to_log(directory: &str) -> Result<Arc<dyn Backend>, String> {
+fn connect_to_log(directory: &str, config: &S3Config) -> Result<Arc<dyn Backend>, String> {
     let url = directory.parse::<VolumeUrl>().map_err(|error| error.to_string())?;
-    let backend = S3Backend::new(&url, &S3Config::from_env().for_fast_log());
+    let backend = S3Backend::new(&url, config);
     Ok(Arc::new(backend.map_err(|error| error.to_string())?))
 }

@@ -6,7 +6,8 @@
 //!    the parent's steward checkpoint its lanes, or failing that read them.
 //! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
 //! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
-//!    not, take the pin back and repeat this step with the newer head.
+//!    not, take the pin back and repeat this step with the newer head. If the parent is a fork,
+//!    check that it is pinned in its turn.
 //! 4. Checkpoint whatever is still only in the parent's lanes into the fork's own first run and pack.
 //! 5. Replace the claim with the fork's head.
 
@@ -17,15 +18,16 @@ use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
-    Ancestor, Base, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part, Phase,
-    Pin, PinKey, Place, Value, WriterId,
+    Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part,
+    Phase, Pin, PinKey, Place, Value, WriterId,
 };
 use tarn_host::Network;
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
-use tarn_upkeep::{Tails, Upkeep};
+use tarn_upkeep::{Revision, Tails, Upkeep};
 
 use crate::create::check_vacant;
-use crate::head::{read_head, swap_head};
+use crate::head::{check_same_volume, read_head, swap_head};
+use crate::pins::lacks_pin;
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
@@ -96,9 +98,7 @@ impl Source {
     /// Reads the head again, and returns the one before.
     async fn refresh(&mut self) -> Result<Head, VolumeError> {
         let later = Self::read(self.store.clone()).await?;
-        if later.head.volume != self.head.volume {
-            return Err(VolumeError::Overtaken);
-        }
+        check_same_volume(&self.head, &later.head)?;
         Ok(std::mem::replace(self, later).head)
     }
 
@@ -266,6 +266,10 @@ impl Claim {
         let id = self.draft.fork_id();
         let (moment, version) =
             try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
+        // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
+        if let Some(ancestor) = lacks_pin(&source.store, &moment.head).await? {
+            return Err(VolumeError::Unpinned(ancestor));
+        }
         let epoch = Epoch(moment.head.epoch.0 + 1);
         let kinship = Kinship {
             id,
@@ -302,8 +306,13 @@ impl Claim {
         let reader = Reader::new(host.clone(), segments, None, head.volume, cache);
         let upkeep = Upkeep::new(host.clone(), self.store.clone(), reader, epoch);
         let batches: Vec<_> = uncheckpointed(head, tails).cloned().collect();
-        let mut manifest =
-            upkeep.checkpoint(&head.manifest, &batches, head.manifest.runs.len()).await?.manifest;
+        let Revision { mut manifest, stranded, .. } =
+            upkeep.checkpoint(&head.manifest, &batches, head.manifest.runs.len()).await?;
+        // A fork inherits no segment, so it would lack those chunks even if the parent does not.
+        if let Some(&segment) = stranded.first() {
+            let why = Damaged("a chunk in it fails its checksum");
+            return Err(VolumeError::Damaged(Problem::Damaged(segment, why)));
+        }
         // These would have every fork compact at once, for work that only the parent can do.
         (manifest.totals.sealed_lanes, manifest.totals.postponed_packs) = (0, 0);
         Ok(manifest)

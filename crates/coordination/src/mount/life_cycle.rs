@@ -10,7 +10,7 @@ use tarn_host::Task;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::in_use::{InUse, Registry};
+use super::in_use::{FindHeld, InUse, Registry};
 use super::redo::replay::redo_whatever_is_lost;
 use super::shared::{Mount, Shared};
 use super::state::State;
@@ -77,7 +77,8 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Makes everything durable, and gives back the leases.
+    /// Makes everything durable, and gives back the leases. With a fast log, it fails if it may be
+    /// leaving changes there that no mount will checkpoint.
     pub async fn leave(&self) -> Result<(), Unavailable> {
         let saved = self.flush().await;
         let deadline = self.shared.with_state(|state| {
@@ -96,8 +97,25 @@ impl Mount {
         let left = self.shared.until(|state| state.writer.is_none().then_some(()));
         if timeout(deadline, left).await.is_err() {
             tracing::warn!("could not say goodbye, so the other mounts will take this for a crash");
+            if self.depends_on_fast_log() {
+                tracing::error!(
+                    "the latest changes are only in the fast log; `tarn gc` moves them"
+                );
+                return saved.and(Err(Unavailable::Unreachable));
+            }
         }
         saved
+    }
+
+    fn depends_on_fast_log(&self) -> bool {
+        let setup = &self.shared.setup;
+        let is_checkpointed = |state: &mut State| {
+            state.view.switch_index(setup);
+            state.view.is_all_checkpointed()
+        };
+        setup.may_store
+            && setup.store.fast_log().is_some()
+            && !self.shared.with_state(is_checkpointed)
     }
 
     /// Has the steward checkpoint, compact and delete now, and waits for it.
@@ -141,6 +159,12 @@ impl Mount {
     /// Keeps `ino` from being reclaimed, even with no links. `None` if it is too late for that.
     pub fn keep(&self, ino: Ino) -> Option<InUse> {
         self.shared.in_use.keep(ino)
+    }
+
+    /// Also keeps the orphans that `find_held` finds when a compaction asks. It must answer well within
+    /// a read lease, or this mount is suspended.
+    pub fn spare_also(&self, find_held: FindHeld) {
+        let _ = self.shared.in_use.find_held.set(find_held);
     }
 
     /// Has the steward seal `writer`, and so free its locks, if it has fallen silent.

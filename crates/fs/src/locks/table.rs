@@ -93,6 +93,11 @@ impl Locks {
         self.held.iter().any(|lock| same_owner(lock, &self.requested))
     }
 
+    pub(super) fn exclusive_locks_of_owner(&self) -> Vec<FileLock> {
+        let owned = self.held.iter().filter(|lock| same_owner(lock, &self.requested));
+        owned.filter(|lock| lock.exclusive).copied().collect()
+    }
+
     pub(super) fn conflict(&self) -> Option<FileLock> {
         let ours = &self.requested;
         let mut family = self.held.iter().filter(|lock| lock.family == ours.family);
@@ -124,6 +129,11 @@ impl Locks {
     /// Returns whether `waiter` was in the queue.
     pub(super) fn dequeue(&mut self, waiter: &FileLock) -> bool {
         self.queue.extract_if(.., |queued| same_owner(queued, waiter)).count() > 0
+    }
+
+    /// Returns whether the request had a place in the queue.
+    pub(super) fn dequeue_requested(&mut self) -> bool {
+        self.dequeue(&{ self.requested })
     }
 
     pub(super) fn remove_requested(&mut self) {

@@ -6,26 +6,18 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tarn_host::blocking;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use crate::kernel_cache::KernelCache;
-use crate::threads::{Mapping, Reading, Thread};
+use crate::threads::{Mapping, Reading, Thread, look_apart};
 
-/// A caller decides how long a look at its memory takes, so looks are bounded in number and in time.
-const LOOKS_MAX: usize = 256;
-const LOOK_PATIENCE: Duration = Duration::from_secs(40);
 const BYSTANDERS_MAX: usize = 1024;
 
 pub(super) struct MappedBuffers {
     cache: &'static KernelCache,
     known: Mutex<Known>,
-    looks: Semaphore,
 }
 
 #[derive(Default)]
@@ -47,7 +39,7 @@ pub(super) struct Store {
 
 impl MappedBuffers {
     pub(super) fn new(cache: &'static KernelCache) -> Self {
-        Self { cache, known: Mutex::default(), looks: Semaphore::new(LOOKS_MAX) }
+        Self { cache, known: Mutex::default() }
     }
 
     /// Notes that the kernel is about to be given pages of `ino`.
@@ -78,12 +70,7 @@ impl MappedBuffers {
             }
             known.pages_read
         };
-        let look = async {
-            let place = self.looks.acquire().await;
-            let look = move || (self.look(reader, source, read, pages_read), drop(place)).0;
-            blocking::Thread::wait_for_one().await.run(look).await
-        };
-        Box::pin(timeout(LOOK_PATIENCE, look)).await.ok().flatten().unwrap_or_default()
+        look_apart(move || self.look(reader, source, read, pages_read)).await.unwrap_or_default()
     }
 
     fn look(

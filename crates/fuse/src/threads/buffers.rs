@@ -1,15 +1,16 @@
 //! Where in a thread's memory the bytes of its `read` go, and which files are mapped there.
 //!
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
-//! which may be waiting for this daemon.
+//! which may be waiting for this daemon. Call it only within [`look_apart`](super::look_apart).
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use tarn_format::Ino;
 
-use super::{LOOK_INTERVAL, LOOK_PATIENCE, SystemCall, Thread, field};
+use super::{LOOK_INTERVAL, SystemCall, Thread, field};
+
+/// How often to look at a thread that has sent its request, and not yet gone to sleep.
+const LOOKS_MAX: usize = 2_000;
 
 /// A shared mapping of a file.
 pub(crate) struct Mapping {
@@ -47,14 +48,20 @@ impl Thread {
 
     /// The call that it is waiting in, if that is a `read` of `ino` or its like.
     pub(crate) fn reading(self, ino: Ino) -> Option<Reading> {
-        let mut lines = (0..LOOK_PATIENCE.as_millis()).map_while(|_| self.read("syscall"));
+        let mut lines = (0..LOOKS_MAX).map_while(|_| self.read("syscall"));
         let line = lines.find(|line| {
             let is_running = line.starts_with("running");
             is_running.then(|| std::thread::sleep(LOOK_INTERVAL));
             !is_running
         })?;
-        let SystemCall { number, arguments: [descriptor, address, count, offset, ..] } =
-            SystemCall::parse(&line)?;
+        let SystemCall {
+            number,
+            arguments: [descriptor, address, count, offset, ..],
+            is_made: true,
+        } = SystemCall::parse(&line)?
+        else {
+            return None;
+        };
         let buffers = match number {
             libc::SYS_read | libc::SYS_pread64 => Vec::from_iter([stretch(address, count)]),
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
@@ -76,10 +83,10 @@ impl Thread {
 
     /// The buffers that `count` of `struct iovec` describe.
     fn vectors(self, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
-        let mut vectors = vec![[0_u64; 2]; count.min(libc::UIO_MAXIOV as u64) as usize];
-        let memory = File::open(self.path_of("mem")?).ok()?;
-        memory.read_exact_at(zerocopy::IntoBytes::as_mut_bytes(&mut vectors[..]), address).ok()?;
-        Some(vectors.into_iter().map(|[address, length]| stretch(address, length)).collect())
+        let words = self.read_words(address, 2 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
+        Some(
+            words.as_chunks().0.iter().map(|&[address, length]| stretch(address, length)).collect(),
+        )
     }
 }
 
