@@ -20,7 +20,6 @@ use rustix::thread::{CapabilitySets, capabilities};
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Mapping, Reading};
-pub(crate) use self::looks::look_apart;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

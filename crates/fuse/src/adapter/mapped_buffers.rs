@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 
 use crate::kernel_cache::KernelCache;
-use crate::threads::{Mapping, Reading, Thread, look_apart};
+use crate::threads::{Mapping, Reading, Thread};
 
 const BYSTANDERS_MAX: usize = 1024;
 
@@ -70,7 +70,10 @@ impl MappedBuffers {
             }
             known.pages_read
         };
-        look_apart(move || self.look(reader, source, read, pages_read)).await.unwrap_or_default()
+        reader
+            .look_apart(move || self.look(reader, source, read, pages_read))
+            .await
+            .unwrap_or_default()
     }
 
     fn look(

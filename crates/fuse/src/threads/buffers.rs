@@ -1,7 +1,7 @@
 //! Where in a thread's memory the bytes of its `read` go, and which files are mapped there.
 //!
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
-//! which may be waiting for this daemon. Call it only within [`look_apart`](super::look_apart).
+//! which may be waiting for this daemon. Call it only within [`Thread::look_apart`].
 
 use std::ops::Range;
 
