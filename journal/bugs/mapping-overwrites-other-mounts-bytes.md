@@ -7,11 +7,12 @@ to what it had been.
 
 **Fix.** The daemon keeps a *twin* of each page that could be stored to, and only bytes that differ from it are stores (`nodes/twins.rs`).
 Staging just those would leave a linker's output in millions of fragments. So the gaps are filled from the file as it is then, and that
-*filler* gives way, in reads and in the commit, wherever the committed extents under it have changed (`filler.rs`).
+*filler* gives way, in reads and in the commit, wherever the committed extents under it have changed (`filler.rs`). Past 64 MiB a twin is
+only a hash, and a write-back fails if another mount has changed its page.
 
-**Cost.** Twins take up to 64 MiB for a mount, and as much again for files' last pages. A file's filler is tracked in up to 16,384 stretches
-between commits. Beyond those bounds whole pages still win, which `large-mapping-overwrites-other-mounts-bytes` shows; lifting them needs a
-place on disk for both. A write-back reads the bytes that it replaces, so it can wait for the store. A store of the value that a byte
-already has changes nothing, not even the file's time.
+**Cost.** Twins take up to 128 MiB for a mount, which covers about 2 GiB of pages. A file's filler is tracked in up to 16,384 stretches
+between commits. Beyond those bounds whole pages still win, which `scattered-stores-overwrite-other-mounts-bytes` shows. A write-back reads
+the bytes that it replaces, so it can wait for the store. A store of the value that a byte already has changes nothing, not even the file's
+time.
 
-**Test.** `mapping-overwrites-other-mounts-bytes`, `writers-share-mapped-pages`.
+**Test.** `mapping-overwrites-other-mounts-bytes`, `writers-share-mapped-pages`, `large-mapping-overwrites-other-mounts-bytes`.

@@ -8,6 +8,9 @@ a new size waited for the kernel to take it.
 **Fix.** A copy ends with a short count as soon as a request is waiting for the target's attributes. Its wait for the source no longer
 counts towards a deadlock.
 
+One large synchronous write did the same, and cannot be cut short. So a size that a write under way has staged no longer counts as a change:
+the kernel takes it by itself when the call ends.
+
 **Cost.** More calls for a copy that somebody is watching.
 
-**Test.** `stat-during-copy-stalls`.
+**Test.** `stat-during-copy-stalls`, `stat-beside-slow-sync-write`.

@@ -58,10 +58,10 @@ impl KernelCache {
                 sleep(LOOK_INTERVAL).await;
             }
         }
-        let holding = self.notifier.holding(node);
+        let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
         let stat = self.filesystem.inodes.stat(ino).await?;
         drop(holding);
-        let change = self.nodes.tell(node, &stat);
+        let change = self.nodes.tell_since(node, &stat, mark);
         self.drop_old_pages(&stat).await;
         if self.nodes.copy(node, |copy| !copy.has(change)) {
             // This is rare, and would make every request's future several times as large.

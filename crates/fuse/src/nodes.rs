@@ -63,6 +63,9 @@ struct Node {
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
+    version_told: Option<u64>,
+    /// When a WRITE was last staged.
+    last_written: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
     pages_version: Option<u64>,
@@ -154,6 +157,19 @@ impl Nodes {
     /// Notes a reply that carries attributes. Returns the number of the change that it shows.
     pub(crate) fn tell(&self, id: NodeId, stat: &Stat) -> u64 {
         self.with(id, |node| self.note(node, stat))
+    }
+
+    /// Like [`Self::tell`], for attributes that were read after `mark`.
+    pub(crate) fn tell_since(&self, id: NodeId, stat: &Stat, mark: ReplyMark) -> u64 {
+        self.with(id, |node| self.note_since(node, stat, mark))
+    }
+
+    /// Notes that a WRITE has been staged, or has failed.
+    pub(crate) fn end_write(&self, ino: Ino, has_failed: bool) {
+        self.with(ino, |node| {
+            node.last_written = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
+            node.copy.end_write(has_failed);
+        });
     }
 
     /// Like [`Self::tell`], for a reply that has been registered as unconditional.
@@ -304,10 +320,11 @@ impl Nodes {
         self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.has_appended))
     }
 
-    pub(crate) fn twins(&self, ino: Ino, action: impl FnOnce(&mut Twins)) {
+    /// `None` unless the file could be mapped for writing.
+    pub(crate) fn twins<T>(&self, ino: Ino, action: impl FnOnce(&mut Twins) -> T) -> Option<T> {
         self.with(ino, |node| {
             node.open.as_mut().filter(|open| open.can_store()).map(|open| action(&mut open.twins))
-        });
+        })
     }
 
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
@@ -387,13 +404,26 @@ impl Nodes {
     fn name(&self, node: &mut Node, stat: &Stat, mark: ReplyMark) -> bool {
         node.lookups += 1;
         let (is_overtaken, changes) = (node.last_told > mark, node.copy.changes());
-        self.note(node, stat) > changes && is_overtaken
+        self.note_since(node, stat, mark) > changes && is_overtaken
+    }
+
+    /// Like [`Self::note`], for attributes that were read after `mark`. A WRITE that has been staged
+    /// since has not made the file any shorter, and the kernel raises its size for that one by itself.
+    fn note_since(&self, node: &mut Node, stat: &Stat, mark: ReplyMark) -> u64 {
+        let mut stat = stat.clone();
+        if node.last_written > mark && node.version_told == Some(stat.attributes.version) {
+            stat.attributes.size = stat.attributes.size.max(node.copy.size_told());
+        }
+        self.note(node, &stat)
     }
 
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
         node.is_directory = stat.attributes.kind == Kind::Directory;
         node.is_file = stat.attributes.kind == Kind::File;
+        if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
+            node.copy.note_staged_size(stat.attributes.size);
+        }
         node.copy.tell((&stat.attributes).into())
     }
 

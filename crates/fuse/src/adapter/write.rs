@@ -102,8 +102,12 @@ impl Writes {
         }
         let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
         self.filesystem.writes.drop_privileges(handle, lost)?;
-        self.nodes.copy(ino, |copy| copy.note_size_reached(end));
-        let stage = self.filesystem.writes.write(handle, position, data);
+        let stage = async {
+            self.nodes.copy(ino, |copy| copy.begin_write(end));
+            let staged = self.filesystem.writes.write(handle, position, data).await;
+            self.nodes.end_write(ino, staged.is_err());
+            staged
+        };
         if file.access.is_direct && appends {
             stage.await?;
             drop(turn);

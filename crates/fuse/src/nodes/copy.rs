@@ -40,6 +40,8 @@ pub(crate) struct KernelCopy {
     taken: u64,
     /// The copy's size is no less than this, whichever change it has.
     least_size: u64,
+    /// Where the WRITE that is being staged ends.
+    writing_to: Option<u64>,
     /// The unconditional replies that the kernel is not yet known to have taken.
     unconditional_replies: Vec<UnconditionalReply>,
     /// Held by the request that is bringing the copy up to date.
@@ -134,6 +136,34 @@ impl KernelCopy {
     /// Records a WRITE that ends at `end`. The kernel zeros no page below that from now on.
     pub(crate) fn note_size_reached(&mut self, end: u64) {
         self.least_size = self.least_size.max(end);
+    }
+
+    /// Records that a WRITE which ends at `end` is about to be staged.
+    pub(crate) fn begin_write(&mut self, end: u64) {
+        self.note_size_reached(end);
+        self.writing_to = Some(end);
+    }
+
+    /// Records that the file has `size` through this mount's staged writes alone. If that is where the
+    /// WRITE under way ends, it is no change that the kernel must be brought to take. The kernel takes
+    /// it by itself when the call ends, and may take nothing before then.
+    pub(super) fn note_staged_size(&mut self, size: u64) {
+        if self.writing_to == Some(size) {
+            self.resize(|old| old.max(size));
+        }
+    }
+
+    /// Records the end of the staging that [`Self::begin_write`] announced.
+    pub(super) fn end_write(&mut self, has_failed: bool) {
+        let Some(end) = self.writing_to.take() else { return };
+        match has_failed {
+            true => self.changes += u64::from(self.told.is_some_and(|told| told.size == end)),
+            false => self.resize(|size| size.max(end)),
+        }
+    }
+
+    pub(super) fn size_told(&self) -> u64 {
+        self.told.map_or(0, |told| told.size)
     }
 
     /// The least size that the copy can have.

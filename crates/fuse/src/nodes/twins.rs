@@ -3,33 +3,52 @@
 //! The kernel writes a page back whole, with bytes that `write`, or another mount, may have changed
 //! since the page was read. So a copy is kept of each page that could be stored to, and only the
 //! bytes that differ from that *twin* count as stores.
+//!
+//! Where there is no room for a copy, the twin is a hash. The file itself then serves as the copy if
+//! it still has that hash. If it has not, the stores cannot be told from what they would destroy.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use foldhash::quality::RandomState;
 use rustix::param::page_size;
+use tarn_fs::{Errno, Result};
 
-/// Past this much for the whole mount, only a file's last page is given a twin. Past twice as much,
-/// none is.
-const MEMORY_BYTES_HIGH: usize = 64 << 20;
+/// A page is copied while all the mount's twins take less than this.
+const COPIES_BYTES_MAX: usize = 64 << 20;
+/// After that it is hashed, up to this.
+const HASHES_BYTES_MAX: usize = 96 << 20;
+/// A file's last page and its first few twins are copied up to this, so that one large mapping does
+/// not leave the others without.
+const RESERVE_BYTES_MAX: usize = 128 << 20;
+const FEW_TWINS: usize = 256;
 /// About what a twin takes besides its bytes.
 const OVERHEAD_BYTES: usize = 64;
 
 /// A process serves one mount.
 static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
 /// A file's twins, by where their pages begin.
 #[derive(Default)]
 pub(crate) struct Twins(BTreeMap<u64, Twin>);
 
 struct Twin {
-    /// The page, without the zeros at its end.
-    bytes: Box<[u8]>,
+    likeness: Likeness,
     /// From here on the page may have lain beyond the kernel's size when it was read. The kernel
     /// fills that part with zeros when it pleases, so a zero there is no store.
     beyond_size: usize,
     /// Whether the file may have ended in the page, where other mounts append.
     is_last: bool,
+}
+
+/// Of a page without the zeros at its end.
+enum Likeness {
+    Copy(Box<[u8]>),
+    Hash(u64),
 }
 
 impl Twins {
@@ -39,8 +58,7 @@ impl Twins {
         for (start, page) in pages(start, bytes) {
             let beyond_size = size.saturating_sub(start).min(page_size() as u64) as usize;
             self.0.remove(&start);
-            let twin = Twin::new(page, beyond_size, page.len().min(beyond_size) < page_size());
-            self.0.extend(twin.map(|twin| (start, twin)));
+            self.add(start, page, beyond_size, page.len().min(beyond_size) < page_size());
         }
     }
 
@@ -49,46 +67,98 @@ impl Twins {
         for (start, page) in pages(start, bytes) {
             let Some(old) = self.0.remove(&start) else { continue };
             // The kernel writes back only what is within its size.
-            let whole = [page, old.bytes.get(page.len()..).unwrap_or_default()].concat();
+            let whole = [page, old.likeness.bytes().get(page.len()..).unwrap_or_default()].concat();
             let (beyond_size, is_last) = (old.beyond_size.max(page.len()), old.is_last);
             drop(old);
-            self.0.extend(Twin::new(&whole, beyond_size, is_last).map(|twin| (start, twin)));
+            self.add(start, &whole, beyond_size, is_last);
         }
+    }
+
+    /// Whether [`Self::find_stores`] needs the file's own bytes in `range`.
+    pub(crate) fn has_hashes(&self, range: Range<u64>) -> bool {
+        self.0.range(range).any(|(_, twin)| matches!(twin.likeness, Likeness::Hash(_)))
     }
 
     /// Decides, for each of the `bytes` that the kernel writes back from `start`, whether it
-    /// `is_stored`. The verdicts on a page that has no twin stay as they are.
-    pub(crate) fn find_stores(&self, start: u64, bytes: &[u8], is_stored: &mut [bool]) {
+    /// `is_stored`. The verdicts on a page that has no twin stay as they are, and those that are false
+    /// mark what this mount is changing. `current` is what the file has from `start`.
+    pub(crate) fn find_stores(
+        &self,
+        start: u64,
+        bytes: &[u8],
+        current: Option<&[u8]>,
+        is_stored: &mut [bool],
+    ) -> Result<()> {
+        let mut current = current.map(|current| current.chunks(page_size()));
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
+            let current = current.as_mut().map(|pages| trimmed(pages.next().unwrap_or_default()));
             let Some(twin) = self.0.get(&start) else { continue };
+            let old = match (&twin.likeness, current) {
+                (Likeness::Copy(old), _) => old,
+                (Likeness::Hash(hash), Some(current)) if HASHER.hash_one(current) == *hash => {
+                    current
+                }
+                // Either nothing has been stored, or the file has the same already.
+                (Likeness::Hash(hash), _)
+                    if HASHER.hash_one(trimmed(page)) == *hash
+                        || current == Some(trimmed(page)) =>
+                {
+                    page
+                }
+                // A page that is cut short has been truncated.
+                (Likeness::Hash(_), Some(_))
+                    if page.len() == page_size() && !is_stored.contains(&false) =>
+                {
+                    return Err(Errno(libc::EIO));
+                }
+                (Likeness::Hash(_), _) => continue,
+            };
             for (at, (byte, is_stored)) in page.iter().zip(is_stored).enumerate() {
-                *is_stored = *byte != twin.bytes.get(at).copied().unwrap_or(0)
+                *is_stored = *byte != old.get(at).copied().unwrap_or(0)
                     && (*byte != 0 || at < twin.beyond_size);
             }
         }
+        Ok(())
+    }
+
+    /// Adds the best twin that there is room for, if there is any.
+    fn add(&mut self, start: u64, page: &[u8], beyond_size: usize, is_last: bool) {
+        let (page, is_reserved) = (trimmed(page), is_last || self.0.len() < FEW_TWINS);
+        let takes = |bytes: usize, room: usize| {
+            let take = |used| Some(used + bytes + OVERHEAD_BYTES).filter(|used| *used <= room);
+            MEMORY_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
+        };
+        let likeness =
+            if takes(page.len(), if is_reserved { RESERVE_BYTES_MAX } else { COPIES_BYTES_MAX }) {
+                Likeness::Copy(page.into())
+            } else if takes(0, HASHES_BYTES_MAX) {
+                Likeness::Hash(HASHER.hash_one(page))
+            } else {
+                return;
+            };
+        self.0.insert(start, Twin { likeness, beyond_size, is_last });
     }
 }
 
-impl Twin {
-    /// `None` if there is no room for it.
-    fn new(page: &[u8], beyond_size: usize, is_last: bool) -> Option<Self> {
-        let length = page.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-        let room = if is_last { 2 * MEMORY_BYTES_HIGH } else { MEMORY_BYTES_HIGH };
-        let take = |used| Some(used + length + OVERHEAD_BYTES).filter(|used| *used <= room);
-        MEMORY_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).ok()?;
-        Some(Self { bytes: page[..length].into(), beyond_size, is_last })
+impl Likeness {
+    fn bytes(&self) -> &[u8] {
+        if let Self::Copy(bytes) = self { bytes } else { &[] }
     }
 }
 
 impl Drop for Twin {
     fn drop(&mut self) {
-        MEMORY_BYTES.fetch_sub(self.bytes.len() + OVERHEAD_BYTES, Ordering::Relaxed);
+        MEMORY_BYTES.fetch_sub(self.likeness.bytes().len() + OVERHEAD_BYTES, Ordering::Relaxed);
     }
 }
 
 fn pages(start: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     (start..).step_by(page_size()).zip(bytes.chunks(page_size()))
+}
+
+fn trimmed(page: &[u8]) -> &[u8] {
+    &page[..page.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)]
 }
 
 #[cfg(test)]
@@ -97,7 +167,7 @@ mod tests {
 
     fn stores(twins: &Twins, page: &[u8]) -> Vec<usize> {
         let mut is_stored = vec![true; page.len()];
-        twins.find_stores(0, page, &mut is_stored);
+        twins.find_stores(0, page, None, &mut is_stored).unwrap();
         (0..page.len()).filter(|at| is_stored[*at]).collect()
     }
 

@@ -1,12 +1,11 @@
-"""Once a mount has read over 64 MiB of pages that could be stored to, a further page is written back whole, over a byte that another mount has written and synced.
-
-Cause: the twins that tell a store from the rest of its page are kept in memory, and are bounded (crates/fuse/src/nodes/twins.rs).
-Fix: keep the rest on the local disk, and forget the twins of pages that the kernel has dropped.
+"""A mapping that is too large for the daemon to keep a copy of every page does not replace a byte that another mount has written and synced. Its stores are saved
+if the other mount has left their page alone. Otherwise they are saved, or their loss is reported.
 """
 import mmap
 import os
 
 SIZE = 80 << 20
+LATE = SIZE - 20000
 
 
 def run(rig):
@@ -15,7 +14,15 @@ def run(rig):
     (a / "file").write_bytes(b"." * SIZE)
     pages, there = mmap.mmap(os.open(a / "file", os.O_RDWR), 0), os.open(b / "file", os.O_RDWR)
     assert pages.find(b"m") == -1
-    pages[SIZE - 1] = ord("m")
-    os.pwrite(there, b"w", SIZE - 2), os.fsync(there)
+    pages[LATE - 8192] = ord("m")
     pages.flush()
-    rig.expect(os.pread(there, 2, SIZE - 2) == b"wm", "the page has replaced another mount's write")
+    rig.expect(os.pread(there, 2, LATE - 8192) == b"m.", "a store into a page that nobody else changed is missing")
+    assert pages.find(b"w", 0) == -1
+    pages[LATE] = ord("m")
+    os.pwrite(there, b"w", LATE + 1), os.fsync(there)
+    try:
+        pages.flush()
+        rig.expect(os.pread(there, 1, LATE) == b"m", "the store is lost, and msync succeeded")
+    except OSError:
+        pass
+    rig.expect(os.pread(there, 1, LATE + 1) == b"w", "the page has replaced another mount's write")

@@ -20,8 +20,18 @@ impl Writes {
         let (ino, writes) = (file.ino, &self.filesystem.writes);
         self.nodes.copy(ino, |copy| copy.note_size_reached(offset + pages.len() as u64));
         file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
+        let range = offset..offset + pages.len() as u64;
+        let current = match self.nodes.twins(ino, |twins| twins.has_hashes(range)) {
+            Some(true) => {
+                Box::pin(self.filesystem.reads.read(handle, offset, pages.len() as u32)).await.ok()
+            }
+            _ => None,
+        };
+        let current = current.as_ref().map(|excerpt| &*excerpt.bytes);
         let (mut is_stored, _turn) = file.bypass.possible_stores(offset, pages.len()).await;
-        self.nodes.twins(ino, |twins| twins.find_stores(offset, &pages, &mut is_stored));
+        self.nodes
+            .twins(ino, |twins| twins.find_stores(offset, &pages, current, &mut is_stored))
+            .transpose()?;
         let has_stores: Vec<_> =
             is_stored.chunks(page_size()).map(|page| page.contains(&true)).collect();
         let mut from = 0;

@@ -1,0 +1,22 @@
+"""While one large synchronous write is waiting for a slow upload, a stat of its file neither fails nor waits for that call to end."""
+import os
+import threading
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, data = rig.mount("a"), os.urandom(1 << 20) * 400
+    rig.control(bandwidth_mb=1)
+    file = os.open(a / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    threading.Thread(target=os.write, args=(file, data), daemon=True).start()
+    deadline = time.time() + 8
+    while time.time() < deadline and not rig.findings:
+        began = time.time()
+        try:
+            os.stat(a / "file")
+        except OSError as error:
+            rig.expect(False, f"stat failed with {error.strerror!r}")
+        rig.expect(time.time() - began < 3, f"a stat took {time.time() - began:.1f} s")
+        time.sleep(0.05)
+    rig.kill("a")
