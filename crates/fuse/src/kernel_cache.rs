@@ -47,15 +47,21 @@ impl KernelCache {
     ) -> Result<Stat> {
         // Wait until the unconditional replies under way have been sent. One of them could
         // otherwise hold older attributes than our answer, and yet be numbered after it.
-        for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
+        let replies = self.nodes.copy(node, |copy| copy.unconditional_replies());
+        // That can take longer than another mount's close waits for us, so old pages go first.
+        let ino = self.nodes.ino(node);
+        if replies.iter().any(|reply| !reply.is_sent()) && self.nodes.may_be_mapped(ino) {
+            Box::pin(self.drop_old_pages(&self.filesystem.inodes.stat(ino).await?)).await;
+        }
+        for reply in replies {
             while !reply.is_sent() {
                 sleep(LOOK_INTERVAL).await;
             }
         }
-        let holding = self.notifier.holding(node);
-        let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
+        let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
+        let stat = self.filesystem.inodes.stat(ino).await?;
         drop(holding);
-        let change = self.nodes.tell(node, &stat);
+        let change = self.nodes.tell_since(node, &stat, mark);
         self.drop_old_pages(&stat).await;
         if self.nodes.copy(node, |copy| !copy.has(change)) {
             // This is rare, and would make every request's future several times as large.
@@ -76,6 +82,20 @@ impl KernelCache {
             Box::pin(self.outlast_appends(stat.ino, caller)).await;
         }
         Ok(stat)
+    }
+
+    /// Corrects the kernel's size after this mount's appends have been committed. The kernel has
+    /// counted each from the end that it knew, which another mount may have moved.
+    ///
+    /// The appends are saved whether or not this succeeds, and the next `stat` would try again.
+    pub(crate) async fn correct_size(&'static self, ino: Ino, caller: Thread) {
+        if !self.nodes.is_open_to_read(ino) || !self.nodes.has_appended(ino) {
+            return;
+        }
+        let Ok(Stat { attributes, .. }) = self.filesystem.inodes.stat(ino).await else { return };
+        if self.nodes.copy(ino, |copy| !copy.has_size(attributes.size)) {
+            let _ = Box::pin(self.catch_up(ino.into(), Some(caller))).await;
+        }
     }
 
     /// Outlasts any append that began before the kernel took the file's new size, so that a write at

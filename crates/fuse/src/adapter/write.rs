@@ -102,8 +102,12 @@ impl Writes {
         }
         let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
         self.filesystem.writes.drop_privileges(handle, lost)?;
-        self.nodes.copy(ino, |copy| copy.note_size_reached(end));
-        let stage = self.filesystem.writes.write(handle, position, data);
+        let stage = async {
+            self.nodes.copy(ino, |copy| copy.begin_write(end));
+            let staged = self.filesystem.writes.write(handle, position, data).await;
+            self.nodes.end_write(ino, staged.is_err());
+            staged
+        };
         if file.access.is_direct && appends {
             stage.await?;
             drop(turn);
@@ -126,10 +130,11 @@ impl Writes {
         }
         self.note_written_to(thread, ino, end);
         if appends {
+            self.nodes.note_appended(ino);
             self.logs.note_append(handle, file);
         }
         if needs_sync {
-            self.sync(handle).await?;
+            self.sync(handle, thread).await?;
             if piece.may_have_sequel() {
                 Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
                     .await;
@@ -138,7 +143,7 @@ impl Writes {
         Ok(length)
     }
 
-    pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
+    pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {
         let file = self.files.get(handle)?;
         file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
@@ -146,7 +151,9 @@ impl Writes {
             copy.note_lock_taken(file.ino.into());
             copy.note_writers_excluded();
         });
-        self.filesystem.handles.sync(handle).await
+        self.filesystem.handles.sync(handle).await?;
+        self.cache.correct_size(file.ino, thread).await;
+        Ok(())
     }
 
     pub(crate) async fn allocate(
