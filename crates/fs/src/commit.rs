@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use rangemap::RangeSet;
 use tarn_coordination::{Life, Transaction};
 use tarn_format::{Identity, Ino, Time, frame};
 
@@ -35,8 +36,9 @@ enum Attempt {
     Committed {
         _staged: Box<Staged>,
     },
-    /// It has had to take filler out of the staged writes, and has committed nothing.
-    GaveWay,
+    /// This filler must first be taken out. The transaction cannot do that, since it may run again with
+    /// the pieces that were prepared.
+    Superseded(RangeSet<u64>),
     Conflict,
 }
 
@@ -121,6 +123,12 @@ impl Commits {
         if has_any.await? { self.commit_file(&file).await } else { Ok(()) }
     }
 
+    /// Waits until other mounts' kernels know of `ino`'s commits, as a close does. If that fails, the
+    /// commits stand all the same, and those kernels are told when the steward is back.
+    pub async fn await_alerts(&self, ino: Ino) {
+        let _ = self.context.mount.await_alerts(ino).await;
+    }
+
     /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
     /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
     /// is half-way through.
@@ -187,7 +195,7 @@ impl Commits {
         let committed = loop {
             match self.try_commit(file, life, step).await? {
                 Attempt::Committed { .. } => break Ok(()),
-                Attempt::GaveWay => {}
+                Attempt::Superseded(filler) => file.staged.lock().give_way(filler),
                 Attempt::Conflict => {
                     self.refuse(file);
                     break Err(Errno(libc::EIO));
@@ -209,8 +217,7 @@ impl Commits {
             let mut staged = file.staged.lock();
             let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
             if !superseded.is_empty() {
-                staged.give_way(superseded);
-                return Ok(Attempt::GaveWay);
+                return Ok(Attempt::Superseded(superseded));
             }
             let stamp = (self.context.host.random(), now);
             let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?

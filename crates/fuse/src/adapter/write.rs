@@ -102,15 +102,25 @@ impl Writes {
         }
         let lost = self.set_id.drop_known_bits(caller, ino, drops_privileges).await?;
         self.filesystem.writes.drop_privileges(handle, lost)?;
-        self.nodes.copy(ino, |copy| copy.note_size_reached(end));
-        let stage = self.filesystem.writes.write(handle, position, data);
+        let stage = async {
+            self.nodes.copy(ino, |copy| copy.begin_write(end));
+            let staged = self.filesystem.writes.write(handle, position, data).await;
+            self.nodes.end_write(ino, staged.is_err());
+            staged
+        };
         if file.access.is_direct && appends {
             stage.await?;
             drop(turn);
         } else {
-            let change = file.bypass.begin(offset..end, stage).await?;
+            let change = file.bypass.begin(offset..end, stage).await;
             // Dropping the pages waits for whoever has one locked, who may be waiting for the turn.
             drop(turn);
+            let change = match (change, position) {
+                (Err(Errno(libc::EIO)), Position::InDoubt(_)) if file.access.is_direct => {
+                    return Err(Box::pin(self.dispel_doubt(thread, ino, offset)).await);
+                }
+                (change, _) => change?,
+            };
             let drop_pages = self.drop_pages_before(file, change);
             match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
                 true => drop_pages.await,
@@ -120,10 +130,11 @@ impl Writes {
         }
         self.note_written_to(thread, ino, end);
         if appends {
+            self.nodes.note_appended(ino);
             self.logs.note_append(handle, file);
         }
         if needs_sync {
-            self.sync(handle).await?;
+            self.sync(handle, thread).await?;
             if piece.may_have_sequel() {
                 Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
                     .await;
@@ -132,7 +143,7 @@ impl Writes {
         Ok(length)
     }
 
-    pub(crate) async fn sync(&self, handle: Handle) -> Result<()> {
+    pub(crate) async fn sync(&self, handle: Handle, thread: Thread) -> Result<()> {
         let file = self.files.get(handle)?;
         file.bypass.outlast_changes().await;
         drop(file.write_calls.while_locked().await);
@@ -140,7 +151,9 @@ impl Writes {
             copy.note_lock_taken(file.ino.into());
             copy.note_writers_excluded();
         });
-        self.filesystem.handles.sync(handle).await
+        self.filesystem.handles.sync(handle).await?;
+        self.cache.correct_size(file.ino, thread).await;
+        Ok(())
     }
 
     pub(crate) async fn allocate(
