@@ -232,6 +232,7 @@ impl Commits {
                 self.clock_times.note(file.ino, attributes.modified);
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
+            file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             Ok(Attempt::Committed {

@@ -96,10 +96,18 @@ impl Handles {
                 .await
                 .inspect_err(|_| self.context.open.remove(handle))?;
             self.context.open.handle(handle)?.file.note_emptied();
+            self.note_rewriter(handle);
             let now = self.context.host.wall_clock_ns();
             self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
         }
         Ok((handle, stat))
+    }
+
+    /// Notes that `handle` was opened with `O_TRUNC`, even if it made its file and so truncated nothing.
+    pub fn note_rewriter(&self, handle: Handle) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            *open.file.rewriter.lock() = Some(handle);
+        }
     }
 
     /// Begins the close of a handle that is open for writing. That close answers for other mounts'

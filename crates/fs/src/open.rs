@@ -35,6 +35,9 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
+    /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
+    /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
+    pub(crate) rewriter: Mutex<Option<Handle>>,
     /// What its staged writes add to the volume.
     pub(crate) charge: Mutex<Option<Charge>>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
@@ -149,6 +152,7 @@ impl OpenFiles {
                 first_writer: Mutex::default(),
                 written_back_in: AtomicU64::new(0),
                 largest_size: AtomicU64::new(0),
+                rewriter: Mutex::default(),
                 charge: Mutex::default(),
                 nameless: Mutex::default(),
                 rewrite: Mutex::default(),
@@ -180,6 +184,7 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
+        open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
         handles.remove(&handle);
         if handles.is_empty() {

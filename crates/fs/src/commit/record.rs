@@ -26,11 +26,12 @@ pub(super) struct Prepared {
 /// Returns the attributes that the file then has. If there is a conflict it writes nothing.
 pub(super) fn write_record(
     transaction: &mut Transaction<'_>,
-    &OpenFile { ino, hearing, .. }: &OpenFile,
+    file: &OpenFile,
     staged: &mut Staged,
     prepared: &Prepared,
     (random, now): (u64, Time),
 ) -> Result<Option<Attributes>> {
+    let OpenFile { ino, hearing, .. } = *file;
     let mut attributes = inode::load(transaction, ino)?;
     let (committed_size, usage) = (attributes.size, Usage::of(&attributes));
     let is_unread = blank::is_unread(transaction, (ino, &attributes), hearing);
@@ -95,7 +96,7 @@ pub(super) fn write_record(
         attributes.version,
         random,
         staged.cut.is_some(),
-        staged.is_rewrite(),
+        staged.is_rewrite() || file.rewriter.lock().is_some(),
     );
     inode::store(transaction, ino, &attributes);
     usage::tally(transaction, Usage::of(&attributes) - usage)?;

@@ -92,6 +92,7 @@ impl Handles {
         open: Open,
     ) -> Result<Unconditional<Opened>> {
         let _changing = self.namespace.changing(dentry.directory);
+        let truncates = open.truncates();
         let (found, open, is_new) = self.make_or_find(check, &dentry, &node, open).await?;
         let (node, unsent) = self.namespace.begin_naming(open.caller.thread, &dentry, &found);
         if is_new {
@@ -99,6 +100,9 @@ impl Handles {
         }
         let opened = self.open_file(found.ino, open, Proof::InDirectory).await;
         let opened = opened.inspect_err(|_| self.nodes.forget(node, 1))?;
+        if truncates {
+            self.filesystem.handles.note_rewriter(opened.handle);
+        }
         self.nodes.tell_by(node, &unsent, &opened.stat);
         Ok(Unconditional(opened, unsent))
     }

@@ -156,3 +156,21 @@ fn a_new_file_is_dated_afresh_only_if_it_has_been_read() {
         assert_eq!(committed > written, is_read);
     }
 }
+
+/// Neither of these has a truncation staged beside its bytes.
+#[test]
+fn a_rewrite_replaces_that_of_the_files_maker_and_that_of_a_shell() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for is_shell in [false, true] {
+        let mut theirs = File::create(there.join("file")).unwrap();
+        if is_shell {
+            drop(theirs.try_clone());
+        }
+        let mut ours = File::create(here.join("file")).unwrap();
+        ours.write_all(b"short").unwrap();
+        theirs.write_all(b"a much longer rewrite").unwrap();
+        drop((theirs, ours));
+        assert_eq!(text(&there, "file"), "short");
+    }
+}
