@@ -35,6 +35,8 @@ enum Attempt {
     /// It has had to take filler out of the staged writes, and has committed nothing.
     GaveWay,
     Conflict,
+    /// The writes were meant for the file as their program saw it, and it has since lost a change.
+    Unfounded,
 }
 
 /// Publishes staged writes.
@@ -177,6 +179,10 @@ impl Commits {
             match self.try_commit(file, life).await? {
                 Attempt::Committed { .. } => break Ok(()),
                 Attempt::GaveWay => {}
+                Attempt::Unfounded => {
+                    self.lose(file);
+                    break Err(Errno(libc::EIO));
+                }
                 Attempt::Conflict => {
                     self.refuse(file);
                     break Err(Errno(libc::EIO));
@@ -191,9 +197,10 @@ impl Commits {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
-            if let Some(opening) = file.oldest_writer() {
-                // The writes were meant for the file as their program saw it.
-                require(transaction.is_as_shown(opening)?, libc::EIO)?;
+            if let Some(opening) = file.oldest_writer()
+                && !transaction.is_as_shown(opening)?
+            {
+                return Ok(Attempt::Unfounded);
             }
             let mut staged = file.staged.lock();
             let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;

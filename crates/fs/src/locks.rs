@@ -146,17 +146,21 @@ impl FileLocks {
     /// Commits the file's staged writes, and waits for the store if `request` ends an exclusive lock.
     async fn prepare_to_give_up(&self, ino: Ino, request: LockRequest) -> Result<()> {
         let committed = self.commits.commit_inode(ino).await;
+        if self.ends_exclusive_lock(ino, request) {
+            self.context.mount.store_changes().await?;
+        }
+        committed
+    }
+
+    /// Whether the owner of `request` has an exclusive lock on any of the bytes that it names.
+    pub fn ends_exclusive_lock(&self, ino: Ino, request: LockRequest) -> bool {
         let is_ended = |lock: &FileLock| {
             lock.family == request.family
                 && lock.first <= request.last
                 && request.first <= lock.last
         };
-        let ends_exclusive = (self.held.lock().get(&(ino, request.owner)))
-            .is_some_and(|holding| holding.exclusive.iter().any(is_ended));
-        if ends_exclusive {
-            self.context.mount.store_changes().await?;
-        }
-        committed
+        (self.held.lock().get(&(ino, request.owner)))
+            .is_some_and(|holding| holding.exclusive.iter().any(is_ended))
     }
 
     /// Commits the file's staged writes, and unlocks. If the lock is exclusive, it first waits until all

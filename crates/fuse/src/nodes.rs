@@ -34,6 +34,8 @@ use crate::write_calls::WriteCalls;
 
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
+/// How the name of its rollback journal ends.
+pub(crate) const JOURNAL_SUFFIX: &[u8] = b"-journal";
 
 /// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
 pub(crate) fn lmdb_data_name(name: &[u8]) -> Option<&[u8]> {
@@ -138,7 +140,8 @@ impl Nodes {
         let mut node = self.entry(stat.ino.into(), stat.ino);
         let may_be_shared_memory =
             dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
-        if stat.attributes.kind == Kind::File && may_be_shared_memory {
+        let may_be_journal = dentry.name.ends_with(JOURNAL_SUFFIX);
+        if stat.attributes.kind == Kind::File && (may_be_shared_memory || may_be_journal) {
             node.dentry = Some(Box::new(dentry.clone()));
         }
         (stat.ino.into(), self.name(&mut node, stat, mark))

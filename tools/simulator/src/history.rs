@@ -183,6 +183,15 @@ impl Call {
         }
     }
 
+    /// The names that it takes from whatever they refer to.
+    pub(crate) fn taken_names(&self) -> Vec<&Name> {
+        match self {
+            Self::Unlink(name) => vec![name],
+            Self::Rename(from, to, _) => vec![from, to],
+            _ => Vec::new(),
+        }
+    }
+
     /// The directories whose names it changes.
     pub(crate) fn changed_directories(&self) -> Vec<Ino> {
         match self {

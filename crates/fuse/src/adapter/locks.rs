@@ -167,6 +167,7 @@ impl Locks {
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         if may_downgrade {
+            Box::pin(self.sqlite.commit_journals(file.ino, request, proof)).await?;
             self.files.committing(file, proof, attempt).await
         } else {
             attempt.await

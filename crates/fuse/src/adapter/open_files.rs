@@ -58,6 +58,11 @@ impl OpenFiles {
         self.files.lock().values().find(|file| is_wanted(file)).cloned()
     }
 
+    /// The files that are open for writing.
+    pub(super) fn writers(&self) -> Vec<Arc<OpenFile>> {
+        self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
+    }
+
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
     }

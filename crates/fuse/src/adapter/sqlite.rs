@@ -1,4 +1,4 @@
-//! Lets one mount at a time use a SQLite database that is in WAL mode.
+//! Hands SQLite databases over between mounts, and lets one mount at a time use one in WAL mode.
 //!
 //! The connections to such a database coordinate through a shared mapping of the file `NAME-shm`.
 //! Machines share no memory, so two of them would each confirm commits and overwrite the other's.
@@ -6,17 +6,19 @@
 //! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
-use tarn_format::Ino;
+use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Filesystem, LockRequest, Result};
 
 use super::open_files::OpenFiles;
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX};
+use crate::nodes::{JOURNAL_SUFFIX, Nodes, SHARED_MEMORY_SUFFIX};
 use crate::write_calls::Proof;
 
 /// Every connection has a shared lock on this byte.
 const PRESENCE_BYTE: u64 = 128;
+/// A connection with a rollback journal locks this byte of the database exclusively while it writes.
+const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
@@ -39,6 +41,32 @@ impl Sqlite {
     /// Where `ino` is, if it is a database's shared memory.
     fn shared_memory(&self, ino: Ino) -> Option<Dentry> {
         self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
+    }
+
+    /// Commits the open rollback journals, if `request` ends a transaction on the database `ino`. SQLite
+    /// may have committed by emptying its journal, without a sync or a close, and the next holder would
+    /// roll that back. The database's name is not known, but no journal minds being committed early.
+    pub(super) async fn commit_journals(
+        &'static self,
+        ino: Ino,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        let byte = LockRequest { first: FIRST_SHARED_BYTE, last: FIRST_SHARED_BYTE, ..request };
+        let ends_transaction = request.family == LockFamily::Range
+            && request.first == FIRST_SHARED_BYTE
+            && self.filesystem.locks.ends_exclusive_lock(ino, byte);
+        if !ends_transaction {
+            return Ok(());
+        }
+        for file in self.files.writers() {
+            let dentry = self.nodes.dentry_of(file.ino.into());
+            if dentry.is_some_and(|it| it.name.ends_with(JOURNAL_SUFFIX)) {
+                let commit = self.filesystem.commits.commit_inode(file.ino);
+                self.files.committing(&file, proof, commit).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Commits a database and its log, if `unlock` gives up the byte that a connection holds for as

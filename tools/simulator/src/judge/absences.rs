@@ -26,11 +26,7 @@ fn judge_removals(chronicle: &Chronicle) -> Verdict {
             Fact::Returned(change @ Returned { batch: Some(batch), .. })
                 if chronicle.survives(*batch) =>
             {
-                let names = match &change.call {
-                    Call::Unlink(name) => vec![name],
-                    Call::Rename(from, to, _) => vec![from, to],
-                    _ => Vec::new(),
-                };
+                let names = change.call.taken_names();
                 let is_taken = |ino| names.iter().any(|name| tree.find(name) == Ok(ino));
                 let returned_at = change.repeats.unwrap_or(position);
                 let mut later = opens.iter().rev().take_while(|(at, ..)| *at > returned_at);

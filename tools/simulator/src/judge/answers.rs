@@ -25,6 +25,8 @@ struct Replay<'a> {
     /// begin.
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
     lost: BTreeMap<BatchId, Vec<(Occasion, &'a Returned)>>,
+    /// The inodes to which each mount has carried a change that was lost.
+    deceptions: BTreeSet<(ProcessId, Ino)>,
     read_only_mounts: BTreeSet<ProcessId>,
     ids: BTreeMap<ProcessId, WriterId>,
     /// Nothing is undurable or unannounced any more.
@@ -38,6 +40,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         illusions: BTreeMap::new(),
         glimpses: BTreeMap::new(),
         lost: BTreeMap::new(),
+        deceptions: BTreeSet::new(),
         read_only_mounts: chronicle.read_only_mounts(),
         ids: BTreeMap::new(),
         is_calm: false,
@@ -84,6 +87,10 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
 
 impl<'a> Replay<'a> {
     fn is_right(&self, process: ProcessId, returned: &Returned) -> bool {
+        if matches!(returned.call, Call::Refuse(ino, _) if self.deceptions.contains(&(process, ino)))
+        {
+            return true;
+        }
         let survives = returned.batch.is_some_and(|batch| self.chronicle.survives(batch));
         let illusion = self.illusions.get(&process).filter(|_| !survives);
         let glimpse = self.glimpses.get(&process).filter(|(_, until)| returned.began.0 <= *until);
@@ -164,7 +171,11 @@ impl<'a> Replay<'a> {
             // A read-only mount shows nothing that is not durable.
             Fact::Carried(batch) if !self.read_only_mounts.contains(process) => {
                 for (occasion, returned) in self.lost.get(batch).cloned().unwrap_or_default() {
-                    self.illusion(*process).apply(&returned.call, new_inode(returned), occasion);
+                    let (call, tree) = (&returned.call, self.illusion(*process));
+                    let mut changed = [call.inodes(), vec![new_inode(returned)]].concat();
+                    changed.extend(call.taken_names().iter().filter_map(|it| tree.find(it).ok()));
+                    tree.apply(call, new_inode(returned), occasion);
+                    self.deceptions.extend(changed.into_iter().map(|ino| (*process, ino)));
                 }
             }
             Fact::Joined(id) => {

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::{assert_sound, make_file, mount};
 use crate::history::{Call, Fact, Name};
 use crate::run::simulate;
-use crate::{Plan, chronicle, workload};
+use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 
 fn root(name: &str) -> Name {
     (Ino::ROOT, name.into())
@@ -49,4 +49,32 @@ fn a_name_is_not_taken_again_from_a_file_that_has_been_opened_for_writing() {
         });
         assert_sound(&outcome);
     }
+}
+
+/// The steward and another mount stall together again and again amid random work on few names, so that
+/// each has built on changes of the other's that are stored nowhere.
+#[test]
+fn random_work_survives_two_stalls_at_once() {
+    let mut redone = 0;
+    for seed in 0..150 {
+        let mut plan = Plan { mounts: 3 + seed % 3, rejoins: true, ..Plan::calm() };
+        (plan.workload.names, plan.workload.rest_max_ms) = ([2, 4, 12][seed as usize / 3 % 3], 600);
+        plan.workload.activities.retain(|it| seed % 2 == 0 || *it != Activity::Locked);
+        for turn in 0..3 {
+            let at = Duration::from_millis(500 + turn * (2000 + seed % 100 * 17));
+            let fault = [Fault::Pause, Fault::Isolate][((seed / 2 + turn) % 2) as usize];
+            for (target, seconds) in [(Target::Steward, 3 + seed % 4), (Target::Member, 4)] {
+                plan.strikes.push(Strike {
+                    at,
+                    target,
+                    fault,
+                    duration: Duration::from_secs(seconds),
+                });
+            }
+        }
+        let outcome = run(&plan, seed);
+        assert!(outcome.violations.is_empty(), "seed {seed}: {:#?}", outcome.violations);
+        redone += outcome.mentions("has made again all");
+    }
+    assert!(redone > 20, "{redone}");
 }
