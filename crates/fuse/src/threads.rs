@@ -1,5 +1,6 @@
 //! What `/proc` shows of the threads that make requests.
 
+mod buffers;
 mod looks;
 
 use std::ffi::OsString;
@@ -18,7 +19,7 @@ use rustix::process::{Pid, geteuid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
 use tokio::time::sleep;
 
-pub(crate) use self::looks::look_apart;
+pub(crate) use self::buffers::{Mapping, Reading};
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

@@ -54,6 +54,7 @@ impl InodeAttributes {
         if self.own_calls.node_of(thread).is_some() {
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             self.nodes.tell(node, &stat);
+            self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             return Ok(stat);
         }
@@ -89,7 +90,7 @@ impl InodeAttributes {
         self.nodes.copy(node, |copy| copy.note_lock_taken(node));
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.
-        if is_truncation || changes.mode.is_some_and(|mode| mode & (SET_USER | SET_GROUP) != 0) {
+        if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
         }
         if let Some((handle, size)) = handle.zip(changes.size) {

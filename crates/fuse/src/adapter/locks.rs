@@ -59,7 +59,9 @@ impl Locks {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
         if let Locking::Unlock = locking {
-            return self.unlock(&file, request, proof).await;
+            self.unlock(&file, request, proof).await?;
+            self.filesystem.commits.await_alerts(file.ino).await;
+            return Ok(());
         }
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = self.lmdb.may_be_joining(file.ino, request);
@@ -71,6 +73,10 @@ impl Locks {
             && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino, request)).await
         {
             return Box::pin(self.unlock(&file, request, proof)).await.and(Err(refusal));
+        }
+        if !request.exclusive {
+            // Making an exclusive lock shared commits, as unlocking does.
+            self.filesystem.commits.await_alerts(file.ino).await;
         }
         // The new holder must see what the last one wrote, even through a mapping.
         self.cache.catch_up(file.ino.into(), Some(thread)).await.map(drop)

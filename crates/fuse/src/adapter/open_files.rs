@@ -63,6 +63,14 @@ impl OpenFiles {
         self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
     }
 
+    /// One of the handles through which `ino` could be mapped for writing.
+    pub(super) fn mappable_for_writing(&self, ino: Ino) -> Option<(Handle, Arc<OpenFile>)> {
+        let files = self.files.lock();
+        let mut of_inode = files.iter().filter(|(_, file)| file.ino == ino);
+        let found = of_inode.find(|(_, file)| file.access.reads && file.access.writes);
+        found.map(|(handle, file)| (*handle, file.clone()))
+    }
+
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
     }

@@ -40,6 +40,8 @@ pub(crate) struct KernelCopy {
     taken: u64,
     /// The copy's size is no less than this, whichever change it has.
     least_size: u64,
+    /// Where the WRITE that is being staged ends.
+    writing_to: Option<u64>,
     /// The unconditional replies that the kernel is not yet known to have taken.
     unconditional_replies: Vec<UnconditionalReply>,
     /// Held by the request that is bringing the copy up to date.
@@ -136,6 +138,34 @@ impl KernelCopy {
         self.least_size = self.least_size.max(end);
     }
 
+    /// Records that a WRITE which ends at `end` is about to be staged.
+    pub(crate) fn begin_write(&mut self, end: u64) {
+        self.note_size_reached(end);
+        self.writing_to = Some(end);
+    }
+
+    /// Records that the file has `size` through this mount's staged writes alone. If that is where the
+    /// WRITE under way ends, it is no change that the kernel must be brought to take. The kernel takes
+    /// it by itself when the call ends, and may take nothing before then.
+    pub(super) fn note_staged_size(&mut self, size: u64) {
+        if self.writing_to == Some(size) {
+            self.resize(|old| old.max(size));
+        }
+    }
+
+    /// Records the end of the staging that [`Self::begin_write`] announced.
+    pub(super) fn end_write(&mut self, has_failed: bool) {
+        let Some(end) = self.writing_to.take() else { return };
+        match has_failed {
+            true => self.changes += u64::from(self.told.is_some_and(|told| told.size == end)),
+            false => self.resize(|size| size.max(end)),
+        }
+    }
+
+    pub(super) fn size_told(&self) -> u64 {
+        self.told.map_or(0, |told| told.size)
+    }
+
     /// The least size that the copy can have.
     pub(crate) fn least_size(&self) -> u64 {
         let taken = self.told.filter(|_| self.has(self.changes));
@@ -180,6 +210,16 @@ impl KernelCopy {
         if let [UnconditionalReply { change: Some(change), .. }] = self.unconditional_replies[..] {
             self.former_sizes.forget_until(change);
         }
+    }
+
+    /// Whether the copy is known to have this size.
+    pub(crate) fn has_size(&self, size: u64) -> bool {
+        self.has(self.changes) && self.told.is_some_and(|told| told.size == size)
+    }
+
+    /// Whether a request is waiting for the copy to be brought up to date.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.try_lock().is_err())
     }
 
     pub(crate) fn is_owned_by(&self, user: u32) -> bool {
