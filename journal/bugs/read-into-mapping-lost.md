@@ -14,6 +14,7 @@ io_uring, or from another pid namespace. The kernel drops the pages by itself, a
 daemon never sees them. `direct-read-into-mapping-lost` shows that.
 
 **Cost.** While a file may be mapped for writing, each thread's first read after a page of it was read costs a look at its mappings. So does
-every read by a process that has such a mapping.
+every read by a process that has such a mapping: 0.7 ms in place of 0.03, in a debug build on a busy machine. SQLite's shared memory is
+exempt, by its name.
 
 **Test.** `read-into-mapping-lost`.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tarn_format::Ino;
 
 use crate::kernel_cache::KernelCache;
+use crate::nodes::SHARED_MEMORY_SUFFIX;
 use crate::threads::{Mapping, Reading, Thread};
 
 const BYSTANDERS_MAX: usize = 1024;
@@ -44,7 +45,7 @@ impl MappedBuffers {
 
     /// Notes that the kernel is about to be given pages of `ino`.
     pub(super) fn note_pages_read(&self, ino: Ino) {
-        if self.cache.nodes.may_be_dirty(ino) {
+        if self.may_be_buffer(ino) {
             let mut known = self.known.lock();
             known.files.insert(ino);
             known.bystanders.clear();
@@ -76,6 +77,13 @@ impl MappedBuffers {
             .unwrap_or_default()
     }
 
+    /// SQLite reads nothing into its shared memory, and would pay for a look at every read of its database.
+    fn may_be_buffer(&self, ino: Ino) -> bool {
+        let nodes = &self.cache.nodes;
+        nodes.may_be_dirty(ino)
+            && nodes.dentry_of(ino.into()).is_none_or(|it| !it.name.ends_with(SHARED_MEMORY_SUFFIX))
+    }
+
     fn look(
         &self,
         reader: Thread,
@@ -85,7 +93,7 @@ impl MappedBuffers {
     ) -> Option<Vec<Store>> {
         let mut mappings =
             reader.shared_mappings(self.cache.own_calls.device()).unwrap_or_default();
-        mappings.retain(|mapping| self.cache.nodes.may_be_dirty(mapping.ino));
+        mappings.retain(|mapping| self.may_be_buffer(mapping.ino));
         if !mappings.is_empty() {
             return Some(stores(&reader.reading(source)?, &mappings, read));
         }
