@@ -40,6 +40,8 @@ enum Attempt {
     /// the pieces that were prepared.
     Superseded(RangeSet<u64>),
     Conflict,
+    /// The writes were meant for the file as their program saw it, and it has since lost a change.
+    Unfounded,
 }
 
 /// Publishes staged writes.
@@ -195,6 +197,10 @@ impl Commits {
         let committed = loop {
             match self.try_commit(file, life, step).await? {
                 Attempt::Committed { .. } => break Ok(()),
+                Attempt::Unfounded => {
+                    self.lose(file);
+                    break Err(Errno(libc::EIO));
+                }
                 Attempt::Superseded(filler) => file.staged.lock().give_way(filler),
                 Attempt::Conflict => {
                     self.refuse(file);
@@ -210,9 +216,10 @@ impl Commits {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
-            if let Some(opening) = file.oldest_writer() {
-                // The writes were meant for the file as their program saw it.
-                require(transaction.is_as_shown(opening)?, libc::EIO)?;
+            if let Some(opening) = file.oldest_writer()
+                && !transaction.is_as_shown(opening)?
+            {
+                return Ok(Attempt::Unfounded);
             }
             let mut staged = file.staged.lock();
             let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
