@@ -11,3 +11,5 @@ bits itself. The guess now decides only the error: it is `EPERM` unless the file
 **Cost.** None.
 
 **Test.** `anybody-clears-set-uid-by-32-bit-chown`, and `posix/access.rs` for the writes.
+
+**Attacked.** With the 16-bit and 32-bit `fchown`, on a file that was open for writing. A stranger got success in place of `EPERM`, as said above, and no bit was cleared.

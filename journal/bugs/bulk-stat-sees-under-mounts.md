@@ -13,3 +13,5 @@ shows a mount of the volume that holds the directory, which comes with all its m
 caller is not, is told nothing. Git then looks at each file, as it does without the hook.
 
 **Test.** `bulk-stat-sees-under-mounts`.
+
+**Attacked.** Renaming a directory above the mask [got past it](bulk-stat-sees-under-a-moving-mount.md).

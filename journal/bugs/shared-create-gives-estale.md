@@ -11,3 +11,6 @@ daemon opened it only if the caller would be let in whatever their groups. Other
 **Cost.** None.
 
 **Test.** `shared-create-gives-estale`.
+
+**Attacked.** Four members of a group made and removed one lock file on two mounts, one with its daemon in a container, in a sticky directory and in a plain one.
+No open gave `ESTALE`.

@@ -20,3 +20,9 @@ namespace's root whose power covers only the old owner (`unseen-capability-refus
 
 **Test.** `sticky-directory-race-across-mounts`, `former-owner-makes-set-uid-root-file`, `set-gid-for-a-foreign-group` and
 `closed-directory-still-changes`. `posix/access.rs` and `posix/permissions.rs` have the callers that the daemon cannot see.
+
+**Attacked.** Some 12,000 random calls were compared with a local disk, each after another mount's change of owners and modes: six kinds of caller, by path,
+by descriptor, through io_uring and as 32-bit calls, with the daemon in and out of a container. So were `tar`, `rsync`, `cp -a`, `su`, set-user-id programs and
+overlayfs, and pjdfstest passed. That found [a hole in referrals](sticky-directory-yields-to-repeated-calls.md), [one for times](unseen-namespace-root-touches-a-lost-file.md)
+and [needless refusals](former-owner-cannot-bind.md). One hole is open: a hidden user 0 without capabilities sends the same request as the real root, so
+to refuse it would refuse root's `fchmod` after every `chown` on another mount (`unseen-root-is-taken-to-have-capabilities`, which is expected to fail).

@@ -14,3 +14,7 @@ gap before the commit, and made every write wait for a lease.
 bytes, and no longer before them.
 
 **Test.** `write-keeps-set-uid-and-capabilities` and `commit-keeps-set-uid-and-capabilities`.
+
+**Attacked.** Writes, truncations and `fallocate`, also through io_uring and as 32-bit calls, were compared with a local disk after another mount had set
+set-id bits. Only a hidden user 0 without capabilities kept a bit that grants anything, by `fallocate`. A group's member can lose a set-group-id bit that grants
+nothing, where a local disk keeps it. `tar`, `cp -a` and `rsync` kept bits and capabilities.

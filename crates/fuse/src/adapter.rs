@@ -87,7 +87,7 @@ impl Adapter {
         let reads = leak(Reads::new(cache, files));
         Self {
             cache,
-            checks: Checks::new(cache),
+            checks: Checks::new(cache, &namespace.cached_names),
             namespace,
             replay,
             files,

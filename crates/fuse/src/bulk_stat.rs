@@ -40,7 +40,7 @@ pub struct Stamp {
 /// The stamp of each of `paths` below `directory`, which must be in a mount of Tarn.
 ///
 /// It follows no symbolic link and crosses no mount point. A path gives `None` if it is absent, if a
-/// mount hides it, or if the caller may not be allowed to see it. Paths in sorted order are the quickest.
+/// mount may hide it, or if the caller may not be allowed to see it. Paths in sorted order are the quickest.
 pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<Option<Stamp>>> {
     let mut stamps = Vec::with_capacity(paths.len());
     while stamps.len() < paths.len() {
@@ -77,8 +77,12 @@ pub(crate) async fn answer(
     let paths = paths.filter(|paths| paths.len() <= PATHS_MAX).ok_or(Errno(libc::EINVAL))?;
     let may_search = |directory: &Attributes| surely_may_search(caller, directory);
     let stats = match covered(filesystem, mount, caller.thread, directory).await? {
-        Some(hidden) => {
-            filesystem.inodes.stat_paths(directory, &paths, &hidden, may_search).await?
+        Some(covered) => {
+            let stats =
+                filesystem.inodes.stat_paths(directory, &paths, &covered.inodes, may_search);
+            let shown =
+                |(stat, path): (Option<_>, &&[u8])| stat.filter(|_| !covered.may_hide(path));
+            stats.await?.into_iter().zip(&paths).map(shown).collect()
         }
         None => vec![None; paths.len()],
     };

@@ -9,41 +9,29 @@
 //! 3. If that refuses a caller who may have more than we see, the kernel is given the true values, and
 //!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
 
+mod referrals;
 mod right;
 
-use std::collections::VecDeque;
-
 use parking_lot::Mutex;
-use tarn_format::{Attributes, Ino, Kind, Time};
+use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{
     AttributeChanges, Errno, NewNode, Permissions, Place, RenameMode, Result, SetTime, Stat,
 };
 
+use self::referrals::{Referral, Referrals};
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
+use crate::cached_names::CachedNames;
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{KernelCopy, Nodes, Protection};
-
-/// The kernel makes a call again at once, so only the latest few matter.
-const REFERRALS_MAX: usize = 1024;
-
-/// An inode that a name referred to when a call on that name was sent back to the kernel. Any
-/// change of its links, mode or owner sets its change time. So while that stays, the kernel's
-/// lookups of the name find this inode as it is.
-#[derive(PartialEq, Eq)]
-struct Referral {
-    directory: NodeId,
-    ino: Ino,
-    changed: Time,
-}
+use crate::nodes::{Nodes, Protection};
 
 /// Starts checks, and remembers what they have referred to the kernel.
 pub(crate) struct Checks {
     cache: &'static KernelCache,
-    referrals: Mutex<VecDeque<Referral>>,
+    pub(crate) referrals: Referrals,
 }
 
 /// The check of one request.
@@ -59,14 +47,12 @@ pub(crate) struct Check {
 #[derive(Default)]
 struct Doubts {
     nodes: Vec<NodeId>,
-    /// These can be refreshed only after the reply, since that may need a lock which the caller holds.
-    occupants: Vec<NodeId>,
     referrals: Vec<Referral>,
 }
 
 impl Checks {
-    pub(crate) fn new(cache: &'static KernelCache) -> Self {
-        Self { cache, referrals: Mutex::default() }
+    pub(crate) fn new(cache: &'static KernelCache, cached_names: &'static CachedNames) -> Self {
+        Self { cache, referrals: Referrals::new(cache, cached_names) }
     }
 
     /// A request that names only one node gives it twice. Pass its outcome to [`Check::end`].
@@ -81,18 +67,14 @@ impl Check {
         let Checks { cache, referrals } = self.checks;
         if outcome.is_err() {
             let doubts = std::mem::take(&mut *self.doubts.lock());
-            for node in doubts.occupants {
-                tokio::spawn(cache.catch_up(node, None));
-            }
             for node in doubts.nodes {
                 cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
                 // This is rare, and would make every request's future several times as large.
                 Box::pin(cache.catch_up(node, Some(self.caller.thread))).await?;
             }
-            let mut referrals = referrals.lock();
-            referrals.extend(doubts.referrals);
-            let excess = referrals.len().saturating_sub(REFERRALS_MAX);
-            referrals.drain(..excess);
+            for referral in doubts.referrals {
+                Box::pin(referrals.make(referral, self.locked)).await;
+            }
         }
         for node in self.locked {
             cache.nodes.copy(node, |copy| copy.note_check_ended());
@@ -108,12 +90,11 @@ impl Check {
         if self.caller.is_fully_seen() {
             return Ok(false);
         }
-        // ESTALE would be the end of such a call, and the kernel has fetched the mode during it.
-        let user = self.caller.user;
-        let is_fair = |it: Protection| it.uid != user || inode.attributes.uid == user;
-        if right.is_checked_once() && self.all_checked(inode.ino, is_fair) {
+        // ESTALE would be the end of such a call.
+        if right.is_checked_once() && self.was_fetched_for(right, inode) {
             return Ok(true);
         }
+        let user = self.caller.user;
         self.doubts.lock().nodes.extend(self.nodes_of(inode.ino));
         // A caller whom the kernel still takes for the owner has needed no unseen right to get here.
         let is_taken_for_owner = |node| self.nodes().copy(node, |copy| copy.is_owned_by(user));
@@ -135,29 +116,18 @@ impl Check {
         if self.caller.is_fully_seen() {
             return Err(right.refusal());
         }
-        let Checks { cache: KernelCache { nodes, .. }, referrals } = self.checks;
         let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
-        let referral = Referral { directory, ino: *ino, changed: attributes.changed };
+        let dentry = Dentry { directory, name: place.name.to_vec() };
+        let referral = Referral { dentry, ino: *ino, changed: attributes.changed };
         if self.kernel_knew(Right::ChangeNames, &place.directory)
-            && referrals.lock().contains(&referral)
+            && self.checks.referrals.stands(&referral)
         {
             return Ok(());
         }
-        let node = match attributes.kind {
-            Kind::Directory => nodes.directory_at(&Dentry { directory, name: place.name.to_vec() }),
-            _ => Some(NodeId::from(*ino)),
-        };
-        // The kernel may discard what its lookup shows, and go on taking the caller for the owner.
-        let is_behind = |copy: &mut KernelCopy| {
-            let is_current = copy.is_owned_by(attributes.uid) && copy.has(copy.changes());
-            !is_current
-                && !copy.all_checked(|it| it.uid == attributes.uid || it.uid != self.caller.user)
-        };
         let mut doubts = self.doubts.lock();
         doubts.nodes.push(directory);
-        match node.filter(|node| nodes.copy(*node, is_behind)) {
-            Some(node) => doubts.occupants.push(node),
-            None => doubts.referrals.push(referral),
+        if !doubts.referrals.contains(&referral) {
+            doubts.referrals.push(referral);
         }
         Err(Errno(libc::ESTALE))
     }
@@ -166,6 +136,19 @@ impl Check {
     fn kernel_knew(&self, right: Right, inode: &Stat) -> bool {
         let actual = Protection::from(&inode.attributes);
         self.all_checked(inode.ino, |checked| right.carries_over(self.caller, checked, actual))
+    }
+
+    /// Whether the kernel has gone by attributes that it fetched during the call, and not by an old owner.
+    fn was_fetched_for(&self, right: Right, inode: &Stat) -> bool {
+        let (actual, user) = (Protection::from(&inode.attributes), self.caller.user);
+        let has_actual = |node| self.nodes().copy(node, |copy| copy.has_protection(actual));
+        let is_current = self.nodes_of(inode.ino).any(has_actual);
+        let is_fair = self.all_checked(inode.ino, |it| it.uid != user || actual.uid == user);
+        match right.is_granted_to_cached_owner() {
+            // So it is to a namespace's root, for any owner in that namespace.
+            true => is_fair && (is_current || self.kernel_knew(Right::Own, inode)),
+            false => is_fair || is_current,
+        }
     }
 
     fn all_checked(&self, ino: Ino, holds: impl Fn(Protection) -> bool) -> bool {

@@ -35,11 +35,13 @@ impl Dispatcher {
         let is_own = || adapter.cache.own_calls.node_of(thread).is_some();
         match request.kind()? {
             // Lookups and attributes.
-            FUSE_LOOKUP => self.answer(
-                id,
-                Operation::Lookup,
-                adapter.namespace.lookup(thread, request.take_dentry()?),
-            ),
+            FUSE_LOOKUP => {
+                let dentry = request.take_dentry()?;
+                self.answer(id, Operation::Lookup, async move {
+                    adapter.checks.referrals.await_refresh(thread, &dentry).await;
+                    adapter.namespace.lookup(thread, dentry).await
+                })
+            }
             FUSE_FORGET => {
                 adapter.namespace.forget(node, request.take::<fuse_forget_in>()?.nlookup);
                 Ok(None)

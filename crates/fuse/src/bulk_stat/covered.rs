@@ -16,7 +16,21 @@ use crate::threads::Thread;
 const TABLE_BYTES_MAX: u64 = 1 << 20;
 const STEPS_MAX: usize = 4096;
 
-/// The inodes of the volume on which `thread` has something mounted.
+/// The places in the volume on which a caller has something mounted.
+pub(super) struct Covered {
+    pub(super) inodes: BTreeSet<Ino>,
+    /// Their own names. The caller may rename a directory above one, so that its path leads us to
+    /// another inode, but cannot rename a mount point.
+    names: BTreeSet<Vec<u8>>,
+}
+
+impl Covered {
+    pub(super) fn may_hide(&self, path: &[u8]) -> bool {
+        path.split(|byte| *byte == b'/').any(|name| self.names.contains(name))
+    }
+}
+
+/// What `thread`'s mounts cover.
 ///
 /// `None` if they cannot be told, for `directory` and all below it. A caller can choose a root from
 /// which its table shows only some mounts, so that table must show one that `directory` is in.
@@ -25,7 +39,7 @@ pub(super) async fn covered(
     mount: &MountEntry,
     thread: Thread,
     directory: Ino,
-) -> Result<Option<BTreeSet<Ino>>> {
+) -> Result<Option<Covered>> {
     let Some(table) = thread.mount_table(TABLE_BYTES_MAX) else { return Ok(None) };
     let View { roots, covered } = mount.view_in(&table);
     if roots.iter().chain(&covered).map(|path| path.iter().count()).sum::<usize>() > STEPS_MAX {
@@ -35,10 +49,13 @@ pub(super) async fn covered(
     for root in roots {
         root_inodes.extend(resolve(filesystem, &root).await?);
     }
+    let names = covered.iter().filter_map(|path| Some(path.file_name()?.as_bytes().to_vec()));
+    let names = names.collect();
     for path in covered {
         covered_inodes.extend(resolve(filesystem, &path).await?);
     }
-    Ok(is_within(filesystem, directory, &root_inodes).await?.then_some(covered_inodes))
+    let covered = Covered { inodes: covered_inodes, names };
+    Ok(is_within(filesystem, directory, &root_inodes).await?.then_some(covered))
 }
 
 /// What has the absolute `path` in the volume.

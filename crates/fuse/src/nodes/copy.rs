@@ -232,6 +232,12 @@ impl KernelCopy {
         self.told.is_some_and(|told| holds(told.protection)) && self.former.all(holds)
     }
 
+    /// Whether the copy is known to have this mode and owner by now.
+    pub(crate) fn has_protection(&self, protection: Protection) -> bool {
+        self.told.is_some_and(|told| told.protection == protection)
+            && self.former.last_change().is_none_or(|change| self.has(change))
+    }
+
     /// Whether a call may have been checked against an earlier owner or group.
     pub(crate) fn has_former_owner(&self) -> bool {
         self.told.is_some_and(|Facts { protection: told, .. }| {

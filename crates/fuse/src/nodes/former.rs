@@ -32,6 +32,10 @@ impl Former {
         self.0.retain(|(_, replaced_by)| !is_final(*replaced_by));
     }
 
+    pub(super) fn last_change(&self) -> Option<u64> {
+        self.0.last().map(|(_, replaced_by)| *replaced_by)
+    }
+
     pub(super) fn all(&self, holds: impl Fn(Protection) -> bool) -> bool {
         self.0.iter().all(|(protection, _)| protection.is_some_and(&holds))
     }

@@ -89,6 +89,14 @@ impl Right {
                 same_group && same_user || checked.gid != group
             }
             Self::GiveToUser(_) | Self::GiveToGroup(_) | Self::Empower => same_user && same_group,
+            Self::ChangeNames | Self::Bind => {
+                let allows = |mode: u16, shift| mode >> shift & (WRITE | SEARCH) == WRITE | SEARCH;
+                let is_kept = |shift| !allows(checked.mode, shift) || allows(actual.mode, shift);
+                same_user
+                    && same_group
+                    && checked.mode & STICKY == actual.mode & STICKY
+                    && [6, 3, 0].into_iter().all(is_kept)
+            }
             _ => checked == actual,
         }
     }
@@ -97,6 +105,11 @@ impl Right {
     /// which it asks for the inode's mode while it holds the inode's lock.
     pub(super) fn is_checked_once(self) -> bool {
         matches!(self, Self::Bind | Self::Touch | Self::Annotate)
+    }
+
+    /// Whether the kernel grants it to an owner without asking for the inode's attributes.
+    pub(super) fn is_granted_to_cached_owner(self) -> bool {
+        matches!(self, Self::Touch)
     }
 
     pub(super) fn refusal(self) -> Errno {

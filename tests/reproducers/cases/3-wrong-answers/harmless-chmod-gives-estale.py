@@ -1,0 +1,30 @@
+"""A group's member can make, move and remove names in a directory while another mount keeps changing what only others may do there.
+
+That holds for a caller outside the daemon's container, whose groups the daemon cannot see.
+"""
+import os
+import subprocess
+import sys
+import time
+
+IN_GROUP = ["setpriv", "--reuid=1000", "--regid=1000", "--groups=500"]
+BUSTLE = """
+import os, time
+end = time.time() + 8
+while time.time() < end:
+    os.mknod("draft"), os.rename("draft", "saved"), os.unlink("saved")
+"""
+
+
+def run(rig):
+    rig.start(latency="2")
+    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
+    container.stdout.readline()
+    a, b = rig.mount("a"), rig.mount("b", prefix=["nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"])
+    (a / "team").mkdir(), os.chown(a / "team", 0, 500), (a / "team").chmod(0o2770)
+    member = subprocess.Popen([*IN_GROUP, sys.executable, "-I", "-c", BUSTLE], cwd=b / "team", stderr=subprocess.PIPE, text=True)
+    while member.poll() is None:
+        for mode in 0o2775, 0o2770:
+            (a / "team").chmod(mode)
+            time.sleep(0.002)
+    rig.expect(member.returncode == 0, member.stderr.read().strip().rpartition("\n")[2])
