@@ -47,7 +47,7 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        let counter = FileLock::counter_after(&all);
+        let counter = transaction.lock_counter_after(&all);
         all.retain(|lock| lock.writer != counter.writer);
         let mut dormant: Vec<_> =
             all.extract_if(.., |lock| !transaction.is_member(lock.writer)).collect();

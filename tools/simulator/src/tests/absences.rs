@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
 use crate::history::{Call, Fact, Name};
+use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 
@@ -49,6 +50,38 @@ fn a_name_is_not_taken_again_from_a_file_that_has_been_opened_for_writing() {
         });
         assert_sound(&outcome);
     }
+}
+
+/// A compaction removes the list of locks that the stalled mount had found, and the next holder leaves
+/// one just like it. The steward that knew better has gone.
+#[test]
+fn an_unsaved_lock_is_not_taken_again_over_a_list_that_has_started_afresh() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, other) = (mount(world).await, mount(world).await, mount(world).await);
+        let ino = make_file(&other, "file").await;
+        let use_lock = async || {
+            other.call(Call::Lock(ino, 2)).await.unwrap();
+            other.call(Call::Unlock(ino, 2)).await.unwrap();
+            workload::sync(&other).await.unwrap();
+        };
+        use_lock().await;
+        chronicle::record(victim.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((Some(victim.process.id), Outage::Laneless));
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        let collection = other.call(Call::CollectGarbage);
+        let stall = async {
+            sleep(Duration::from_millis(500)).await;
+            victim.process.pause();
+        };
+        futures::join!(collection, stall).0.unwrap();
+        use_lock().await;
+        world.leave(&world.node(steward.process.id).unwrap()).await;
+        world.bucket.outages.lock().clear();
+        victim.process.resume();
+        workload::sync(&victim).await.unwrap_err();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
 }
 
 /// The steward and another mount stall together again and again amid random work on few names, so that

@@ -223,7 +223,7 @@ fn edit_locks(
 ) -> Result<(), Incomplete> {
     let key = Key::new(ino, Part::Locks);
     let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
-    let counter = FileLock::counter_after(&locks);
+    let counter = transaction.lock_counter_after(&locks);
     locks.retain(|lock| lock.writer != counter.writer);
     edit(&mut locks);
     locks.push(counter);
