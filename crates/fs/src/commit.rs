@@ -227,8 +227,7 @@ impl Commits {
                 return Ok(Attempt::Superseded(superseded));
             }
             let stamp = (self.context.host.random(), now);
-            let Some(attributes) =
-                write_record(transaction, file.ino, &mut staged, &prepared, stamp)?
+            let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {
                 return Ok(Attempt::Conflict);
             };
@@ -240,6 +239,7 @@ impl Commits {
                 self.clock_times.note(file.ino, attributes.modified);
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
+            file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             Ok(Attempt::Committed {
@@ -257,7 +257,7 @@ impl Commits {
                 > if staged.uploads.is_empty() { INLINE_BYTES_MAX } else { INLINE_BYTES_MAX / 16 }
         };
         if is_large {
-            self.spiller.spill(file).await?;
+            self.spiller.spill(file)?;
         }
         let (contents, origins, uploads) = {
             let staged = file.staged.lock();
@@ -276,7 +276,8 @@ impl Commits {
             ));
         }
         for upload in uploads {
-            prepared.packs.push((upload.pack, upload.stored.await.ok_or(Errno(libc::EIO))?));
+            let size = self.spiller.wait_for(upload.stored).await?;
+            prepared.packs.push((upload.pack, size.ok_or(Errno(libc::EIO))?));
         }
         Ok(prepared)
     }

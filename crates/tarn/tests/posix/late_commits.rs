@@ -137,3 +137,40 @@ fn a_change_of_mode_commits_bytes_but_shows_no_empty_file() {
     file.set_permissions(Permissions::from_mode(0o644)).unwrap();
     assert_eq!(text(&there, "file"), "new");
 }
+
+/// git records a new file's time before it closes it, and `make` must see that an empty one has been filled.
+#[test]
+fn a_new_file_is_dated_afresh_only_if_it_has_been_read() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for (name, is_read) in [("seen", false), ("read", true)] {
+        let file = open(here.join(name));
+        file.write_all_at(b"bytes", 0).unwrap();
+        let written = file.metadata().unwrap().modified().unwrap();
+        assert_eq!(fs::metadata(there.join(name)).unwrap().len(), 0);
+        if is_read {
+            File::open(there.join(name)).unwrap();
+        }
+        drop(file);
+        let committed = fs::metadata(there.join(name)).unwrap().modified().unwrap();
+        assert_eq!(committed > written, is_read);
+    }
+}
+
+/// Neither of these has a truncation staged beside its bytes.
+#[test]
+fn a_rewrite_replaces_that_of_the_files_maker_and_that_of_a_shell() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    for is_shell in [false, true] {
+        let mut theirs = File::create(there.join("file")).unwrap();
+        if is_shell {
+            drop(theirs.try_clone());
+        }
+        let mut ours = File::create(here.join("file")).unwrap();
+        ours.write_all(b"short").unwrap();
+        theirs.write_all(b"a much longer rewrite").unwrap();
+        drop((theirs, ours));
+        assert_eq!(text(&there, "file"), "short");
+    }
+}
