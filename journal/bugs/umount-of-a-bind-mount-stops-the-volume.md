@@ -11,3 +11,5 @@ instead would report a success that does not mean that everything is saved.
 **Cost.** None.
 
 **Test.** `umount-of-a-bind-mount-stops-the-volume`.
+
+**Attacked.** Under shared mounts it [refused the right directory](umount-takes-a-propagated-mount-for-a-bind.md).

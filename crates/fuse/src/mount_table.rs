@@ -114,7 +114,10 @@ impl MountEntry {
         let whole = |fields: &Vec<&[u8]>| {
             fields.get(2..4) == Some(&[self.device.as_bytes(), b"/".as_slice()][..])
         };
-        rows(table).filter(whole).last() != rows_at(table, &self.directory).next()
+        let (first, named) =
+            (rows(table).filter(whole).last(), rows_at(table, &self.directory).next());
+        let Some((first, named)) = first.zip(named.filter(whole)) else { return true };
+        first != named && !goes_with(table, &first, &named)
     }
 
     /// Every directory on which `table` has this mount, or a part of it.
@@ -191,6 +194,23 @@ fn rows(table: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
 
 fn rows_at<'a>(table: &'a [u8], directory: &Path) -> impl Iterator<Item = Vec<&'a [u8]>> {
     rows(table).filter(move |fields| fields.get(4).is_some_and(|path| unescape(path) == directory))
+}
+
+/// Whether the kernel removes the mount `copy` together with `named`, as it does if both are on one
+/// directory, and the mount that holds `named` propagates to the one that holds `copy`.
+fn goes_with(table: &[u8], copy: &[&[u8]], named: &[&[u8]]) -> bool {
+    let seat = |mount: &[&[u8]], relations: &[&str]| {
+        let parent = rows(table).find(|fields| fields.first() == mount.get(1))?;
+        let point = PathBuf::from(unescape(mount.get(4)?));
+        let below = point.strip_prefix(unescape(parent.get(4)?)).ok()?;
+        let tags = parent.iter().skip(6).take_while(|field| **field != b"-");
+        let groups = tags.filter_map(|tag| {
+            relations.iter().find_map(|relation| tag.strip_prefix(relation.as_bytes()))
+        });
+        Some((Path::new(&unescape(parent[3])).join(below), groups.collect::<HashSet<_>>()))
+    };
+    let seats = seat(copy, &["shared:", "master:"]).zip(seat(named, &["shared:"]));
+    seats.is_some_and(|(copy, named)| copy.0 == named.0 && !copy.1.is_disjoint(&named.1))
 }
 
 /// This `statx` asks for no attribute, so it does not wait for the daemon of a mount that is there.
