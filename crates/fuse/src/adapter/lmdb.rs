@@ -17,7 +17,7 @@ use crate::kernel_cache::KernelCache;
 use crate::nodes::lmdb_data_name;
 use crate::write_calls::Proof;
 
-/// How a lock file starts. Other programs' files have such names too, and keep ordinary locks.
+/// How a lock file starts. Its name does not tell, since a link may give it any.
 const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
 
 /// Treats the lock on the first byte of a database's lock file specially.
@@ -34,11 +34,10 @@ impl Lmdb {
     }
 
     /// Whether `request` is the one with which a process would start to share a database.
-    pub(super) fn may_be_joining(&self, ino: Ino, request: LockRequest) -> bool {
+    pub(super) fn may_be_joining(request: LockRequest) -> bool {
         request.family == LockFamily::Range
             && !request.exclusive
             && (request.first, request.last) == (0, 0)
-            && self.data_file(ino).is_some()
     }
 
     /// Has the kernel hand over what was stored through the mapping, so that sharing the lock

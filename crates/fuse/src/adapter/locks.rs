@@ -64,7 +64,7 @@ impl Locks {
             return Ok(());
         }
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
-        let may_be_joining = self.lmdb.may_be_joining(file.ino, request);
+        let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {
             self.lmdb.prepare_to_share(file.ino, request).await;
         }
