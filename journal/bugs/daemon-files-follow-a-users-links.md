@@ -13,3 +13,5 @@ following a link.
 **Cost.** A mount refuses such a log or pid file, and caches in memory in place of such a cache.
 
 **Test.** `daemon-files-follow-a-users-links`.
+
+**Attacked.** A user's own cache directory, with a file, a link and a FIFO planted in it, gave nothing away. A user's link behind one of root's [was followed](roots-link-leads-through-a-users.md).

@@ -11,3 +11,5 @@ anybody out, it refuses before it copies.
 **Cost.** A private volume cannot be exported straight into another user's directory, nor to a filesystem that refuses `chmod`.
 
 **Test.** `export-exposes-a-private-volume`.
+
+**Attacked.** A user's link in the target's path [won them a directory of root's](roots-link-leads-through-a-users.md).

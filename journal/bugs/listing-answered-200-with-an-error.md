@@ -19,3 +19,5 @@ A store that gives neither such ETags nor request ids cannot be used, but we kno
 and the pool of connections are no longer heeded. Those for proxies and certificates are.
 
 **Test.** The two cases, and `crates/s3/tests/local_store/gateway.rs`.
+
+**Attacked.** The POSIX tests were run on SeaweedFS and moto, and a volume's whole life through a proxy that imitates S3 Express and KMS (random ETags, delete markers, padded replies). None of their replies was refused. Ceph and Amazon itself were not tried.

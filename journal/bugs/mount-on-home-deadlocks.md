@@ -12,3 +12,5 @@ Files from which keys are renewed must be read again, and are still refused if t
 **Cost.** Every command reads the profile twice, once for a fast log that the volume may not have.
 
 **Test.** `mount-on-home-deadlocks`.
+
+**Attacked.** A volume with a fast log still mounted over the file that `SSL_CERT_FILE` named. The stores were reached by plain HTTP.

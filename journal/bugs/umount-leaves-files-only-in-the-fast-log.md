@@ -13,3 +13,5 @@ any batch that is not checkpointed, since it may be the last (`mount/life_cycle.
 its steward fails its unmount even if other mounts go on to checkpoint its changes, since it cannot know that.
 
 **Test.** `umount-leaves-files-only-in-the-fast-log` and `umount-outlasted-by-an-outage`.
+
+**Attacked.** An unmount [succeeded with a stranded chunk in the log](fork-lacks-a-stranded-chunk.md).

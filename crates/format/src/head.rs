@@ -1,5 +1,6 @@
 //! The head: the one object that is ever replaced, and the root of everything else.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -11,12 +12,13 @@ use crate::{
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = KINSHIP_VERSION;
+pub const FORMAT_VERSION: u32 = STRANDED_VERSION;
 /// Each format after this one adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
 const KINSHIP_VERSION: u32 = 3;
-/// How postcard writes `None`.
+const STRANDED_VERSION: u32 = 4;
+/// How postcard writes `None`, or an empty set.
 const NONE: u8 = 0;
 
 const MAGIC: &[u8; 4] = b"TARN";
@@ -51,6 +53,9 @@ pub struct Head {
     pub log: Option<FastLog>,
     /// Set if it is a fork or has been forked. Format 2 ends before this field.
     pub kinship: Option<Box<Kinship>>,
+    /// The checkpointed segments that may still hold the only copy of a chunk, since it could not be
+    /// read. Format 3 ends before this field.
+    pub stranded: BTreeSet<ObjectId>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -137,6 +142,7 @@ impl Head {
             secret,
             log: None,
             kinship: None,
+            stranded: BTreeSet::new(),
         }
     }
 
@@ -187,6 +193,7 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if !self.stranded.is_empty() => STRANDED_VERSION,
             (_, Some(_)) => KINSHIP_VERSION,
             (Some(_), None) => FAST_LOG_VERSION,
             (None, None) => PLAIN_VERSION,

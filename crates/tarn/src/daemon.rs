@@ -6,8 +6,9 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use tarn_volume::guarded_path;
+
 use crate::failure::Failure;
-use crate::guarded_path;
 
 /// The hidden flag that tells the second process what it is.
 pub(crate) const FLAG: &str = "as-daemon";

@@ -139,6 +139,9 @@ impl From<VolumeError> for Failure {
                 "Delete them first, with `tarn snapshot URL NAME --delete`. Their forks will live on."
             }
             VolumeError::Damaged(_) => "`tarn fsck` shows what else is damaged.",
+            VolumeError::Stranded(_) => {
+                "`tarn gc` tries it again. If it is damaged for good, remove the file that `tarn fsck` names first."
+            }
             VolumeError::Unpinned(_) => {
                 "It is a copy. Use the original, or `tarn export` it and `tarn create --from` that."
             }

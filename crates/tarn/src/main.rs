@@ -5,7 +5,6 @@ mod control;
 mod daemon;
 mod failure;
 mod foreground;
-mod guarded_path;
 mod idle;
 mod logging;
 mod metrics;

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process;
 
 use rustix::fs::{Access, access};
+use tarn_volume::guarded_path::{self, path_of};
 
 use crate::failure::Failure;
-use crate::guarded_path::{self, path_of};
 
 pub(crate) struct PidFile(PathBuf);
 

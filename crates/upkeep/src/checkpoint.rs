@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tarn_chunks::ReadError;
 use tarn_format::{DurableBatch, Key, Manifest, ObjectId, Totals};
 use tarn_index::Merge;
-use tarn_store::StoreError;
 use tokio::task::coop::consume_budget;
 use tokio::time::sleep;
 
@@ -43,6 +41,17 @@ impl Upkeep {
         let stranded = self.move_inline(inline, &mut output, &mut changes).await?;
         // This makes a compaction due, which tries them again.
         manifest.totals.postponed_packs += stranded.len() as u64;
+        Ok(Revision { stranded, ..self.add_run(manifest, changes, output, frozen_runs).await? })
+    }
+
+    /// Puts `changes`, and the packs of `output`, on top of the index.
+    pub(crate) async fn add_run(
+        &self,
+        mut manifest: Manifest,
+        mut changes: Changes,
+        mut output: Output,
+        frozen_runs: usize,
+    ) -> Result<Revision, UpkeepError> {
         let packs = output.close_packs().await?;
         manifest.totals.new_packs += packs.len() as u64;
         manifest.totals.stored_bytes += output.packed_bytes();
@@ -62,13 +71,13 @@ impl Upkeep {
         manifest.runs.extend(output.flush().await?);
         output.keep();
         let garbage = merged.iter().map(|run| run.contents.object).collect();
-        Ok(Revision { manifest, garbage, stranded })
+        Ok(Revision { garbage, ..Revision::keeping(manifest) })
     }
 
     /// Moves `chunks` into packs, and returns the segments of any that cannot be read.
     ///
     /// Those must not stop all checkpointing, so their places keep pointing at their segments. But
-    /// a fork does not inherit segments, and a fast log may be emptied, so they get several tries.
+    /// forks and unmounts may have to fail while they do, so they get several tries.
     async fn move_inline(
         &self,
         chunks: Vec<LiveChunk>,
@@ -84,11 +93,7 @@ impl Upkeep {
             let chunks: Vec<_> = unread.into_iter().map(|(chunk, _)| chunk).collect();
             unread = moving::salvage(&self.reader, &chunks, output, changes).await?;
         }
-        let missing = unread.iter().filter_map(|(_, error)| match error {
-            ReadError::Missing(segment) => Some(*segment),
-            _ => None,
-        });
-        self.confirm_loss(&missing.collect()).await?;
+        self.confirm_loss(&unread).await?;
         for (LiveChunk { ino, .. }, error) in &unread {
             // A successor deletes the segments that it has checkpointed, and this checkpoint then
             // comes to nothing.
@@ -99,21 +104,6 @@ impl Upkeep {
             );
         }
         Ok(unread.iter().map(|(chunk, _)| chunk.place.object).collect())
-    }
-
-    /// Fails if a listing has any of the `segments` that reads did not find. The store is then
-    /// failing, and has lost nothing.
-    async fn confirm_loss(&self, segments: &BTreeSet<ObjectId>) -> Result<(), UpkeepError> {
-        if segments.is_empty() {
-            return Ok(());
-        }
-        let listing = match self.destination.store.list(ObjectId::LANES, None).await {
-            Err(StoreError::LogLost(_)) => Vec::new(),
-            listing => listing?,
-        };
-        let mut listed = listing.iter().filter_map(|listed| ObjectId::parse(&listed.key));
-        let Some(segment) = listed.find(|object| segments.contains(object)) else { return Ok(()) };
-        Err(StoreError::Unavailable(format!("it lists {segment}, but does not find it")).into())
     }
 }
 

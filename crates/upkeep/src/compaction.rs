@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tarn_chunks::ReadError;
+use tarn_chunks::{ReadError, Reader};
 use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Run, Totals};
 use tarn_index::Merge;
 
@@ -21,6 +21,7 @@ pub struct Compacted {
     runs: Vec<Run>,
     totals: Totals,
     garbage: Vec<ObjectId>,
+    cleared: BTreeSet<ObjectId>,
     output: Output,
 }
 
@@ -49,17 +50,13 @@ impl Upkeep {
             dropped.iter().map(|(pack, _)| (Key::pack(**pack), None)).collect();
         changes.extend(survey.recount());
         let mut output = Output::new(&self.destination, UPLOADS_MAX);
-        let chunks = self.chunks_in(&emptied, &survey.head, &condemned).await?;
+        let chunks = chunks_in(&self.reader, &emptied, &survey.head, &condemned).await?;
         for load in moving::loads(&chunks) {
             let fetched = moving::fetch(&self.reader, load).await;
             let fetched = fetched.inspect_err(|error| self.avoid_next_time(error))?;
             moving::pack(fetched, &mut output, &mut changes).await?;
         }
-        // Once its last chunk has been moved, a later compaction finds the segment as a leak.
-        let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
-        let stranded = survey.occupancy.keys().copied().filter(is_segment).collect();
-        let chunks = self.chunks_in(&stranded, &survey.head, &condemned).await?;
-        moving::salvage(&self.reader, &chunks, &mut output, &mut changes).await?;
+        let cleared = self.rescue(&survey, &condemned, &mut output, &mut changes).await?;
         changes.extend(output.close_packs().await?);
         let inodes = self.rewrite(&survey.head, changes, &condemned, &mut output).await?;
         let runs = output.flush().await?;
@@ -78,7 +75,7 @@ impl Upkeep {
         let replaced = survey.head.manifest.runs.iter().map(|run| run.contents.object);
         let garbage =
             replaced.chain(dropped.iter().map(|(pack, _)| **pack)).chain(survey.leaks).collect();
-        Ok(Compacted { surveyed: survey.head.manifest, runs, totals, garbage, output })
+        Ok(Compacted { surveyed: survey.head.manifest, runs, totals, garbage, cleared, output })
     }
 
     fn movable_packs(&self, survey: &Survey) -> Vec<LivePack> {
@@ -96,27 +93,6 @@ impl Upkeep {
         if let ReadError::Missing(pack) | ReadError::Damaged(pack, _) = error {
             self.unreadable.lock().insert(*pack);
         }
-    }
-
-    /// The live chunks in `packs`, in inode order.
-    async fn chunks_in(
-        &self,
-        packs: &BTreeSet<ObjectId>,
-        head: &Head,
-        condemned: &BTreeSet<Ino>,
-    ) -> Result<Vec<LiveChunk>, UpkeepError> {
-        let runs = if packs.is_empty() { &[] } else { &head.manifest.runs[..] };
-        let mut merge = Merge::open(&self.reader, runs, Changes::new()).await?;
-        let (mut liveness, mut chunks) = (Liveness::default(), Vec::new());
-        while let Some((key, value)) = merge.next_live().await? {
-            if let Fact::LiveChunk(chunk) = liveness.read(&key, &value)?
-                && packs.contains(&chunk.place.object)
-                && !condemned.contains(&key.ino())
-            {
-                chunks.push(chunk);
-            }
-        }
-        Ok(chunks)
     }
 
     /// Writes what is live in the index under `changes`, and counts its inodes.
@@ -141,6 +117,27 @@ impl Upkeep {
         }
         Ok(inodes)
     }
+}
+
+/// The live chunks in `packs`, in inode order.
+pub(crate) async fn chunks_in(
+    reader: &Reader,
+    packs: &BTreeSet<ObjectId>,
+    head: &Head,
+    condemned: &BTreeSet<Ino>,
+) -> Result<Vec<LiveChunk>, UpkeepError> {
+    let runs = if packs.is_empty() { &[] } else { &head.manifest.runs[..] };
+    let mut merge = Merge::open(reader, runs, Changes::new()).await?;
+    let (mut liveness, mut chunks) = (Liveness::default(), Vec::new());
+    while let Some((key, value)) = merge.next_live().await? {
+        if let Fact::LiveChunk(chunk) = liveness.read(&key, &value)?
+            && packs.contains(&chunk.place.object)
+            && !condemned.contains(&key.ino())
+        {
+            chunks.push(chunk);
+        }
+    }
+    Ok(chunks)
 }
 
 /// A sealed writer may rely on its locks for as long as it has a read lease, and looks at them
@@ -176,6 +173,10 @@ impl Compacted {
         let outgrown = hint.take_if(|table| table.offset > totals.live_bytes);
         let garbage = self.garbage.into_iter().chain(outgrown.map(|table| table.object)).collect();
         self.output.keep();
-        Revision { manifest: Manifest { runs, totals, hint }, garbage, stranded: BTreeSet::new() }
+        Revision {
+            garbage,
+            cleared: self.cleared,
+            ..Revision::keeping(Manifest { runs, totals, hint })
+        }
     }
 }

@@ -16,6 +16,7 @@ mod moving;
 mod output;
 mod pins;
 mod policy;
+mod stranded;
 mod survey;
 mod tails;
 
@@ -65,12 +66,14 @@ pub struct Revision {
     /// The checkpointed segments that the new one still refers to, since some of their chunks could
     /// not be read. They are not garbage.
     pub stranded: BTreeSet<ObjectId>,
+    /// The segments that were stranded, and have nothing more to give.
+    pub cleared: BTreeSet<ObjectId>,
 }
 
 impl Revision {
     /// A revision that changes no run.
     pub fn keeping(manifest: Manifest) -> Self {
-        Self { manifest, garbage: Vec::new(), stranded: BTreeSet::new() }
+        Self { manifest, garbage: Vec::new(), stranded: BTreeSet::new(), cleared: BTreeSet::new() }
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tarn_chunks::ReadError;
-use tarn_format::HeadError;
+use tarn_format::{HeadError, ObjectId};
 use tarn_store::{ProbeError, StoreError};
 use tarn_upkeep::UpkeepError;
 
@@ -26,6 +26,9 @@ pub enum VolumeError {
     /// It was not unmounted in good order, so part of it is only in its lanes.
     #[error("its last mounts left commits in its log")]
     Uncheckpointed,
+    /// A checkpoint could not read a chunk, and no compaction has moved it since.
+    #[error("part of a file is only in its log, in object {0}, which could not be read")]
+    Stranded(ObjectId),
     /// Its mounts kept changing it faster than it could be read.
     #[error("it keeps changing")]
     Busy,

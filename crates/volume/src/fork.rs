@@ -8,7 +8,8 @@
 //! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
 //!    not, take the pin back and repeat this step with the newer head. If the parent is a fork,
 //!    check that it is pinned in its turn.
-//! 4. Checkpoint whatever is still only in the parent's lanes into the fork's own first run and pack.
+//! 4. Checkpoint whatever is still only in the parent's lanes, stranded chunks included, into the
+//!    fork's own first runs and packs.
 //! 5. Replace the claim with the fork's head.
 
 use std::collections::BTreeSet;
@@ -281,7 +282,7 @@ impl Claim {
         let head = Head {
             epoch,
             next_writer: self.draft.next_writer.max(moment.head.next_writer),
-            manifest: self.checkpoint(&moment, epoch).await?,
+            manifest: self.checkpoint(&source.store, &moment, epoch).await?,
             kinship: Some(Box::new(kinship)),
             ..self.draft.clone()
         };
@@ -294,20 +295,28 @@ impl Claim {
     }
 
     /// The parent may already have deleted the segments, so they are read from memory.
-    async fn checkpoint(&self, moment: &Moment, epoch: Epoch) -> Result<Manifest, VolumeError> {
+    async fn checkpoint(
+        &self,
+        parent: &Store,
+        moment: &Moment,
+        epoch: Epoch,
+    ) -> Result<Manifest, VolumeError> {
         let Moment { head, tails, .. } = moment;
         let segments = MemoryBackend::with_opaque_versions();
         for (object, body) in &tails.segments {
             segments.overwrite(&object.to_string(), body.clone());
         }
         let host = self.store.host();
-        let segments = Store::new(host.clone(), Arc::new(segments));
-        let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-        let reader = Reader::new(host.clone(), segments, None, head.volume, cache);
-        let upkeep = Upkeep::new(host.clone(), self.store.clone(), reader, epoch);
+        let reader_of = |store| {
+            let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+            Reader::new(host.clone(), store, None, head.volume, cache)
+        };
+        let segments = reader_of(Store::new(host.clone(), Arc::new(segments)));
+        let upkeep = Upkeep::new(host.clone(), self.store.clone(), segments, epoch);
+        let inherited = upkeep.adopt(head, &reader_of(parent.clone())).await?;
         let batches: Vec<_> = uncheckpointed(head, tails).cloned().collect();
         let Revision { mut manifest, stranded, .. } =
-            upkeep.checkpoint(&head.manifest, &batches, head.manifest.runs.len()).await?;
+            upkeep.checkpoint(&inherited, &batches, inherited.runs.len()).await?;
         // A fork inherits no segment, so it would lack those chunks even if the parent does not.
         if let Some(&segment) = stranded.first() {
             let why = Damaged("a chunk in it fails its checksum");

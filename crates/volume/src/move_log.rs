@@ -1,5 +1,7 @@
 //! Giving a paused volume another fast log, or none.
 
+use std::collections::BTreeSet;
+
 use tarn_format::{FastLog, Head};
 use tarn_host::HostRef;
 use tarn_store::Store;
@@ -43,6 +45,9 @@ pub async fn move_log(
     if abandoned_lanes > 0 && (uncheckpointed == Uncheckpointed::Refuse || old.log.is_none()) {
         return Err(VolumeError::Uncheckpointed);
     }
+    if uncheckpointed == Uncheckpointed::Refuse {
+        check_none_stranded(&old)?;
+    }
     let log = match url {
         Some(url) => Some(store.start_log(url).await?),
         None => None,
@@ -54,6 +59,7 @@ pub async fn move_log(
         members: Vec::new(),
         stray_read_lease: false,
         log,
+        stranded: BTreeSet::new(),
         ..old.clone()
     };
     // A compaction then looks for the packs that those writers left.
@@ -68,4 +74,17 @@ pub async fn move_log(
         }
         _ => Err(VolumeError::Overtaken),
     }
+}
+
+/// Fails if the volume is paused, and some file still depends on its fast log.
+pub async fn check_at_rest(store: &Store) -> Result<(), VolumeError> {
+    if store.fast_log().is_none() {
+        return Ok(());
+    }
+    let head = Head::decode(&read_head(store).await?.ok_or(VolumeError::Missing)?.bytes)?;
+    if head.steward.is_some() { Ok(()) } else { check_none_stranded(&head) }
+}
+
+fn check_none_stranded(head: &Head) -> Result<(), VolumeError> {
+    head.stranded.first().map_or(Ok(()), |segment| Err(VolumeError::Stranded(*segment)))
 }

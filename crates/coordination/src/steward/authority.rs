@@ -38,6 +38,7 @@ impl Steward {
             stray_read_lease: is_sealed || self.now < self.strays_until,
             manifest: self.chores.manifest().clone(),
             garbage: self.chores.garbage.all(),
+            stranded: self.chores.stranded.clone(),
             ..self.renewal.head().clone()
         };
         if let Some(steward) = &mut head.steward {

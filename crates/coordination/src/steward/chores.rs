@@ -10,7 +10,9 @@ mod context;
 mod garbage;
 mod requests;
 
-use tarn_format::{Garbage, Head, Manifest, Member, Place};
+use std::collections::BTreeSet;
+
+use tarn_format::{Garbage, Head, Manifest, Member, ObjectId, Place};
 use tarn_host::Moment;
 use tarn_upkeep::{Revision, Upkeep, UpkeepError};
 
@@ -33,6 +35,8 @@ use crate::timing;
 pub(super) struct Chores {
     /// The index that the next head will name.
     manifest: Manifest,
+    /// The segments that it still depends on.
+    pub(super) stranded: BTreeSet<ObjectId>,
     /// The committed head's index has been the same since this revision, or earlier.
     index_revision: u64,
     staged: Option<PendingRevision>,
@@ -58,6 +62,7 @@ impl Chores {
     pub(super) fn new(now: Moment, head: &Head) -> Self {
         Self {
             manifest: head.manifest.clone(),
+            stranded: head.stranded.clone(),
             // Taking over changed nothing but the steward.
             index_revision: head.revision - 1,
             staged: None,
@@ -202,7 +207,7 @@ impl Chores {
 
     fn stage(
         &mut self,
-        Revision { manifest, garbage: objects, stranded }: Revision,
+        Revision { manifest, garbage: objects, stranded, cleared }: Revision,
         batches: usize,
         watermarks: Vec<Watermark>,
         context: &mut Context,
@@ -216,6 +221,7 @@ impl Chores {
                 (watermark.slot, watermark.sequence);
         }
         self.manifest = manifest;
+        self.stranded = &(&self.stranded - &cleared) | &stranded;
         let revision = match context.retiring_since {
             // A steward that is leaving records this with its last swap, and so needs no extra one.
             Some(_) => context.renewal.record_in_time(),

@@ -55,6 +55,15 @@ fn only_a_fork_or_a_volume_that_has_been_forked_needs_format_3() {
 }
 
 #[test]
+fn only_a_volume_with_a_stranded_segment_needs_format_4() {
+    let head = Head { stranded: [SEGMENT].into(), ..samples::head() };
+    for stored in golden("head-with-stranded-segment", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x04\0\0\0"));
+    }
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };

@@ -15,7 +15,7 @@ use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
-use tarn_volume::{Hold, first_contact};
+use tarn_volume::{Hold, VolumeError, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -26,7 +26,7 @@ use crate::mount_point::{self, outside};
 use crate::observer::Observer;
 use crate::pid_file::PidFile;
 use crate::volume::{NetworkArgs, Volume};
-use crate::{guarded_path, idle, metrics, runtime};
+use crate::{idle, metrics, runtime};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -95,7 +95,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
     let cannot_mount = |failure: Failure| failure.during(format!("cannot mount {}", args.url));
     let stop = stop_signal().map_err(cannot_mount)?;
-    let Started { mount, filesystem, control, metrics, pid_file, hold } =
+    let Started { mount, filesystem, store, control, metrics, pid_file, hold } =
         start(args).await.map_err(cannot_mount)?;
     let directory = mount.entry().directory.clone();
     let served = async {
@@ -123,11 +123,20 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
     };
     let served = served.await.map_err(cannot_mount);
 
-    let saved = filesystem.unmount().await.map_err(|_| {
+    let mut saved = filesystem.unmount().await.map_err(|_| {
         Failure::new(format!("{} is unmounted, but some changes could not be saved", args.url))
             .hint("Whatever close or fsync confirmed is stored, though perhaps only in the volume's fast log, \
              if it has one. The mount's log has the reason.")
     });
+    if saved.is_ok() {
+        match check_at_rest(&store).await {
+            Err(error @ VolumeError::Stranded(_)) => {
+                saved = Err(Failure::from(error).during(format!("{} is unmounted", args.url)));
+            }
+            Err(error) => tracing::warn!("cannot tell whether a file needs the fast log: {error}"),
+            Ok(()) => {}
+        }
+    }
     if let Some(hold) = hold
         && let Err(error) = hold.release().await
     {
@@ -164,6 +173,7 @@ async fn keep(hold: Option<&Hold>) -> Infallible {
 struct Started {
     mount: Mount,
     filesystem: Arc<Filesystem>,
+    store: Store,
     control: Control,
     metrics: Option<TcpListener>,
     pid_file: Option<PidFile>,
@@ -218,8 +228,9 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     }
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
+    let store = setup.store.clone();
     let filesystem = Filesystem::mount(setup, options).await?;
-    Ok(Started { mount, filesystem, control, metrics, pid_file, hold })
+    Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold })
 }
 
 /// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.

@@ -25,6 +25,7 @@ use tarn_format::{Extent, Ino, Kind};
 use super::tree::{Link, Node, Tree};
 use super::{Exported, local};
 use crate::descriptor::path_of;
+use crate::guarded_path;
 
 /// A file's size and extents. A chunk's content never changes, so these decide its bytes.
 type Content = (u64, Vec<(u64, Extent)>);
@@ -44,8 +45,10 @@ pub(super) struct Staging {
 impl Staging {
     /// `nonce` keeps the directory clear of the volume's own names.
     pub(super) fn create(target: &Path, nonce: u64) -> io::Result<Self> {
-        fs::create_dir_all(target)?;
-        let (target, name) = (File::open(target)?, format!(".tarn-unfinished-{nonce:016x}"));
+        // It will belong to whoever owns the volume's root, who must not choose which it is.
+        let target = guarded_path::directory(target, Some(Mode::from_raw_mode(0o777)))?;
+        let target = open_directory(target.as_fd(), ".")?;
+        let name = format!(".tarn-unfinished-{nonce:016x}");
         // The path may lead elsewhere than it did, and this directory is about to change hands.
         if fs::read_dir(path_of(target.as_fd()))?.next().is_some() {
             return Err(io::ErrorKind::DirectoryNotEmpty.into());

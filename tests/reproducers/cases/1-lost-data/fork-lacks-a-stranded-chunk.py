@@ -1,13 +1,5 @@
-"""The steward's reads of an intact segment arrive damaged for over 3.5 s, so a checkpoint leaves a chunk in it. A fork or snapshot that is
-made before a compaction has moved that chunk succeeds, and reading the file in it gives EIO for good. The parent's file is whole.
-
-It breaks docs/semantics.md, "Snapshots and forks": a fork has every confirmed change.
-
-Cause: a fork inherits no segment (`Kinship::holder_of` in crates/format/src/kinship.rs), and nothing in the head says that the index
-names one. For the same reason, an unmount cannot tell that such a segment is in a fast log. The steward cannot tell these replies from
-a segment that is really damaged, which must not stop every checkpoint.
-
-Fix: a new version of the format, whose head lists the stranded segments. A fork would copy their chunks, and an unmount would fail.
+"""The steward's reads of an intact segment arrive damaged for over 3.5 s, so a checkpoint leaves a chunk in it. A fork that is made before
+a compaction has moved that chunk has the whole file, or else fails.
 """
 import os
 import time
