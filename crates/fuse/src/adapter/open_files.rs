@@ -58,6 +58,11 @@ impl OpenFiles {
         self.files.lock().values().find(|file| is_wanted(file)).cloned()
     }
 
+    /// The files that are open for writing.
+    pub(super) fn writers(&self) -> Vec<Arc<OpenFile>> {
+        self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
+    }
+
     /// One of the handles through which `ino` could be mapped for writing.
     pub(super) fn mappable_for_writing(&self, ino: Ino) -> Option<(Handle, Arc<OpenFile>)> {
         let files = self.files.lock();
