@@ -14,3 +14,5 @@ had taken 3.5 s (one run each, on a busy machine, and only the older build was a
 A small save beside them took at most 0.15 s, against 0.12. Larger files go in packs, and do not wait.
 
 **Test.** `checkpoint-backlog-stalls-resume`.
+
+**Attacked.** With 200 writing threads in place of 24, the paused mount still came back by itself.

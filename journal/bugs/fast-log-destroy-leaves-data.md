@@ -12,3 +12,5 @@ been deleted, and nobody replaces a head that still names one.
 retired a forked volume that had a fast log, its name is freed not by the end of its last fork, but by one more `tarn destroy`.
 
 **Test.** `fast-log-destroy-leaves-data`.
+
+**Attacked.** A second run at the wrong endpoint, where the bucket lists as empty, succeeds and leaves the log. That is open (`destroy-repeated-at-the-wrong-endpoint`).
