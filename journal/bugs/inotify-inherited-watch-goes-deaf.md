@@ -12,3 +12,5 @@ started since the last look, and a watcher that has lost its watches causes one 
 A mount that gets no requests and has no watches still does nothing.
 
 **Test.** `inotify-inherited-watch-goes-deaf` and `inotify-watch-of-an-ended-thread`.
+
+**Attacked.** A watch that was sent to an older process went deaf. That is [fixed](inotify-passed-watch-goes-deaf.md) within one user.

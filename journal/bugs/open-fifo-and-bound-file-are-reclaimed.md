@@ -18,3 +18,6 @@ one is unlinked. Removing a large file under a quota makes a reservation and giv
 
 **Test.** `open-fifo-and-bound-file-are-reclaimed` and `quota-evaded-by-reopening-unlinked-files`; the last tests of
 `life_cycle/orphans.rs` and `life_cycle/quotas.rs`.
+
+**Attacked.** Files that were open on one mount and removed on the other kept 60 MB under a quota of 20 MB
+(`quota-evaded-by-reading-on-another-mount`, open). No kernel before 6.18 was at hand.

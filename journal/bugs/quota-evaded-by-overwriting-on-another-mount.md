@@ -13,3 +13,5 @@ changes (`fs/src/quota/overwrites.rs`). The others hear of it through its reserv
 or so that the news needs to go there and back, but that does not add up: the volume then counts as over its limit.
 
 **Test.** `quota-evaded-by-overwriting-on-another-mount`.
+
+**Attacked.** The case was run again on a busy machine, and held. Other ways round the quota [were found](quota-evaded-by-ratcheting-rewrites.md).

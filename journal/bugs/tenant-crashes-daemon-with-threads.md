@@ -13,3 +13,6 @@ threads that drop pages or refresh attributes.
 **Cost.** Beyond a limit, a call waits for a thread.
 
 **Test.** `tenant-crashes-daemon-with-threads`.
+
+**Attacked.** With 600 stalled writes the daemon stayed at 516 threads and 71 MB, but other users' calls then waited for ever.
+That is [fixed](stalled-writers-hold-up-other-users.md), except against a user with many ids.

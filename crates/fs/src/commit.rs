@@ -5,6 +5,7 @@ mod record;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -18,7 +19,7 @@ use crate::losses::Loss;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::{Quotas, RESERVATION_DELAY};
+use crate::quota::{Due, Quotas, REMOVAL_DELAY, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
@@ -40,6 +41,16 @@ enum Attempt {
     /// the pieces that were prepared.
     Superseded(RangeSet<u64>),
     Conflict,
+}
+
+/// What has become of the room that a truncation or a hole frees.
+pub enum Room {
+    /// The file has been committed for its sake.
+    Freed,
+    /// Call [`Commits::free_room_put_off`] after this long.
+    PutOff(Duration),
+    /// There is nothing to do about it.
+    Unaffected,
 }
 
 /// Publishes staged writes.
@@ -129,14 +140,33 @@ impl Commits {
         let _ = self.context.mount.await_alerts(ino).await;
     }
 
-    /// Call this after staging a truncation or a hole that removes `range`. It commits the file if the
-    /// quota needs that room, and returns whether it did. The caller sees to it that no `write()` call
-    /// is half-way through.
-    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> bool {
-        let Ok(open) = self.context.open.handle(handle) else { return false };
-        // After a failure the change is still staged, and its close or fsync reports it.
-        let is_freed = self.quotas.is_room_wanted(&open.file, range).await
-            && Box::pin(self.commit_file(&open.file)).await.is_ok();
+    /// Call this after staging a truncation or a hole that removes `range`, whose room a quota may need.
+    /// The caller sees to it that no `write()` call is half-way through.
+    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> Room {
+        let Ok(open) = self.context.open.handle(handle) else { return Room::Unaffected };
+        match self.quotas.note_removal(&open.file, range).await {
+            Some(Due::Now) if self.commit_removals(&open.file).await => Room::Freed,
+            Some(Due::Soon) => Room::PutOff(REMOVAL_DELAY),
+            _ => Room::Unaffected,
+        }
+    }
+
+    /// Whether [`Self::free_room_put_off`] would have anything to do.
+    pub fn has_room_to_free(&self, ino: Ino) -> bool {
+        self.context.open.file(ino).is_some_and(|file| file.has_room_to_free())
+    }
+
+    /// Commits `ino`, unless it has been filled again. The caller sees to it that no `write()` call is
+    /// half-way through.
+    pub async fn free_room_put_off(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino).filter(|file| file.has_room_to_free()) {
+            self.commit_removals(&file).await;
+        }
+    }
+
+    /// After a failure the change is still staged, and its close or fsync reports it.
+    async fn commit_removals(&self, file: &OpenFile) -> bool {
+        let is_freed = Box::pin(self.commit_file(file)).await.is_ok();
         if is_freed {
             self.context.mount.hurry(RESERVATION_DELAY);
         }

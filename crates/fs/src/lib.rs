@@ -60,7 +60,7 @@ use tarn_format::Totals;
 
 pub use attributes::{AttributeChanges, Inodes, SetTime};
 pub use batches::{BatchTag, Batches};
-pub use commit::Commits;
+pub use commit::{Commits, Room};
 pub use context::Options;
 pub use errno::{Errno, Result};
 pub use handle::Handle;

@@ -21,7 +21,8 @@ use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reserva
 
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
-pub(crate) use self::removals::Removals;
+use self::removals::PutOff;
+pub(crate) use self::removals::{Due, REMOVAL_DELAY, Removals};
 pub(crate) use self::rewrites::Rewrite;
 use self::rewrites::Rewrites;
 use crate::context::Context;
@@ -63,18 +64,27 @@ pub struct Quotas {
     this: Weak<Self>,
     charges: Charges,
     nameless: NamelessFiles,
+    put_off: PutOff,
     rewrites: Rewrites,
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, rewrites) = Default::default();
-        Arc::new_cyclic(|this| Self { context, this: this.clone(), charges, nameless, rewrites })
+        let (charges, nameless, put_off, rewrites) = Default::default();
+        Arc::new_cyclic(|this| Self {
+            context,
+            this: this.clone(),
+            charges,
+            nameless,
+            put_off,
+            rewrites,
+        })
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
         self.outlast_removals().await;
+        self.outlast_put_off(None).await;
         Ok(self.context.mount.glimpse(|transaction| self.space_in(transaction)).await?)
     }
 
@@ -130,6 +140,7 @@ impl Quotas {
         match self.try_to_admit(file, position, length).await {
             Err(Errno(libc::EDQUOT)) => {
                 Box::pin(self.outlast_removals()).await;
+                Box::pin(self.outlast_put_off(Some(file.ino))).await;
                 Box::pin(self.try_to_admit(file, position, length)).await
             }
             outcome => outcome,

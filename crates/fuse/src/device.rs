@@ -34,18 +34,22 @@ pub(crate) enum Errand {
     /// Waiting for the kernel's lock on a file, which a writer may keep for as long as it likes.
     Lock,
     Call,
+    /// A call that needs an inode's lock, which a stalled caller may have.
+    LockingCall,
     ManyCalls,
     Notification,
+    /// A notification that needs a directory's lock.
+    LockingNotification,
 }
 
 impl Errand {
     /// The name of its threads, and the places that are free for them.
     fn threads(self) -> (&'static str, &'static Semaphore) {
-        static PLACES: [Semaphore; 4] = [const { Semaphore::const_new(THREADS_MAX) }; 4];
+        static PLACES: [Semaphore; 6] = [const { Semaphore::const_new(THREADS_MAX) }; 6];
         let name = match self {
-            Self::Lock | Self::Call => "own-call",
+            Self::Lock | Self::Call | Self::LockingCall => "own-call",
             Self::ManyCalls => "own-calls",
-            Self::Notification => "notification",
+            Self::Notification | Self::LockingNotification => "notification",
         };
         (name, &PLACES[self as usize])
     }

@@ -116,7 +116,11 @@ impl Notifier {
 
     async fn send_apart(self: &Arc<Self>, code: i32, body: Vec<u8>) {
         let this = self.clone();
-        let sent = device::apart([self.session], Errand::Notification, move |copies| {
+        let errand = match code {
+            INVALIDATE_ENTRY => Errand::LockingNotification,
+            _ => Errand::Notification,
+        };
+        let sent = device::apart([self.session], errand, move |copies| {
             drop(copies);
             this.send(code, &body);
             Some(())

@@ -23,9 +23,12 @@ use crate::dentry::NodeId;
 use crate::device::{self, Errand};
 use crate::mount_table::MountEntry;
 use crate::sharded::{Sharded, sharded};
-use crate::threads::Thread;
+use crate::threads::{Shares, Thread};
 
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
+
+/// The threads that wait for a writer's lock. It can keep that for as long as it likes.
+static LOCK_SHARES: Shares = Shares::of(128);
 
 pub(crate) struct OwnCalls {
     pub(crate) mount: MountEntry,
@@ -74,14 +77,18 @@ impl OwnCalls {
     /// gives `None` if there is no way to reach the inode.
     pub(crate) async fn lock(&'static self, node: NodeId, writer: Thread) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target::FileToLock(node), Some(writer), Some(locked), touch).await;
+        let place = LOCK_SHARES.take(writer).await;
+        let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
+        let call = self
+            .start(Errand::Lock, Target::FileToLock(node), Some(writer), Some(locked), make)
+            .await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 
     /// Makes the kernel send a SETATTR, since it never discards the attributes in the reply to one.
     /// The kernel must take the inode's lock to send it.
     pub(crate) async fn impose_attributes(&'static self, target: Target, caller: Option<Thread>) {
-        let _ = self.start(target, caller, None, touch).await.await;
+        let _ = self.start(Errand::LockingCall, target, caller, None, touch).await.await;
     }
 
     /// Makes the kernel ask for the attributes, and returns whether it kept the reply. Either way,
@@ -91,7 +98,7 @@ impl OwnCalls {
         target: Target,
         caller: Option<Thread>,
     ) -> Option<bool> {
-        let call = self.start(target, caller, None, |inode| {
+        let call = self.start(Errand::Call, target, caller, None, |inode| {
             let look = |how| {
                 let seen = statx(inode, "", ITSELF | how, StatxFlags::BASIC_STATS).ok()?;
                 Some((seen.stx_mode, seen.stx_uid, seen.stx_gid, seen.stx_size))
@@ -111,7 +118,7 @@ impl OwnCalls {
         caller: Thread,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        self.start(target, Some(caller), None, make).await.await.ok()
+        self.start(Errand::Call, target, Some(caller), None, make).await.await.ok()
     }
 
     /// Runs `make` on a new thread, with a descriptor of the root from which it can make any number
@@ -161,12 +168,12 @@ impl OwnCalls {
     /// Has a new thread `make` a call on `target`, which `caller` is using.
     async fn start<T: Send + 'static>(
         &'static self,
+        errand: Errand,
         target: Target,
         caller: Option<Thread>,
         locked: Option<Sender<Unlock>>,
         make: impl FnOnce(BorrowedFd<'_>) -> Option<T> + Send + 'static,
     ) -> Receiver<T> {
-        let errand = if locked.is_some() { Errand::Lock } else { Errand::Call };
         let work = move |copies: device::Copies<2>| {
             self.running.insert(Thread::current(), Call::on(target.node(), locked));
             let root = self.held_root.get().and_then(|root| root.try_clone().ok());

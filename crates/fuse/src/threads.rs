@@ -2,6 +2,7 @@
 
 mod buffers;
 mod looks;
+mod shares;
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -20,6 +21,7 @@ use rustix::thread::{CapabilitySets, capabilities};
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Mapping, Reading};
+pub(crate) use self::shares::Shares;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);

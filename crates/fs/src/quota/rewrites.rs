@@ -24,6 +24,22 @@ struct Level {
     growths: u64,
     /// The most that the volume has held at any truncation since the last of those.
     bytes: u64,
+    /// How far this mount's rewrites have ever raised a level that was over the limit. The next
+    /// truncation starts from the raised level, so a leeway for each would add up.
+    raised: u64,
+}
+
+impl Level {
+    /// Whether it is as high as `used`, or can be raised to that within `leeway`.
+    fn reach(&mut self, used: u64, leeway: u64) -> bool {
+        let rise = used.saturating_sub(self.bytes);
+        let fits = rise <= leeway.saturating_sub(self.raised);
+        if fits {
+            self.bytes += rise;
+            self.raised += rise;
+        }
+        fits
+    }
 }
 
 impl Rewrites {
@@ -46,13 +62,13 @@ impl Rewrites {
         let mut level = self.0.lock();
         let limit = match rewrite {
             Some(rewrite) if rewrite.growths == level.growths => {
-                return used <= limit.max(level.bytes).saturating_add(leeway);
+                return used <= limit.saturating_add(leeway) || level.reach(used, leeway);
             }
             Some(_) => limit.saturating_add(leeway),
             None => limit,
         };
         if used <= limit {
-            *level = Level { growths: level.growths + 1, bytes: 0 };
+            *level = Level { growths: level.growths + 1, bytes: 0, ..*level };
         }
         used <= limit
     }

@@ -120,7 +120,7 @@ impl InodeAttributes {
         };
         // The kernel holds the file's lock, so no `write()` call is half-way through.
         if let Some((handle, size)) = handle.zip(changes.size)
-            && self.filesystem.commits.free_room(handle, size..u64::MAX).await
+            && self.cache.free_room(ino, handle, size..u64::MAX).await
         {
             stat = self.filesystem.inodes.stat(ino).await?;
         }

@@ -192,7 +192,7 @@ impl Writes {
             });
         }
         if mode & zeroing != 0 {
-            self.filesystem.commits.free_room(handle, offset..offset + length).await;
+            self.cache.free_room(file.ino, handle, offset..offset + length).await;
         }
         drop(turn);
         if let Some(hole) = hole {

@@ -157,8 +157,8 @@ impl Lookout {
     pub(super) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
         let cost = self.gather_suspects().await;
-        for user in self.users.values_mut() {
-            user.start_search(&self.searching, began);
+        for (id, user) in &mut self.users {
+            user.start_search(*id, &self.searching, began);
         }
         let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
         for user in self.users.values_mut() {
@@ -229,7 +229,7 @@ impl User {
         processes.has_suspects() || !self.suspects.is_empty() || !self.newcomers.is_empty()
     }
 
-    fn start_search(&mut self, searching: &Arc<Searching>, began: Instant) {
+    fn start_search(&mut self, id: u32, searching: &Arc<Searching>, began: Instant) {
         let is_suspect = self.is_suspect();
         let State::Resting(processes) = &mut self.state else { return };
         if processes.is_resting() {
@@ -242,7 +242,7 @@ impl User {
         let suspects = std::mem::take(&mut self.suspects);
         let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
         let search = tokio::spawn(async move {
-            processes.search(&searching, suspects, newcomers, known_until).await;
+            processes.search(id, &searching, suspects, newcomers, known_until).await;
             processes
         });
         self.state = State::Searching { began, search };

@@ -77,6 +77,7 @@ impl Processes {
     /// that the last search missed is older than `since`.
     pub(super) async fn search(
         &mut self,
+        user: u32,
         searching: &Arc<Searching>,
         suspects: HashMap<Thread, Thread>,
         newcomers: HashSet<Thread>,
@@ -90,7 +91,19 @@ impl Processes {
         let mut cost = self.age_suspects().await;
 
         let (mut watches, mut oldest) = (Found::new(), since);
-        for &process in regulars.union(&newcomers) {
+        let mut listed = &regulars | &newcomers;
+        let (mut queue, mut is_everybody) = (Vec::from_iter(listed.iter().copied()), false);
+        let mut has_lost_watcher = false;
+        loop {
+            let Some(process) = queue.pop() else {
+                // A watcher may have passed its descriptor to any process, however old.
+                if !has_lost_watcher || is_everybody || self.watches.is_subset(&watches) {
+                    break;
+                }
+                queue.extend(processes_of(user).await.into_iter().filter(|it| listed.insert(*it)));
+                is_everybody = true;
+                continue;
+            };
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
             let mut straggler = earlier.unwrap_or_else(|| Straggler {
@@ -117,6 +130,7 @@ impl Processes {
             } else if watchers.contains(&process) {
                 // It may have left an heir since the processes were listed, which takes another look.
                 self.suspects.entry(process).or_insert((process, SEARCHES_MAX));
+                has_lost_watcher = true;
             }
         }
         if watches != *self.watches {
@@ -156,6 +170,11 @@ pub(super) async fn timed<T: Send + 'static>(
         (work(), used().saturating_sub(before))
     };
     blocking::Thread::wait_for_one().await.run(timed).await
+}
+
+async fn processes_of(user: u32) -> Vec<Thread> {
+    let is_theirs = move |leader: &Thread| leader.process().is_some_and(|it| it.user == user);
+    timed(move || Thread::leaders().into_iter().filter(is_theirs).collect()).await.0
 }
 
 async fn read(searching: Arc<Searching>, process: Thread) -> (Found, Duration) {
