@@ -41,6 +41,8 @@ enum Attempt {
     /// the pieces that were prepared.
     Superseded(RangeSet<u64>),
     Conflict,
+    /// The writes were meant for the file as their program saw it, and it has since lost a change.
+    Unfounded,
 }
 
 /// What has become of the room that a truncation or a hole frees.
@@ -225,6 +227,10 @@ impl Commits {
         let committed = loop {
             match self.try_commit(file, life, step).await? {
                 Attempt::Committed { .. } => break Ok(()),
+                Attempt::Unfounded => {
+                    self.lose(file);
+                    break Err(Errno(libc::EIO));
+                }
                 Attempt::Superseded(filler) => file.staged.lock().give_way(filler),
                 Attempt::Conflict => {
                     self.refuse(file);
@@ -240,9 +246,10 @@ impl Commits {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
-            if let Some(opening) = file.oldest_writer() {
-                // The writes were meant for the file as their program saw it.
-                require(transaction.is_as_shown(opening)?, libc::EIO)?;
+            if let Some(opening) = file.oldest_writer()
+                && !transaction.is_as_shown(opening)?
+            {
+                return Ok(Attempt::Unfounded);
             }
             let mut staged = file.staged.lock();
             let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
@@ -250,8 +257,7 @@ impl Commits {
                 return Ok(Attempt::Superseded(superseded));
             }
             let stamp = (self.context.host.random(), now);
-            let Some(attributes) =
-                write_record(transaction, file.ino, &mut staged, &prepared, stamp)?
+            let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {
                 return Ok(Attempt::Conflict);
             };
@@ -263,6 +269,7 @@ impl Commits {
                 self.clock_times.note(file.ino, attributes.modified);
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
+            file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
             Ok(Attempt::Committed {
@@ -280,7 +287,7 @@ impl Commits {
                 > if staged.uploads.is_empty() { INLINE_BYTES_MAX } else { INLINE_BYTES_MAX / 16 }
         };
         if is_large {
-            self.spiller.spill(file).await?;
+            self.spiller.spill(file)?;
         }
         let (contents, origins, uploads) = {
             let staged = file.staged.lock();
@@ -299,7 +306,8 @@ impl Commits {
             ));
         }
         for upload in uploads {
-            prepared.packs.push((upload.pack, upload.stored.await.ok_or(Errno(libc::EIO))?));
+            let size = self.spiller.wait_for(upload.stored).await?;
+            prepared.packs.push((upload.pack, size.ok_or(Errno(libc::EIO))?));
         }
         Ok(prepared)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, InUse, Life, Opening, Stake};
+use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
 use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
@@ -20,6 +20,8 @@ use crate::{Errno, Handle, Result, Stat};
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
+    /// The mount's hearing when the first of them was opened.
+    pub(crate) hearing: Hearing,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     pub(crate) staged: Mutex<Staged>,
     /// Held by whoever adds to `staged` or commits it, through any wait.
@@ -33,6 +35,9 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
+    /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
+    /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
+    pub(crate) rewriter: Mutex<Option<Handle>>,
     /// What its staged writes add to the volume.
     pub(crate) charge: Mutex<Option<Charge>>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
@@ -128,7 +133,7 @@ impl OpenFiles {
     pub(crate) fn insert(
         &self,
         stat: &Stat,
-        life: Life,
+        (life, hearing): (Life, Hearing),
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
@@ -140,12 +145,14 @@ impl OpenFiles {
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
+                hearing,
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 first_writer: Mutex::default(),
                 written_back_in: AtomicU64::new(0),
                 largest_size: AtomicU64::new(0),
+                rewriter: Mutex::default(),
                 charge: Mutex::default(),
                 nameless: Mutex::default(),
                 rewrite: Mutex::default(),
@@ -177,6 +184,7 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) {
         let mut tables = self.tables.lock();
         let Some(open) = tables.handles.remove(&handle) else { return };
+        open.file.rewriter.lock().take_if(|rewriter| *rewriter == handle);
         let (_, handles) = tables.files.get_mut(&open.file.ino).expect("a handle's file is open");
         handles.remove(&handle);
         if handles.is_empty() {
