@@ -20,7 +20,7 @@ use crate::dentry::NodeId;
 use crate::nodes::{Nodes, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
-use crate::threads::Thread;
+use crate::threads::{Shares, Thread};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
@@ -28,6 +28,10 @@ const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
 const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
+
+/// The threads that wait for the directory in which a file was made, whose lock a user can keep for as long
+/// as they like. They count against the file's owner, since its maker may not be visible.
+static DIRECTORY_LOCK_SHARES: Shares = Shares::of(64);
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -271,7 +275,11 @@ impl KernelCache {
                 self.own_calls.impose_attributes(self.target(node), caller).await;
                 sleep(LOOK_INTERVAL).await;
             } else {
-                self.notifier.outlast_holders(reply.lock).await;
+                let owner = self.nodes.copy(node, |copy| copy.owner());
+                let (place, lock) = (DIRECTORY_LOCK_SHARES.take_for(owner).await, reply.lock);
+                // The thread stays even if the other proof comes first, and so must its place.
+                let outlast = async move { (self.notifier.outlast_holders(lock).await, place).0 };
+                let _ = tokio::spawn(outlast).await;
                 note_taken();
             }
         };

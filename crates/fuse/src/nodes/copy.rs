@@ -263,6 +263,10 @@ impl KernelCopy {
         }
     }
 
+    pub(crate) fn owner(&self) -> Option<u32> {
+        self.told.map(|told| told.protection.uid)
+    }
+
     pub(crate) fn is_set_id(&self) -> bool {
         self.told.is_some_and(|told| told.protection.mode & SET_ID_BITS != 0)
     }

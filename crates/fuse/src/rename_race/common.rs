@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tarn_format::Ino;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::dentry::{Dentry, NodeId};
@@ -18,6 +18,8 @@ use crate::notifier::Notifier;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_PATIENCE: Duration = Duration::from_millis(1);
+/// A user can keep any number of directories locked, and callers need the same threads as a sweep does.
+const SWEPT_AT_ONCE: usize = 256;
 /// How long a call is held back while a sighting is retired. The wait must end, since that call's
 /// caller may itself hold the lock that retiring waits for.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -27,6 +29,7 @@ pub(super) struct Common {
     notifier: Arc<Notifier>,
     has_sightings: Notify,
     has_forgotten: Notify,
+    sweeps: Semaphore,
 }
 
 #[derive(Default)]
@@ -47,7 +50,8 @@ type Sighting = (Dentry, Ino);
 impl Common {
     pub(super) fn new(notifier: Arc<Notifier>) -> Self {
         let (has_sightings, has_forgotten) = Default::default();
-        Self { table: Mutex::default(), notifier, has_sightings, has_forgotten }
+        let sweeps = Semaphore::new(SWEPT_AT_ONCE);
+        Self { table: Mutex::default(), notifier, has_sightings, has_forgotten, sweeps }
     }
 
     pub(super) fn note(&self, dentry: Dentry, ino: Ino) {
@@ -141,6 +145,7 @@ impl Common {
                 let sightings = self.sightings_in(directory);
                 if !sightings.is_empty() && self.table.lock().sweeping.insert(directory) {
                     tokio::spawn(async move {
+                        let _place = self.sweeps.acquire().await;
                         self.notifier.outlast_holders(directory).await;
                         self.table.lock().sweeping.remove(&directory);
                         self.forget(sightings);

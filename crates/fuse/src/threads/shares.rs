@@ -21,8 +21,11 @@ impl Shares {
 
     /// Waits for a place in the share of `thread`'s user.
     pub(crate) async fn take(&self, thread: Thread) -> OwnedSemaphorePermit {
-        let share = self.share_of(thread.process().map(|process| process.user));
-        share.acquire_owned().await.expect("a share is never closed")
+        self.take_for(thread.process().map(|process| process.user)).await
+    }
+
+    pub(crate) async fn take_for(&self, user: Option<u32>) -> OwnedSemaphorePermit {
+        self.share_of(user).acquire_owned().await.expect("a share is never closed")
     }
 
     fn share_of(&self, user: Option<u32>) -> Arc<Semaphore> {
