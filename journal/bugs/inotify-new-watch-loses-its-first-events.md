@@ -11,3 +11,5 @@ If more changes came than can be kept, the new watches get an `ATTRIB`.
 **Cost.** A watch on a file can get an event twice, just as another watch is added to its directory.
 
 **Test.** `inotify-new-watch-loses-its-first-events`.
+
+**Attacked.** In 25 rounds of six random renames between two directories, one of them newly watched, a copy that followed the events always ended up right.

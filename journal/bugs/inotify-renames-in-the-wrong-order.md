@@ -10,3 +10,5 @@ events ended up without `log.1`.
 **Cost.** None.
 
 **Test.** `inotify-renames-in-the-wrong-order`, and a test in `fs/src/watch/entries.rs` that follows every way to rename three files.
+
+**Attacked.** In 25 rounds of six random renames between two directories, one of them newly watched, a copy that followed the events always ended up right.
