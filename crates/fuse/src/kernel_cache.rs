@@ -6,20 +6,21 @@
 //! request, and never assumes that the kernel has caught up.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Result, Stat};
+use tarn_fs::{Errno, Filesystem, Handle, Result, Room, Stat};
 use tokio::time::{sleep, timeout};
 
 use crate::dentry::NodeId;
 use crate::nodes::{Nodes, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
-use crate::threads::Thread;
+use crate::threads::{Shares, Thread};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
@@ -27,6 +28,10 @@ const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
 const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
+
+/// The threads that wait for the directory in which a file was made, whose lock a user can keep for as long
+/// as they like. They count against the file's owner, since its maker may not be visible.
+static DIRECTORY_LOCK_SHARES: Shares = Shares::of(64);
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -106,6 +111,31 @@ impl KernelCache {
         let lock = self.own_calls.lock(ino.into(), caller.unwrap_or_else(Thread::current));
         let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
         let _ = timeout(PASSING_PATIENCE, pass).await;
+    }
+
+    /// Call this after staging a truncation or a hole that removes `range`, while the kernel holds the
+    /// file's lock. It has the file committed if a quota needs that room, and returns whether it has been.
+    pub(crate) async fn free_room(
+        &'static self,
+        ino: Ino,
+        handle: Handle,
+        range: Range<u64>,
+    ) -> bool {
+        let commits = &self.filesystem.commits;
+        let room = commits.free_room(handle, range).await;
+        if let Room::PutOff(delay) = room {
+            tokio::spawn(async move {
+                sleep(delay).await;
+                let lock = |writer| self.own_calls.lock(ino.into(), writer);
+                if commits.has_room_to_free(ino)
+                    && let Some(write_calls) = self.nodes.write_calls(ino)
+                    && let Some(_turn) = write_calls.between_whole_calls(lock).await
+                {
+                    commits.free_room_put_off(ino).await;
+                }
+            });
+        }
+        matches!(room, Room::Freed)
     }
 
     /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock
@@ -245,7 +275,11 @@ impl KernelCache {
                 self.own_calls.impose_attributes(self.target(node), caller).await;
                 sleep(LOOK_INTERVAL).await;
             } else {
-                self.notifier.outlast_holders(reply.lock).await;
+                let owner = self.nodes.copy(node, |copy| copy.owner());
+                let (place, lock) = (DIRECTORY_LOCK_SHARES.take_for(owner).await, reply.lock);
+                // The thread stays even if the other proof comes first, and so must its place.
+                let outlast = async move { (self.notifier.outlast_holders(lock).await, place).0 };
+                let _ = tokio::spawn(outlast).await;
                 note_taken();
             }
         };
