@@ -51,7 +51,7 @@ can make large is now either limited or paged. [The limits](../docs/semantics.md
 | What grew | Its bound |
 | --- | --- |
 | Unfolded changes, in every mount and in the message that welcomes a newcomer | Writers wait for a fold at 32 MiB. Each other mount may add 24 MiB that is still on its way, and a message holds 64. So that the wait is short, a fold never merges a level of several runs. |
-| Staged bytes in many files, each too small to spill | Beyond 96 MiB a write spills the largest files, whoever has them open. Spilling only the writer's own file would have charged a PUT for each write to the innocent. |
+| Staged bytes in many files, each too small to spill | Beyond 64 MiB a write spills the largest files, whoever has them open. Spilling only the writer's own file would have charged a PUT for each write to the innocent. |
 | Staged stretches: holes, appends, packs, and those of many files | All count towards a commit's cost, and towards a total for the mount. |
 | A read of many one-byte fragments, each of which held its 1 MiB chunk | Each is copied out as it arrives. |
 | The names that open directories keep, 100 KB each after one `getdents` | Beyond 64 MiB in all, each forgets what it has passed and fetches 16 names at a time, and beyond twice that, one. Sixteen alone left 5.5 KB for each of a million handles. |

@@ -38,11 +38,15 @@ const FILE_MEMORY_MAX: usize = 8 << 20;
 const TOTAL_MEMORY_HIGH: usize = 48 << 20;
 const SPILL_BYTES_MIN: usize = 64 << 10;
 /// With this much, a write also spills the largest files, however small and whoever has them open.
-const TOTAL_MEMORY_MAX: usize = 96 << 20;
+const TOTAL_MEMORY_MAX: usize = 64 << 20;
 /// Files spill sooner, too, once this much is waiting for its turn to be uploaded.
 const WAITING_BYTES_HIGH: usize = 128 << 20;
 /// With this much waiting, so do the writes to every file.
 const WAITING_BYTES_MAX: usize = 192 << 20;
+/// Small files that fill the memory are uploaded at the request of others, and slowly, as each takes
+/// a turn. So once the files hold this much, far less may be waiting.
+const TOTAL_MEMORY_CROWDED: usize = 60 << 20;
+const CROWDED_WAITING_BYTES_MAX: usize = 8 << 20;
 
 /// How long an upload that has failed waits before it is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -157,7 +161,9 @@ impl Spiller {
     pub(crate) async fn admit(&self, file: &OpenFile) -> Result<()> {
         let last = file.staged.lock().uploads.last().map(|upload| upload.started.clone());
         let own = last.filter(|started| started.peek().is_none());
-        let is_full = self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX;
+        let is_crowded = self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_CROWDED;
+        let room = if is_crowded { CROWDED_WAITING_BYTES_MAX } else { WAITING_BYTES_MAX };
+        let is_full = self.usage.waiting_bytes.load(Ordering::Relaxed) > room;
         if own.is_none() && !is_full {
             return Ok(());
         }
