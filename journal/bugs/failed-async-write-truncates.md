@@ -12,3 +12,5 @@ refreshes the kernel's size, so a program that did mean it succeeds when it trie
 **Cost.** An `ftruncate` that cannot be inspected fails once, if it asks for just the size that its own mount last saw, and another mount has changed that.
 
 **Test.** `failed-async-write-truncates` and `unseen-callers-meet-no-needless-errors`.
+
+**Attacked.** Random writes, truncations, `fallocate`s and other mounts' appends, under daemons that can and cannot inspect, found [needless errors](unseen-truncation-is-refused.md), now mended. 32-bit calls then met none.

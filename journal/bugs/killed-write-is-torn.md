@@ -17,3 +17,5 @@ a piece in the daemon, and comes for harmless signals too. Ending every call aft
 **Cost.** A look in `/proc` for every piece, which took a small write from 14 to 24 µs.
 
 **Test.** `killed-write-is-torn` and `killed-write-takes-only-itself`. `killed-unseen-write-is-torn` shows what is left.
+
+**Attacked.** Core dumps and limits on a file's size [lost bytes](core-file-is-taken-back.md), and an `exec` [still tore a call](write-ended-by-exec-is-torn.md). Those are mended.

@@ -5,8 +5,14 @@
 
 **Cause.** The handle noted the lock's owner before the wait, and the close struck it out. No further FLUSH came, and the release found no owner.
 
-**Fix.** The owner is noted after the wait, so the release of the handle ends the lock. If another process shares that open file, the lock lasts until it closes it too.
+**Fix.** The owner is noted after the wait, so the release of the handle ends the lock. Since another process may keep that open file,
+the daemon also looks at the caller after the grant, and undoes the lock if its descriptor has been closed.
 
-**Cost.** None.
+**What is left.** Of a caller that cannot be inspected, the daemon gets only a FLUSH during the wait. The close of a duplicate sends the same, and the lock must
+then be kept. So that lock lasts until the other process closes the file too.
 
-**Test.** `lock-granted-after-close-is-never-freed`.
+**Cost.** Three looks in `/proc` for each `fcntl` lock.
+
+**Test.** `lock-granted-after-close-is-never-freed` and `late-lock-lasts-while-its-file-is-shared`. `unseen-late-lock-lasts` shows what is left.
+
+**Attacked.** With an inherited descriptor the lock stayed, which is mended as above.

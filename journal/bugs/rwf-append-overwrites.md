@@ -15,3 +15,6 @@ starts just where its kernel believes the file to end, and another mount stores 
 is first given the true size, so that a second try succeeds.
 
 **Test.** `rwf-append-overwrites`, `queued-appends-keep-both-sides`, `unseen-append-outlives-its-size` and `unseen-callers-meet-no-needless-errors`.
+
+**Attacked.** Node, shells, SQLite on two mounts and 32-bit calls worked under three kinds of daemon. Rings of up to 32,768 forged entries caused no crash and no error, and only short counts for their own
+synchronous writes. [Long lists of mappings](long-mappings-exhaust-memory.md) cost memory, and a root daemon that may not trace gave [needless errors](unseen-truncation-is-refused.md). Both are mended.

@@ -14,3 +14,5 @@ next call can overtake a waiter. But the kernel raises `IN_MODIFY` at the end of
 An unseen synchronous write that directly follows one of 256 bytes or more (128 KiB with `O_DIRECT`) then fails once with `EINTR`.
 
 **Test.** `sync-writev-split-in-container` and `unseen-callers-meet-no-needless-errors`.
+
+**Attacked.** Synchronous writes by `dd`, Node, 32-bit calls and a random mix, to unlinked files too, met no error under daemons that cannot inspect them.

@@ -103,7 +103,8 @@ impl KernelCache {
     /// waited for by one who has, so it waits only briefly.
     async fn outlast_appends(&'static self, ino: Ino, caller: Option<Thread>) {
         let Some(write_calls) = self.nodes.write_calls(ino) else { return };
-        let lock = self.own_calls.lock(ino.into(), caller.unwrap_or_else(Thread::current));
+        let lock =
+            self.own_calls.lock_from(ino.into(), caller.unwrap_or_else(Thread::current), None);
         let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
         let _ = timeout(PASSING_PATIENCE, pass).await;
     }

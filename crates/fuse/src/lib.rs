@@ -42,6 +42,7 @@ mod rename_race;
 mod replay;
 mod requests;
 mod sharded;
+mod shares;
 mod threads;
 mod write_calls;
 

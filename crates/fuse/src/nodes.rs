@@ -98,7 +98,7 @@ struct Open {
     /// since the kernel drops them when a direct handle is mapped.
     is_mapped: bool,
     has_appended: bool,
-    /// Whether it has been opened for writing by a thread whose calls may not be open to inspection.
+    /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
     /// Kept while one of the handles could be mapped for writing.
     twins: Twins,

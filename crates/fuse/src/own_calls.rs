@@ -19,13 +19,18 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of};
+use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::{self, Errand};
 use crate::mount_table::MountEntry;
 use crate::sharded::{Sharded, sharded};
+use crate::shares::Shares;
 use crate::threads::Thread;
 
 const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
+
+/// A writer can keep a file's lock for as long as it likes, and with it the thread that waits for it.
+static LOCK_SHARES: Shares = Shares::new(64);
 
 pub(crate) struct OwnCalls {
     pub(crate) mount: MountEntry,
@@ -72,9 +77,21 @@ impl OwnCalls {
 
     /// Takes the kernel's lock on a file that `writer` is writing to. Like the other calls here, it
     /// gives `None` if there is no way to reach the inode.
-    pub(crate) async fn lock(&'static self, node: NodeId, writer: Thread) -> Option<FileLock> {
-        let (locked, has_lock) = oneshot::channel();
-        let call = self.start(Target::FileToLock(node), Some(writer), Some(locked), touch).await;
+    pub(crate) async fn lock(&'static self, node: NodeId, writer: Caller) -> Option<FileLock> {
+        self.lock_from(node, writer.thread, Some(writer.user)).await
+    }
+
+    /// The same for a file that `caller` is using, and that `writing_user` may be writing to.
+    pub(crate) async fn lock_from(
+        &'static self,
+        node: NodeId,
+        caller: Thread,
+        writing_user: Option<u32>,
+    ) -> Option<FileLock> {
+        let ((locked, has_lock), place) =
+            (oneshot::channel(), LOCK_SHARES.take(writing_user).await);
+        let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
+        let call = self.start(Target::FileToLock(node), Some(caller), Some(locked), make).await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }
 

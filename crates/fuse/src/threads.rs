@@ -5,18 +5,18 @@ mod looks;
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::BufReader;
-use std::io::Read;
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::fd::RawFd;
 use std::os::unix::fs::DirEntryExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
-use std::{fs, process};
+use std::{fs, iter, process};
 
 use rustix::io::Errno;
-use rustix::process::{Pid, geteuid, test_kill_process};
+use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
+use tarn_format::Ino;
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Mapping, Reading};
@@ -25,6 +25,9 @@ use crate::mount_table::MountEntry;
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
 const QUICK_LOOKS: usize = 8;
+
+/// Enough for the numbers at the start of a line of `maps`, or at the start of an `fdinfo`.
+const LINE_BYTES_MAX: u64 = 256;
 
 /// How many a user may have, unless the kernel is told otherwise.
 const INOTIFY_INSTANCES_MAX: usize = 128;
@@ -79,12 +82,6 @@ impl Thread {
     /// Whether the methods below can tell anything.
     pub(crate) fn is_visible(self) -> bool {
         !self.is_anonymous() && *IS_PROC_OURS
-    }
-
-    /// Whether its system calls can surely be read. Without root, that depends on the machine's policy.
-    pub(crate) fn is_open_to_inspection(self) -> bool {
-        static IS_ROOT: LazyLock<bool> = LazyLock::new(|| geteuid().is_root());
-        self.is_visible() && *IS_ROOT
     }
 
     pub(crate) fn is_gone(self) -> bool {
@@ -164,6 +161,11 @@ impl Thread {
         Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
     }
 
+    /// The size beyond which its process may not write to a file, if there is one.
+    pub(crate) fn file_size_limit(self) -> Option<u64> {
+        field(&self.read("limits")?, "Max file size")?.split(' ').next()?.parse().ok()
+    }
+
     /// The `fdinfo` of each of its process's inotify instances, which has a line for every watch.
     pub(crate) fn inotify_tables(self) -> impl Iterator<Item = BufReader<File>> {
         let thread = self.or_survivor();
@@ -226,6 +228,45 @@ impl Thread {
         Some(fs::read_link(self.path_of("ns/user")?).ok()? == *OURS.as_ref()?)
     }
 
+    /// Whether `descriptor` is seen to be closed, or to stand for another file than `ino`.
+    pub(crate) fn has_closed(self, descriptor: u32, ino: Ino) -> bool {
+        match self.descriptor_info(descriptor) {
+            Some(info) => field(&info, "ino:") != Some(&ino.0.to_string()),
+            None => self
+                .link_of(descriptor)
+                .and_then(Result::err)
+                .is_some_and(|error| error.kind() == ErrorKind::NotFound),
+        }
+    }
+
+    /// The start of each line of its `maps`. A program can make those as many and as long as it likes.
+    pub(crate) fn mappings(self) -> Option<impl Iterator<Item = String>> {
+        let mut maps = BufReader::new(File::open(self.path_of("maps")?).ok()?);
+        Some(iter::from_fn(move || {
+            let mut line = Vec::new();
+            maps.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).ok()?;
+            if *line.last()? != b'\n' {
+                maps.skip_until(b'\n').ok()?;
+            }
+            Some(String::from_utf8_lossy(&line).into_owned())
+        }))
+    }
+
+    /// The first lines of a descriptor's `fdinfo`. There are none unless it is a file with a path,
+    /// since those of an epoll instance, say, cost as much as its program likes.
+    pub(crate) fn descriptor_info(self, descriptor: u32) -> Option<String> {
+        let mut info = String::new();
+        if !self.link_of(descriptor)?.is_ok_and(|link| link.is_relative()) {
+            let file = File::open(self.path_of(&format!("fdinfo/{descriptor}"))?).ok()?;
+            file.take(LINE_BYTES_MAX).read_to_string(&mut info).ok()?;
+        }
+        Some(info)
+    }
+
+    fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {
+        self.path_of(&format!("fd/{descriptor}")).map(fs::read_link)
+    }
+
     pub(crate) fn read(self, name: &str) -> Option<String> {
         // A thread's name may be any bytes.
         Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
@@ -251,6 +292,18 @@ impl SystemCall {
             #[cfg(target_arch = "x86_64")]
             SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
             | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it opens a file, and is numbered as the daemon's own calls are.
+    pub(crate) fn opens_file(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_openat | SYS_openat2 | SYS_open_by_handle_at => self.is_made,
+            #[cfg(target_arch = "x86_64")]
+            SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
     }

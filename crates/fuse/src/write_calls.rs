@@ -28,6 +28,7 @@ pub(crate) use self::intent::{Intent, Placement, Sought};
 pub(crate) use self::piece::Piece;
 use self::piece::Sequel;
 use self::returns::Returns;
+use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::own_calls::{FileLock, OwnCalls};
 use crate::threads::Thread;
@@ -140,7 +141,9 @@ impl WriteCalls {
         node: NodeId,
     ) {
         if self.returns.get().is_none() {
-            Returns::watch(own_calls, node, piece.thread).await.map(|it| self.returns.set(it));
+            Returns::watch(own_calls, node, piece.writer.thread)
+                .await
+                .map(|it| self.returns.set(it));
         }
         self.returns.get().map(Returns::expect);
         let mut turn = self.progress.lock().await;
@@ -182,7 +185,7 @@ impl WriteCalls {
     pub(crate) async fn between_calls<F: Future<Output = Option<FileLock>>>(
         &self,
         proof: Proof,
-        lock: impl FnOnce(Thread) -> F,
+        lock: impl FnOnce(Caller) -> F,
     ) -> Turn<'_> {
         let mut turn = self.progress.lock().await;
         turn.conclude(proof).await;
@@ -204,7 +207,7 @@ impl WriteCalls {
     /// if `lock` fails, it gives no turn.
     pub(crate) async fn between_whole_calls<F: Future<Output = Option<FileLock>>>(
         &self,
-        lock: impl FnOnce(Thread) -> F,
+        lock: impl FnOnce(Caller) -> F,
     ) -> Option<Turn<'_>> {
         let turn = self.outlast_call(lock).await;
         matches!(*turn, Progress::BetweenCalls).then_some(turn)
@@ -213,13 +216,13 @@ impl WriteCalls {
     /// Waits for a turn at which the last call is known to be over, unless `lock` fails.
     async fn outlast_call<F: Future<Output = Option<FileLock>>>(
         &self,
-        lock: impl FnOnce(Thread) -> F,
+        lock: impl FnOnce(Caller) -> F,
     ) -> Turn<'_> {
         let _locking = self.locking.lock().await;
         let turn = self.progress.lock().await;
         let Some(piece) = turn.last_piece() else { return turn };
         drop(turn);
-        let lock = lock(piece.thread).await;
+        let lock = lock(piece.writer).await;
         let mut turn = self.progress.lock().await;
         if let Some(lock) = lock {
             turn.conclude(Proof::Locked).await;
@@ -259,7 +262,7 @@ impl WriteCalls {
     /// Lets the call that is under way finish, and fails all later ones.
     pub(crate) async fn stop<F: Future<Output = Option<FileLock>>>(
         &self,
-        lock: impl FnOnce(Thread) -> F,
+        lock: impl FnOnce(Caller) -> F,
     ) {
         *self.between_calls(Proof::Nothing, lock).await = Progress::Stopped;
     }

@@ -88,6 +88,9 @@ impl InodeAttributes {
         let thread = check.caller.thread;
         let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
         self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+        if !is_own {
+            self.nodes.copy(node, |copy| copy.note_named());
+        }
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {

@@ -164,7 +164,10 @@ impl Handles {
         // The node counts as open before its attributes are read, so that another mount's commit is
         // either in `stat` or heeded as an alert.
         let (write_calls, bypass) = self.nodes.open(ino, access);
-        if access.writes && !open.caller.thread.is_open_to_inspection() {
+        // Only a try shows whether a program can be inspected. Even root may be refused.
+        if access.writes
+            && !open.caller.thread.waiting_call().await.is_some_and(|call| call.opens_file())
+        {
             self.nodes.note_unseen_writer(ino);
         }
         let opened = self.open_handle(ino, open, &write_calls, proof).await;

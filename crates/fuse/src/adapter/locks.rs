@@ -69,6 +69,11 @@ impl Locks {
             self.lmdb.prepare_to_share(file.ino, request).await;
         }
         self.lock((handle, &file), request, locking, proof).await?;
+        if request.family == LockFamily::Range && has_lost_descriptor(thread, file.ino).await {
+            // The kernel is about to fail the call, and will not ask us to undo it.
+            Box::pin(self.unlock(&file, request, proof)).await?;
+            return Err(Errno(libc::EBADF));
+        }
         if may_be_joining
             && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino, request)).await
         {
@@ -150,7 +155,7 @@ impl Locks {
                 },
             };
             // This comes after the wait, during which another thread may have closed the descriptor.
-            // Only the release can end the lock then. One that has failed may be in doubt.
+            // Unless that is seen, only the release can end the lock. One that has failed may be in doubt.
             file.lock_owners.lock().insert(name_of(request), owner.clone());
             outcome?;
             let releases = owner.releases.lock().await;
@@ -255,4 +260,15 @@ impl Locks {
                 .await,
         )
     }
+}
+
+/// Whether `thread` is seen to be locking `ino` for its process, through a descriptor that has been closed.
+/// That close may have come before the lock, and so not have ended it. Any later one will.
+async fn has_lost_descriptor(thread: Thread, ino: Ino) -> bool {
+    let Some(call) = thread.waiting_call().await else { return false };
+    let [descriptor, command, ..] = call.arguments;
+    call.is_made
+        && call.number == libc::SYS_fcntl
+        && [libc::F_SETLK, libc::F_SETLKW].contains(&(command as i32))
+        && thread.has_closed(descriptor as u32, ino)
 }

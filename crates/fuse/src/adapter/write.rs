@@ -221,6 +221,7 @@ impl Writes {
     /// its own copy of the size to cover what was written.
     fn note_written_to(&self, thread: Thread, ino: Ino, end: u64) {
         self.nodes.copy(ino, |copy| {
+            copy.note_named();
             copy.note_request(thread);
             copy.note_lock_taken(ino.into());
             copy.note_writers_excluded();

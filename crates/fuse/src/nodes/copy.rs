@@ -289,6 +289,12 @@ impl KernelCopy {
         self.conclude(|reply| reply.thread == thread && !thread.is_anonymous());
     }
 
+    /// Records a program's request that names the inode. It could not before the reply that made the
+    /// inode was taken, which nothing else may show if that reply's caller is anonymous.
+    pub(crate) fn note_named(&mut self) {
+        self.conclude(|reply| reply.makes_inode);
+    }
+
     /// Records that `lock` has a new holder, which proves that the kernel has taken the replies to
     /// all its earlier holders.
     pub(crate) fn note_lock_taken(&mut self, lock: NodeId) {

@@ -29,9 +29,8 @@ pub(crate) struct Reading {
 impl Thread {
     /// Its shared mappings of files on `device`, which is written as in the mount table.
     pub(crate) fn shared_mappings(self, device: &str) -> Option<Vec<Mapping>> {
-        let hex = |number| u64::from_str_radix(number, 16).ok();
-        let maps = self.read("maps")?;
-        let mappings = maps.lines().filter_map(|line| {
+        let hex = |number: &str| u64::from_str_radix(number, 16).ok();
+        let mappings = self.mappings()?.filter_map(|line| {
             let mut fields = line.split_whitespace();
             let (start, end) = fields.next()?.split_once('-')?;
             let access = fields.next().filter(|access| access.ends_with('s'))?;
@@ -70,7 +69,7 @@ impl Thread {
             _ => return None,
         };
         // A filesystem that is stacked on this one reads in its caller's name, but into buffers of its own.
-        let info = self.read(&format!("fdinfo/{}", descriptor as u32))?;
+        let info = self.descriptor_info(descriptor as u32)?;
         field(&info, "ino:")?.parse().ok().filter(|read| Ino(*read) == ino)?;
         // A descriptor's position moves only when the call ends.
         let offset = match [libc::SYS_read, libc::SYS_readv].contains(&number) || offset == u64::MAX

@@ -3,18 +3,16 @@
 //! Reading a process's memory waits for its page faults, and reading its `stat` waits for its `exec`.
 //! Either may be waiting for this daemon, or for something that the caller controls.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_host::blocking;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Thread;
+use crate::shares::Shares;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A look that has run out of patience keeps its thread, so their number needs a limit. Each user has a
@@ -23,17 +21,7 @@ const THREADS_MAX: usize = 256;
 const USER_THREADS_MAX: usize = 16;
 
 static PLACES: Semaphore = Semaphore::const_new(THREADS_MAX);
-static SHARES: Mutex<BTreeMap<Option<u32>, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
-
-fn share_of(user: Option<u32>) -> Arc<Semaphore> {
-    let mut shares = SHARES.lock();
-    shares.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
-        let share = Arc::new(Semaphore::new(USER_THREADS_MAX));
-        shares.retain(|_, share| share.strong_count() > 0);
-        shares.insert(user, Arc::downgrade(&share));
-        share
-    })
-}
+static SHARES: Shares = Shares::new(USER_THREADS_MAX);
 
 impl Thread {
     /// Runs `look`, which inspects this thread, on a thread of its own, and gives up if that blocks.
@@ -42,8 +30,8 @@ impl Thread {
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let look = async {
-            let share = share_of(self.process().map(|process| process.user));
-            let places = (share.acquire_owned().await, PLACES.acquire().await);
+            let share = SHARES.take(self.process().map(|process| process.user));
+            let places = (share.await, PLACES.acquire().await);
             blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
         };
         // Boxed, or every write's future would have room for this.

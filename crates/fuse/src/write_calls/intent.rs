@@ -9,6 +9,7 @@ use libc::*;
 use tarn_format::Ino;
 
 use super::queued::find_queued;
+use super::unfinished::Status;
 use crate::threads::{SystemCall, Thread};
 
 /// The kernel shortens any longer call to this.
@@ -67,6 +68,12 @@ impl Intent {
             _ if call.is_queued_io() => Self::default(),
             SYS_write | SYS_pwrite64 => seen(1, 0),
             SYS_writev | SYS_pwritev => seen(call.arguments[2], 0),
+            SYS_pwritev2
+                if Placement::of(call.arguments[5]) == Placement::AtEnd
+                    && Status::of(piece.thread).is_some_and(|it| it.is_dumping_core()) =>
+            {
+                Self::PLAIN
+            }
             SYS_pwritev2 => seen(call.arguments[2], call.arguments[5]),
             // These write one pipeful at a time, and each counts as a call of its own.
             SYS_sendfile | SYS_splice | SYS_copy_file_range => {

@@ -7,9 +7,9 @@ use tarn_fs::Handle;
 
 use super::Proof;
 use super::intent::Intent;
-use super::unfinished::Unfinished;
+use super::unfinished::{Status, Unfinished};
+use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
-use crate::threads::Thread;
 
 /// The kernel ends a direct piece at this many pages of its caller's memory, or else at 1 MiB. A
 /// buffer takes at least one, so a piece that is followed by another has at least this many bytes.
@@ -19,7 +19,7 @@ const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Piece {
-    pub(super) thread: Thread,
+    pub(super) writer: Caller,
     handle: Handle,
     start: u64,
     end: u64,
@@ -41,9 +41,9 @@ pub(super) enum Sequel {
 }
 
 impl Piece {
-    pub(crate) fn new(thread: Thread, handle: Handle, bytes: Range<u64>, is_direct: bool) -> Self {
+    pub(crate) fn new(writer: Caller, handle: Handle, bytes: Range<u64>, is_direct: bool) -> Self {
         let (Range { start, end }, intent, sequel) = (bytes, Intent::default(), Sequel::Unknown);
-        Self { thread, handle, start, end, is_direct, intent, may_append: false, sequel }
+        Self { writer, handle, start, end, is_direct, intent, may_append: false, sequel }
     }
 
     pub(crate) fn bytes(&self) -> Range<u64> {
@@ -60,9 +60,8 @@ impl Piece {
         ino: Ino,
     ) -> Option<u64> {
         let length = self.end - self.start;
-        if let Some(Sequel::More(call)) =
-            last.filter(|it| self.may_continue(it)).map(|it| it.sequel)
-        {
+        let earlier = last.filter(|it| self.may_continue(it));
+        if let Some(Sequel::More(call)) = earlier.map(|it| it.sequel) {
             self.sequel = match call.rest.saturating_sub(length) {
                 0 => Sequel::Nothing,
                 rest => Sequel::More(Unfinished { rest, ..call }),
@@ -70,22 +69,27 @@ impl Piece {
             return None;
         }
         let call = self.intent.call?;
+        // If the call could not be measured at its first piece, it is not known how much it has written.
+        if earlier.is_some_and(|it| it.intent.call.is_some() && it.may_have_sequel()) {
+            return None;
+        }
         let total = match self.intent.plain_length() {
             Some(total) => total,
             None if self.is_surely_last() => length,
-            None => self.intent.vector_length(self.thread).await?,
+            None => self.intent.vector_length(self.writer.thread).await?,
         };
+        // The kernel shortens a call that would exceed its program's limit on a file's size.
+        let limit = if total > length { self.writer.thread.file_size_limit() } else { None };
+        let total = limit.map_or(total, |limit| total.min(limit.saturating_sub(self.start)));
         // A call that seems shorter than its piece is not the one that is writing to this file.
         let rest = total.checked_sub(length)?;
         self.sequel = match rest {
             0 => Sequel::Nothing,
-            _ => Sequel::More(Unfinished {
-                cache,
-                ino,
-                leader: self.thread.process()?.leader,
-                call,
-                rest,
-            }),
+            _ => {
+                let leader = self.writer.thread.process()?.leader;
+                let program = Status::of(leader)?.program;
+                Sequel::More(Unfinished { cache, ino, leader, program, call, rest })
+            }
         };
         (rest > 0).then_some(total)
     }
@@ -123,7 +127,8 @@ impl Piece {
     /// Whether nothing shows that it belongs to another call than `earlier`.
     pub(crate) fn may_continue(&self, earlier: &Self) -> bool {
         let calls = self.intent.call.zip(earlier.intent.call);
-        (self.thread, self.handle, self.start) == (earlier.thread, earlier.handle, earlier.end)
+        (self.writer.thread, self.handle, self.start)
+            == (earlier.writer.thread, earlier.handle, earlier.end)
             && calls.is_none_or(|(ours, theirs)| ours == theirs)
     }
 
@@ -144,7 +149,7 @@ impl Piece {
 
     pub(super) fn is_last_given(&self, proof: Proof) -> bool {
         match proof {
-            Proof::Thread(thread) => !thread.is_anonymous() && thread == self.thread,
+            Proof::Thread(thread) => !thread.is_anonymous() && thread == self.writer.thread,
             Proof::Released(handle) => handle == self.handle,
             Proof::Locked => true,
             Proof::Nothing | Proof::InTheWay | Proof::InDirectory => false,
@@ -155,7 +160,7 @@ impl Piece {
     pub(super) async fn note_last(&self) {
         if let Sequel::More(call) = self.sequel {
             // Boxed, or every write's future would have room for this.
-            Box::pin(call.end(self.thread, self.is_surely_last())).await;
+            Box::pin(call.end(self.writer.thread, self.is_surely_last())).await;
         }
     }
 }

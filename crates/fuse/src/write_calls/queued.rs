@@ -42,7 +42,8 @@ enum Extent {
 /// What `/proc` shows of a descriptor.
 #[derive(Clone, Copy)]
 struct Opened {
-    ino: u64,
+    /// `None` if it is no file.
+    ino: Option<u64>,
     position: u64,
 }
 
@@ -76,7 +77,7 @@ impl Description {
             Extent::Bytes(length) => length.checked_sub(piece.bytes.end - piece.bytes.start)?,
             Extent::Buffers(_) => u64::MAX,
         };
-        if opened.is_some_and(|opened| opened.ino != piece.ino.0) {
+        if opened.is_some_and(|opened| opened.ino != Some(piece.ino.0)) {
             return None;
         }
         if piece.appends || Placement::of(self.flags) == Placement::AtEnd {
@@ -125,19 +126,19 @@ impl Description {
 
 impl Opened {
     fn by(thread: Thread, descriptor: u32) -> Option<Self> {
-        let info = thread.read(&format!("fdinfo/{descriptor}"))?;
+        let info = thread.descriptor_info(descriptor)?;
         let number = |name| field(&info, name)?.parse().ok();
-        Some(Self { ino: number("ino:")?, position: number("pos:")? })
+        Some(Self { ino: number("ino:"), position: number("pos:").unwrap_or(0) })
     }
 }
 
 /// The writes in all the rings that `thread`'s process has mapped.
 fn in_rings(thread: Thread) -> Option<Vec<Description>> {
     let (mut descriptions, mut room) = (Vec::new(), DESCRIPTIONS_MAX);
-    for line in thread.read("maps")?.lines().filter(|it| it.ends_with("anon_inode:[io_uring]")) {
-        let mut fields = line.split(' ');
+    for line in thread.mappings()? {
+        let mut fields = line.split_whitespace();
         let (start, end) = fields.next()?.split_once('-')?;
-        if fields.nth(1)? != ENTRIES_OFFSET {
+        if fields.nth(1)? != ENTRIES_OFFSET || fields.nth(2) != Some("anon_inode:[io_uring]") {
             continue;
         }
         let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).ok());

@@ -1,9 +1,10 @@
 //! A call that is known to have more pieces to send, and what happens if it never does.
 //!
 //! If its program was killed, the pieces that have arrived are taken back, since committing them
-//! would tear the call. But a call can also stop at a bad address or at its limit on a file's size. It
-//! then returns a short count, and those pieces must be kept.
+//! would tear the call. But a call can also stop at a bad address. It then returns a short count, and
+//! those pieces must be kept.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use tarn_format::Ino;
@@ -13,6 +14,7 @@ use crate::threads::{SystemCall, Thread};
 
 /// Flags of a thread in `/proc`, and a bit in its set of pending signals.
 const PF_EXITING: u64 = 0x4;
+const PF_DUMPCORE: u64 = 0x200;
 const PF_SIGNALED: u64 = 0x400;
 const SIGKILL_PENDING: u64 = 1 << (libc::SIGKILL - 1);
 
@@ -25,6 +27,8 @@ pub(crate) struct Unfinished {
     pub(super) ino: Ino,
     /// The first thread of the caller's process.
     pub(super) leader: Thread,
+    /// What that thread showed as the call began.
+    pub(super) program: Program,
     pub(super) call: SystemCall,
     /// How many bytes are still to come.
     pub(super) rest: u64,
@@ -35,6 +39,8 @@ pub(crate) struct Unfinished {
 enum Fate {
     Alive,
     Killed,
+    /// It has taken a signal on its way out of a call, which its registers still show.
+    DumpingCore,
     Exiting,
     Gone,
 }
@@ -58,50 +64,100 @@ impl Unfinished {
     }
 
     async fn was_killed(self, writer: Thread, is_broken_off: bool) -> bool {
-        let look = move || match fate_of(writer) {
+        let look = move || match self.fate_of(writer) {
             Fate::Killed => Some(Some(!has_left(writer, self.call))),
-            Fate::Alive | Fate::Exiting => Some(Some(false)),
+            Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
         if let Some(is_killed) = writer.look_apart(look).await.unwrap_or(Some(false)) {
             return is_killed;
         }
-        // The thread can no longer tell. But no thread is killed without the rest of its process,
+        // The thread can no longer tell. But no thread is killed without the rest of its program,
         // and a bad address nearly always breaks a piece off. A look blocks if the process is in `exec`.
         !is_broken_off
-            && self.leader.look_apart(move || Some(fate_of(self.leader))).await != Some(Fate::Alive)
+            && self.leader.look_apart(move || Some(self.fate_of(self.leader))).await
+                != Some(Fate::Alive)
+    }
+
+    fn fate_of(self, thread: Thread) -> Fate {
+        match Status::of(thread) {
+            // The thread that calls `exec` ends all the others, and takes over the first one's id.
+            Some(it) if thread == self.leader && self.is_replaced_by(it.program) => Fate::Gone,
+            Some(it) if it.is_dumping_core() => Fate::DumpingCore,
+            Some(it) if it.flags & PF_SIGNALED != 0 => Fate::Killed,
+            Some(it) if it.flags & PF_EXITING != 0 => Fate::Exiting,
+            Some(it) if it.pending_signals & SIGKILL_PENDING != 0 => Fate::Killed,
+            Some(_) => Fate::Alive,
+            None => Fate::Gone,
+        }
+    }
+
+    /// Whether the process has begun an `exec` since the call began, given what it shows `now`.
+    fn is_replaced_by(self, now: Program) -> bool {
+        let is_in_exec = || {
+            let call = call_of(self.leader).and_then(|line| SystemCall::parse(&line));
+            call.is_some_and(|call| [libc::SYS_execve, libc::SYS_execveat].contains(&call.number))
+        };
+        match now.stack {
+            0 => now.name != self.program.name,
+            stack => stack != self.program.stack || is_in_exec(),
+        }
     }
 }
 
-fn fate_of(thread: Thread) -> Fate {
-    let numbers = thread.read("stat").and_then(|stat| {
-        // The flags are the 9th field and the pending signals the 31st. The second is the thread's
-        // name, in brackets, which may hold spaces and brackets of its own.
-        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+/// What tells a program from the one that replaces it.
+#[derive(Clone, Copy)]
+pub(super) struct Program {
+    /// A hash of its name.
+    name: u64,
+    /// Where its stack begins, or 0 once it has given up its memory.
+    stack: u64,
+}
+
+/// What a thread's `stat` shows. Reading that blocks while its process is in `exec`, which it cannot
+/// be while the thread waits for our reply.
+pub(super) struct Status {
+    flags: u64,
+    pub(super) program: Program,
+    pending_signals: u64,
+}
+
+impl Status {
+    pub(super) fn of(thread: Thread) -> Option<Self> {
+        // The second field is the thread's name, in brackets, which may hold spaces and brackets of its own.
+        let stat = thread.read("stat")?;
+        let (name, fields) = stat.rsplit_once(')')?;
+        let name = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
+        let fields: Vec<_> = fields.split_whitespace().collect();
         let number = |index: usize| fields.get(index - 3)?.parse::<u64>().ok();
-        number(9).zip(number(31))
-    });
-    match numbers {
-        Some((flags, _)) if flags & PF_SIGNALED != 0 => Fate::Killed,
-        Some((flags, _)) if flags & PF_EXITING != 0 => Fate::Exiting,
-        Some((_, pending)) if pending & SIGKILL_PENDING != 0 => Fate::Killed,
-        Some(_) => Fate::Alive,
-        None => Fate::Gone,
+        Some(Self {
+            flags: number(9)?,
+            program: Program { name, stack: number(28)? },
+            pending_signals: number(31)?,
+        })
+    }
+
+    pub(super) fn is_dumping_core(&self) -> bool {
+        self.flags & PF_DUMPCORE != 0
     }
 }
 
 /// Whether a thread that has been killed had returned from `call` by then. Its registers stay as they
 /// were until it has closed its files.
 fn has_left(thread: Thread, call: SystemCall) -> bool {
+    call_of(thread).is_some_and(|line| {
+        let has_registers = !line.trim_end().ends_with(" 0x0");
+        has_registers && SystemCall::parse(&line) != Some(call)
+    })
+}
+
+/// What `/proc` shows of a thread's call, unless the thread keeps running.
+fn call_of(thread: Thread) -> Option<String> {
     for _ in 0..LOOKS_MAX {
-        match thread.read("syscall") {
-            Some(line) if line.starts_with("running") => std::thread::sleep(LOOK_INTERVAL),
-            Some(line) => {
-                let has_registers = !line.trim_end().ends_with(" 0x0");
-                return has_registers && SystemCall::parse(&line) != Some(call);
-            }
-            None => break,
+        match thread.read("syscall")? {
+            line if line.starts_with("running") => std::thread::sleep(LOOK_INTERVAL),
+            line => return Some(line),
         }
     }
-    false
+    None
 }

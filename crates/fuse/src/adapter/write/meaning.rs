@@ -35,7 +35,7 @@ impl Writes {
         // The kernel follows a synchronous write with an FSYNC only if it went through its pages.
         let needs_sync = file.access.is_direct && has_flag(libc::O_DSYNC);
         let bytes = offset..offset + write.data.len() as u64;
-        let mut piece = Piece::new(thread, handle, bytes.clone(), file.access.is_direct);
+        let mut piece = Piece::new(write.caller, handle, bytes.clone(), file.access.is_direct);
 
         let last = file.write_calls.last_piece().await;
         let earlier = last.filter(|last| piece.may_continue(last) && !last.is_surely_last());
@@ -46,6 +46,9 @@ impl Writes {
             true => Intent::PLAIN,
             false => Intent::of(sought, needs_sync || piece.may_append && !appends).await,
         };
+        if piece.may_append && !appends && piece.intent.placement == Placement::Unknown {
+            self.nodes.note_unseen_writer(ino);
+        }
         let position = match piece.intent.placement {
             _ if appends => Position::End,
             Placement::AtEnd if piece.may_append || piece.intent.is_certain() => Position::End,

@@ -1,0 +1,13 @@
+# A caller's list of mappings was read into memory whole
+
+**How it showed.** A user without privileges mapped a file with a long path 40,000 times, and wrote 255 bytes through io_uring. That made the root daemon take over 170 MiB, and only
+the length of the path bounded it.
+
+**Cause.** The search for a program's rings read all of its `maps` at once, and the `fdinfo` of any descriptor that a ring named.
+
+**Fix.** `maps` is read a line at a time, and only the start of each is kept. Only the start of an `fdinfo` is read, and only that of a file with a path.
+A file that is named like a ring is no longer taken for one.
+
+**Cost.** None.
+
+**Test.** `long-mappings-exhaust-memory`.

@@ -1,0 +1,11 @@
+# One user's stalled writes held up everybody's closes
+
+**How it showed.** A user stalled 550 `writev` calls on a buffer that could not be read, and closed each file meanwhile. Another user's close of another file then waited for as long as they did.
+
+**Cause.** Each such close takes a thread that waits for the file's lock, and all users shared the 512 of those.
+
+**Fix.** The writes of one user can keep 64 of them. The user is the one that the kernel names in the WRITE, so that holds in a container too.
+
+**Cost.** A user's 65th such close waits for one of the others. Somebody with eight user ids can still take all the threads.
+
+**Test.** `stalled-writes-hold-up-others-closes`.

@@ -1,0 +1,12 @@
+# A `write` that another thread's `exec` ended was torn
+
+**How it showed.** One thread called `exec` while another was in a `write` of 256 MiB. The file kept the first megabyte or two.
+
+**Cause.** The thread that calls `exec` takes over the first thread's id, so the writer, or its process, seemed to be alive and its call to have returned.
+
+**Fix.** The first thread counts as gone if it is in `execve`, has another stack than when the call began, or is exiting under another name. The call is
+then taken back unless its last piece was broken off. If that look blocks, or the new program shows none of those signs, the pieces are still kept.
+
+**Cost.** One more look in `/proc` for a call of several pieces.
+
+**Test.** `write-ended-by-exec-is-torn`.
