@@ -42,7 +42,6 @@ mod rename_race;
 mod replay;
 mod requests;
 mod sharded;
-mod shares;
 mod threads;
 mod write_calls;
 

@@ -11,8 +11,7 @@ use tarn_host::blocking;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::Thread;
-use crate::shares::Shares;
+use super::{Shares, Thread};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A look that has run out of patience keeps its thread, so their number needs a limit. Each user has a
@@ -21,7 +20,7 @@ const THREADS_MAX: usize = 256;
 const USER_THREADS_MAX: usize = 16;
 
 static PLACES: Semaphore = Semaphore::const_new(THREADS_MAX);
-static SHARES: Shares = Shares::new(USER_THREADS_MAX);
+static SHARES: Shares = Shares::of(USER_THREADS_MAX);
 
 impl Thread {
     /// Runs `look`, which inspects this thread, on a thread of its own, and gives up if that blocks.
@@ -30,8 +29,7 @@ impl Thread {
         look: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
         let look = async {
-            let share = SHARES.take(self.process().map(|process| process.user));
-            let places = (share.await, PLACES.acquire().await);
+            let places = (SHARES.take(self).await, PLACES.acquire().await);
             blocking::Thread::wait_for_one().await.run(move || (look(), places).0).await
         };
         // Boxed, or every write's future would have room for this.
