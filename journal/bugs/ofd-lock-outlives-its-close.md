@@ -12,3 +12,5 @@ A lock that was granted while such a release ran is asked for again, since the r
 **Cost.** None.
 
 **Test.** `ofd-lock-outlives-its-close`.
+
+**Attacked.** For 15 s, four programs on two mounts for each kind of lock reopened a file, locked or upgraded, and gave up at random. No lock had two holders, and none was left.

@@ -10,3 +10,5 @@ mount that has died or been suspended never counted.
 **Cost.** One transaction for each wait that is given up after a quarter of a second.
 
 **Test.** `waiters-that-gave-up-keep-a-free-lock`.
+
+**Attacked.** For 15 s, four programs on two mounts for each kind of lock reopened a file, locked or upgraded, and gave up at random. No lock had two holders, and none was left.
