@@ -241,7 +241,7 @@ impl KernelCache {
                     return Err(Errno(libc::ESTALE));
                 }
             }
-            self.nodes.copy(node, |copy| copy.note_taken(latest));
+            self.nodes.note_taken(node, latest);
         }
     }
 

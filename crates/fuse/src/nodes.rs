@@ -68,6 +68,8 @@ struct Node {
     version_told: Option<u64>,
     /// When a WRITE was last staged.
     last_written: ReplyMark,
+    /// When the kernel last proved its size, by taking a reply or by a store to a page.
+    last_proved: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
     pages_version: Option<u64>,
@@ -170,8 +172,24 @@ impl Nodes {
     /// Notes that a WRITE has been staged, or has failed.
     pub(crate) fn end_write(&self, ino: Ino, has_failed: bool) {
         self.with(ino, |node| {
-            node.last_written = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
+            node.last_written = self.next_mark();
             node.copy.end_write(has_failed);
+        });
+    }
+
+    /// Notes a store to a page that ends at `end`, which the kernel's size must have reached.
+    pub(crate) fn note_stored_to(&self, ino: Ino, end: u64) {
+        self.with(ino, |node| {
+            node.last_proved = self.next_mark();
+            node.copy.note_size_reached(end);
+        });
+    }
+
+    /// Notes that the kernel's copy was seen to have a reply from after `change`.
+    pub(crate) fn note_taken(&self, id: NodeId, change: u64) {
+        self.with(id, |node| {
+            node.last_proved = self.next_mark();
+            node.copy.note_taken(change);
         });
     }
 
@@ -392,16 +410,21 @@ impl Nodes {
         });
     }
 
-    pub(crate) fn note_short_page(&self, ino: Ino, end: u64) {
+    /// Notes a READ that began after `mark`, and met the end of the file.
+    pub(crate) fn note_short_page(&self, ino: Ino, end: u64, mark: ReplyMark) {
         self.with(ino, |node| {
             node.pages_end = node.pages_end.min(end);
-            node.copy.note_short_page(end);
+            node.note_reply_since(mark, |node| node.copy.note_short_page(end));
         });
     }
 
     /// Whether the size in `stat` reaches into the zeros with which the kernel has padded a page.
     pub(crate) fn outgrows_pages(&self, stat: &Stat) -> bool {
         self.with(stat.ino, |node| stat.attributes.size > node.pages_end)
+    }
+
+    fn next_mark(&self) -> ReplyMark {
+        ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1)
     }
 
     fn name(&self, node: &mut Node, stat: &Stat, mark: ReplyMark) -> bool {
@@ -417,11 +440,11 @@ impl Nodes {
         if node.last_written > mark && node.version_told == Some(stat.attributes.version) {
             stat.attributes.size = stat.attributes.size.max(node.copy.size_told());
         }
-        self.note(node, &stat)
+        node.note_reply_since(mark, |node| self.note(node, &stat))
     }
 
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
-        node.last_told = ReplyMark(self.clock.fetch_add(1, Ordering::SeqCst) + 1);
+        node.last_told = self.next_mark();
         node.is_directory = stat.attributes.kind == Kind::Directory;
         node.is_file = stat.attributes.kind == Kind::File;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
@@ -436,6 +459,21 @@ impl Nodes {
 
     fn entry(&self, id: NodeId, ino: Ino) -> RefMut<'_, NodeId, Node> {
         self.nodes.entry(id).or_insert_with(|| Node { ino, ..Node::default() })
+    }
+}
+
+impl Node {
+    /// Runs `note` for a reply that was computed after `mark`. If the kernel has had a WRITE or a newer
+    /// size since, it takes no smaller one from that reply. Believing otherwise would lose stores,
+    /// since zeros beyond its size count as none.
+    fn note_reply_since<T>(&mut self, mark: ReplyMark, note: impl FnOnce(&mut Self) -> T) -> T {
+        let is_overtaken = self.last_written.max(self.last_proved) > mark || self.copy.is_writing();
+        let least_size = self.copy.least_size();
+        let outcome = note(self);
+        if is_overtaken {
+            self.copy.note_size_reached(least_size);
+        }
+        outcome
     }
 }
 

@@ -52,8 +52,9 @@ impl InodeAttributes {
         handle: Option<Handle>,
     ) -> Result<Stat> {
         if self.own_calls.node_of(thread).is_some() {
+            let mark = self.nodes.mark();
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
-            self.nodes.tell(node, &stat);
+            self.nodes.tell_since(node, &stat, mark);
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             return Ok(stat);

@@ -77,10 +77,11 @@ impl Reads {
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
         loop {
+            let mark = self.nodes.mark();
             let bytes = self.read_bytes(handle, read).await?;
             let end = offset + bytes.len() as u64;
             if bytes.len() < length as usize {
-                self.nodes.note_short_page(ino, end);
+                self.nodes.note_short_page(ino, end, mark);
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
                 self.buffers.note_pages_read(ino);
@@ -115,6 +116,7 @@ impl Reads {
         }
         let bytes = &read[bytes.start..][..(place.end - offset) as usize];
         let (writes, is_stored) = (&self.filesystem.writes, vec![true; bytes.len()]);
+        self.nodes.note_stored_to(ino, place.end);
         // Earlier stores to these pages are written back now, and not on top of the new bytes.
         self.notifier.drop_pages_at_once(ino.into(), place.clone()).await;
         loop {

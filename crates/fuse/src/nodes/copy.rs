@@ -122,8 +122,8 @@ impl KernelCopy {
         self.former_sizes.resize(&size);
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
-            self.least_size = self.least_size.min(told.size);
         }
+        self.least_size = self.least_size.min(size(self.least_size));
     }
 
     /// Records that the kernel is about to raise its size to `end`, and to zero the pages in between.
@@ -134,7 +134,7 @@ impl KernelCopy {
     }
 
     /// Records a WRITE that ends at `end`. The kernel zeros no page below that from now on.
-    pub(crate) fn note_size_reached(&mut self, end: u64) {
+    pub(super) fn note_size_reached(&mut self, end: u64) {
         self.least_size = self.least_size.max(end);
     }
 
@@ -142,6 +142,10 @@ impl KernelCopy {
     pub(crate) fn begin_write(&mut self, end: u64) {
         self.note_size_reached(end);
         self.writing_to = Some(end);
+    }
+
+    pub(super) fn is_writing(&self) -> bool {
+        self.writing_to.is_some()
     }
 
     /// Records that the file has `size` through this mount's staged writes alone. If that is where the
@@ -321,7 +325,7 @@ impl KernelCopy {
 
     /// Notes that the copy was seen to have a reply from after `change`, with no older
     /// unconditional reply left.
-    pub(crate) fn note_taken(&mut self, change: u64) {
+    pub(super) fn note_taken(&mut self, change: u64) {
         self.taken = self.taken.max(change);
     }
 

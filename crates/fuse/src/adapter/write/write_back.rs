@@ -18,7 +18,7 @@ impl Writes {
         pages: Bytes,
     ) -> Result<()> {
         let (ino, writes) = (file.ino, &self.filesystem.writes);
-        self.nodes.copy(ino, |copy| copy.note_size_reached(offset + pages.len() as u64));
+        self.nodes.note_stored_to(ino, offset + pages.len() as u64);
         file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
         let range = offset..offset + pages.len() as u64;
         let current = match self.nodes.twins(ino, |twins| twins.has_hashes(range)) {
