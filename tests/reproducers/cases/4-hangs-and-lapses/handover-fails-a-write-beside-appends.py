@@ -1,0 +1,42 @@
+"""A close fails with EIO on a healthy mount, and its writes are lost, because the steward unmounted while they were uncommitted.
+
+A job writes to the end of a log without O_APPEND, and another mount appends a line that nobody reads. With one steward throughout, the line moves
+behind the job's bytes, which is the control. After a handover the commit is refused, though both could be kept. semantics.md admits this.
+Cause: the word of which appends a read has shown (crates/coordination/src/mount/shown.rs) counts as incomplete after any change of steward.
+Fix: have mounts repeat to a new steward what they have shown.
+"""
+import os
+import signal
+import time
+
+MINE, THEIRS = b"the job's whole output\n", b"a note\n"
+
+
+def run(rig):
+    rig.start(latency="5")
+    rig.mount("steward")
+    a, b = rig.mount("a"), rig.mount("b")
+
+    def keeps_both(name, meanwhile):
+        (a / name).write_bytes(b"")
+        job = os.open(a / name, os.O_WRONLY)
+        os.write(job, MINE)
+        note = os.open(b / name, os.O_WRONLY | os.O_APPEND)
+        os.write(note, THEIRS), os.fsync(note), os.close(note)
+        meanwhile()
+        try:
+            os.close(job)
+        except OSError as error:
+            return error
+        return (b / name).read_bytes() == MINE + THEIRS
+
+    def hand_over():
+        # A child that inherited the job's descriptor would commit it, so the daemon is signalled instead.
+        os.kill(rig.pids["steward"], signal.SIGTERM)
+        while rig.alive("steward"):
+            time.sleep(0.1)
+        time.sleep(1)
+
+    assert keeps_both("control", lambda: None) is True, "the control failed"
+    outcome = keeps_both("log", hand_over)
+    rig.expect(outcome is True, f"after a handover, the close gave {outcome or 'a log that lacks one side'}")
