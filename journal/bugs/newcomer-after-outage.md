@@ -9,3 +9,5 @@
 **Cost.** The first mount of a volume whose last mounts' machines have vanished waits 1.5 s for them. A closed port still costs nothing.
 
 **Test.** `newcomer-after-outage`.
+
+**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([mended](newcomer-revives-a-zombie.md)).

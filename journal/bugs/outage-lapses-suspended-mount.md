@@ -6,9 +6,11 @@
 suspended member at once.
 
 **Fix.** A steward gives a suspended mount up only just after a swap has won, by when an outage has restarted the count. A newcomer keeps such a
-mount's place for 30 s, however old the head is.
+mount's place for 30 s, however old the head is, if it [answers a summons](newcomer-revives-a-zombie.md).
 
 **Cost.** A dead mount that was suspended when the volume was last used holds its seat, and keeps orphans from being reclaimed, until a
-steward has been in office for 30 s or has found its port closed.
+steward has waited 1.5 s for its answer or has found its port closed.
 
 **Test.** `outage-lapses-suspended-mount`.
+
+**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([mended](newcomer-revives-a-zombie.md)).

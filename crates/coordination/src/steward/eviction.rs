@@ -31,6 +31,10 @@ impl Steward {
         let Some(peer) = self.peers.get_mut(writer) else { return };
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
+        if !is_gone && std::mem::take(&mut peer.is_long_silent) && peer.holds_nothing() {
+            // It may have to be summoned again, if it is ever in the way.
+            peer.job = None;
+        }
         match (peer.standing, outcome) {
             (Standing::Suspended, _) => peer.is_gone = is_gone,
             // The summons may have reached the mount before it noticed that its old link had ended,
@@ -102,6 +106,7 @@ impl Steward {
         peer.standing = Standing::Sealing;
         peer.link = None;
         peer.demands.clear();
+        peer.is_gone |= peer.is_long_silent;
         let seat = peer.record.seat;
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);

@@ -29,6 +29,7 @@ impl Steward {
                     succession,
                     Succession::Crash | Succession::Desertion | Succession::Abandonment
                 );
+            peer.is_long_silent = succession == Succession::Abandonment;
             self.peers.insert(peer);
             if let Some(end) = end {
                 self.peers[writer].standing =
@@ -102,6 +103,9 @@ impl Steward {
                 Standing::Sealed if is_recorded && self.now >= peer.valid_until => {
                     self.end_membership(writer, Standing::Suspended)
                 }
+                Standing::Suspended if peer.must_be_summoned() => {
+                    self.summon(writer, Duration::ZERO)
+                }
                 Standing::Suspended if self.recovery.is_none() => {
                     self.advance_suspension(writer)?
                 }
@@ -128,6 +132,7 @@ impl Steward {
             accounted_for: true,
             last_join: peer.last_join,
             is_gone: peer.is_gone,
+            is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),
             backlog: std::mem::take(&mut peer.backlog),
             missed: peer

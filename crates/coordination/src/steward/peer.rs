@@ -47,6 +47,9 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended, so that nothing need be kept for it.
     pub(super) is_gone: bool,
+    /// Whether the head had stood for longer than a lease when this steward came, and the writer has
+    /// not answered since. Only an answer shows that the store was down, and its lease has not run out.
+    pub(super) is_long_silent: bool,
     /// Why the mount has lapsed, if it has.
     pub(super) lapse: Option<String>,
     /// False if it has said that it is a read-only mount.
@@ -145,6 +148,7 @@ impl Peer {
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
+            is_long_silent: false,
             lapse: None,
             may_store: true,
             resumption: None,
@@ -174,6 +178,11 @@ impl Peer {
     /// Whether it may have files open, and cannot be asked which.
     pub(super) fn is_out_of_touch(&self) -> bool {
         matches!(self.standing, Standing::Sealing | Standing::Sealed | Standing::Suspended)
+    }
+
+    /// Whether it has yet to be given its one chance to show that its lease has not run out.
+    pub(super) fn must_be_summoned(&self) -> bool {
+        self.is_long_silent && !self.is_gone && self.job.is_none() && self.resumption.is_none()
     }
 
     pub(super) fn is_in_use(&self) -> bool {
