@@ -89,10 +89,10 @@ impl Client {
     pub(crate) async fn open(&self, ino: Ino, write: bool) -> Result<File> {
         let (opened, file) = tokio::sync::oneshot::channel();
         let open = async move |client: Self| {
-            let mode = OpenMode { write, truncate: false };
+            let (mode, began) = (OpenMode { write, truncate: false }, chronicle::position().0);
             let (handle, _) = client.filesystem.handles.open(ino, mode).await?;
             if write {
-                chronicle::record(client.process.id, Fact::OpenedForWriting(ino));
+                chronicle::record(client.process.id, Fact::OpenedForWriting(ino, began));
             }
             let _ = opened.send(File { ino, handle, opened: chronicle::position().0 });
             Ok(Answer::Done)

@@ -120,8 +120,8 @@ pub(crate) enum Fact {
     Returned(Returned),
     /// The mount has been shown another's batch that is not yet durable.
     Carried(BatchId),
-    /// A program has opened this file for writing.
-    OpenedForWriting(Ino),
+    /// A program has opened this file for writing, by a call that began at this position.
+    OpenedForWriting(Ino, usize),
     /// The mount's keys may not write to the store.
     MountedReadOnly,
     /// A read-only mount has found no steward, so nobody knows which files it has open.

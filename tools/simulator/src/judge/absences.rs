@@ -20,7 +20,7 @@ fn judge_removals(chronicle: &Chronicle) -> Verdict {
     let (mut tree, mut opens, mut away) = (Reference::new(), Vec::new(), BTreeSet::new());
     for (position, Event { process, fact, .. }) in chronicle.history.iter().enumerate() {
         match fact {
-            Fact::OpenedForWriting(ino) => opens.push((position, process, *ino)),
+            Fact::OpenedForWriting(ino, _) => opens.push((position, process, *ino)),
             // Such a mount may have lost its report, or the change itself after seeing it.
             Fact::Harmed | Fact::Leaving | Fact::Killed => _ = away.insert(process),
             Fact::Returned(change @ Returned { batch: Some(batch), .. })

@@ -25,8 +25,10 @@ struct Replay<'a> {
     /// begin.
     glimpses: BTreeMap<ProcessId, (Reference, usize)>,
     lost: BTreeMap<BatchId, Vec<(Occasion, &'a Returned)>>,
-    /// The inodes to which each mount has carried a change that was lost.
-    deceptions: BTreeSet<(ProcessId, Ino)>,
+    /// The inodes to which each mount is carrying a change that will be lost.
+    carried: BTreeSet<(ProcessId, Ino)>,
+    /// When it dropped such a change. That excuses a refusal, unless the file has been opened afresh.
+    deceptions: BTreeMap<(ProcessId, Ino), usize>,
     read_only_mounts: BTreeSet<ProcessId>,
     ids: BTreeMap<ProcessId, WriterId>,
     /// Nothing is undurable or unannounced any more.
@@ -40,7 +42,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         illusions: BTreeMap::new(),
         glimpses: BTreeMap::new(),
         lost: BTreeMap::new(),
-        deceptions: BTreeSet::new(),
+        carried: BTreeSet::new(),
+        deceptions: BTreeMap::new(),
         read_only_mounts: chronicle.read_only_mounts(),
         ids: BTreeMap::new(),
         is_calm: false,
@@ -87,7 +90,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
 
 impl<'a> Replay<'a> {
     fn is_right(&self, process: ProcessId, returned: &Returned) -> bool {
-        if matches!(returned.call, Call::Refuse(ino, _) if self.deceptions.contains(&(process, ino)))
+        if matches!(returned.call, Call::Refuse(ino, _) if self.deceptions.contains_key(&(process, ino)))
         {
             return true;
         }
@@ -175,19 +178,28 @@ impl<'a> Replay<'a> {
                     let mut changed = [call.inodes(), vec![new_inode(returned)]].concat();
                     changed.extend(call.taken_names().iter().filter_map(|it| tree.find(it).ok()));
                     tree.apply(call, new_inode(returned), occasion);
-                    self.deceptions.extend(changed.into_iter().map(|ino| (*process, ino)));
+                    self.carried.extend(changed.into_iter().map(|ino| (*process, ino)));
                 }
             }
             Fact::Joined(id) => {
                 self.glimpses.remove(process);
                 if self.ids.insert(*process, *id) != Some(*id) {
-                    self.illusions.remove(process);
+                    self.drop_illusion(*process, position);
                 }
             }
-            Fact::Killed | Fact::Resumed => _ = self.illusions.remove(process),
+            Fact::Killed | Fact::Resumed => self.drop_illusion(*process, position),
+            Fact::OpenedForWriting(ino, began) => {
+                self.deceptions.retain(|file, at| *file != (*process, *ino) || *at >= *began);
+            }
             Fact::Calm => (self.is_calm, self.illusions) = (true, BTreeMap::new()),
             _ => {}
         }
+    }
+
+    fn drop_illusion(&mut self, process: ProcessId, position: usize) {
+        self.illusions.remove(&process);
+        let dropped = self.carried.extract_if(.., |(carrier, _)| *carrier == process);
+        self.deceptions.extend(dropped.map(|file| (file, position)));
     }
 
     fn illusion(&mut self, process: ProcessId) -> &mut Reference {
