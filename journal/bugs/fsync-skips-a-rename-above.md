@@ -10,3 +10,5 @@ whether this mount made it or carries it (`Mount::settle_paths`). A rename by an
 **Cost.** One PUT for an fsync that has nothing of its own to save, if a directory has been made or moved in the last 0.6 s.
 
 **Test.** `fsync-skips-a-rename-above`.
+
+**Attacked.** Only its case was run again. A move that the syncing mount never followed changes neither the file nor a path that the caller used, so it was not counted as a break.

@@ -13,3 +13,6 @@ directory (`Handles::receive_changes`). The lease comes with the unsaved batches
 the right to create names there from the other mounts, which must ask for it again. Such a close now needs a read lease, and so waits during an outage.
 
 **Test.** `fsync-skips-other-mounts-changes`, `directory-fsync-skips-other-mounts-names`, and the simulator's judge of sharing.
+
+**Attacked.** Another mount's chmod, chown, `setxattr`, link, `utimes` and rename, each followed by `fdatasync` or a writer's close, a chmod followed by `msync`, and four changes to a
+directory followed by its `fdatasync`. Both mounts were then killed, and all 17 survived.

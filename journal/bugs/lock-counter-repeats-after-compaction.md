@@ -11,3 +11,5 @@ removed the empty list. The count began again from zero, and reached the number 
 **Cost.** About nine more bytes in a file's list of locks. The format is unchanged.
 
 **Test.** `an_unsaved_lock_is_not_taken_again_over_a_list_that_has_started_afresh`, in the simulator.
+
+**Attacked.** With the same 6,000 seeds of two stalls at once, half of them with locks. No lock had two holders.

@@ -13,3 +13,5 @@ Dating every redone file afresh would have made the opposite mistake: an output 
 meanwhile, everything is taken to have been read. A file that arrives with a time that a program chose, as from `rsync -t`, can still look older.
 
 **Test.** `make-misses-save-made-during-a-cut`, `make-misses-rename-before-a-stall`, `resumed-save-keeps-a-chosen-time`.
+
+**Attacked.** A directory renamed into place, a swapped link and a chosen time each still mislead `make` ([open](make-misses-old-times-put-in-place.md)).

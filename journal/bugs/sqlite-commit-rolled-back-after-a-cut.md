@@ -17,3 +17,6 @@ lock under which something is written now changes hands at the pace of the store
 
 **Test.** `sqlite-commit-rolled-back-after-a-cut`, `every-end-of-a-lock-stores-its-work`, `sqlite-journal-modes-keep-their-commits`,
 and the simulator's judge of sharing.
+
+**Attacked.** SQLite in three journal modes, with `synchronous` off, normal and full, ending its lock by a commit, a close or an exit, and its mount then killed.
+All 27 kept their rows.

@@ -314,7 +314,7 @@ pub(crate) struct Absence {
 /// How a program has used an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Use {
-    /// It has read the file, or listed the directory.
+    /// It has read the file or the symbolic link, or listed the directory.
     Read,
     /// It has opened the file for writing, or is writing somewhere below the directory.
     Write,

@@ -5,7 +5,7 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::Transaction;
+use tarn_coordination::{Transaction, Use};
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
@@ -77,6 +77,7 @@ impl Inodes {
         self.context
             .inspect(|transaction| {
                 inode::load(transaction, ino)?;
+                transaction.note_use(ino, Use::Read);
                 transaction.get_bytes(&Key::new(ino, Part::Target))?.ok_or(Errno(libc::EINVAL))
             })
             .await

@@ -27,6 +27,7 @@ mod inode;
 mod limits;
 mod lineage;
 mod locks;
+mod lookups;
 mod losses;
 mod merge;
 mod names;

@@ -12,6 +12,7 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
+use crate::lookups::Lookups;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::{Errno, Permissions, Place, Result, Stat, Tenure, inode, usage};
@@ -53,6 +54,7 @@ pub struct Names {
     quotas: Arc<Quotas>,
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
+    lookups: Lookups,
 }
 
 impl Names {
@@ -62,7 +64,7 @@ impl Names {
         commits: Arc<Commits>,
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
-        Self { context, quotas, commits, rebuildable }
+        Self { context, quotas, commits, rebuildable, lookups: Lookups::default() }
     }
 
     /// What `name` refers to in `parent`.
@@ -72,9 +74,16 @@ impl Names {
             .inspect(|transaction| {
                 let entry: Entry = transaction.get(&key)?.ok_or(Errno(libc::ENOENT))?;
                 self.rebuildable.note_name(entry, &key);
+                self.lookups.note(&self.context, transaction, &key, entry)?;
                 self.context.stat_in(transaction, entry.ino)
             })
             .await
+    }
+
+    /// Comes between a lookup and an open for writing. ESTALE, once, if a mount that is back from a
+    /// stall may have taken `file` from the path by which it was found.
+    pub async fn confirm_lookup(&self, file: Ino) -> Result<()> {
+        self.lookups.confirm(&self.context, file).await
     }
 
     /// The inode that `name` refers to in `parent`, without its attributes.

@@ -7,6 +7,7 @@
 
 mod meanwhile;
 pub(super) mod replay;
+mod ties;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

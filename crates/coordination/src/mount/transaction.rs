@@ -203,7 +203,13 @@ impl Transaction<'_> {
 
     /// Whether another mount may yet make changes again that its programs were told of long ago.
     pub fn is_anybody_absent(&self) -> bool {
-        self.roster.absent.iter().any(|it| !it.has_lapsed && it.writer != self.writer.id)
+        self.absent_writers().next().is_some()
+    }
+
+    /// The mounts that may.
+    pub fn absent_writers(&self) -> impl Iterator<Item = WriterId> {
+        let absent = self.roster.absent.iter().filter(|it| !it.has_lapsed);
+        absent.map(|it| it.writer).filter(|writer| *writer != self.writer.id)
     }
 
     /// Notes that a program uses `ino` as it is now, which such a mount must respect.

@@ -146,6 +146,9 @@ impl Handles {
         proof: Proof,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
+        if mode.write {
+            self.filesystem.names.confirm_lookup(ino).await?;
+        }
         if !mode.truncate {
             return self.filesystem.handles.open(ino, mode).await;
         }

@@ -7,7 +7,8 @@ use tarn_fs::RenameMode;
 use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
-use crate::history::{Call, Fact, Name};
+use crate::client::Finish;
+use crate::history::{Call, Data, Edit, Fact, Name};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
@@ -82,6 +83,40 @@ fn an_unsaved_lock_is_not_taken_again_over_a_list_that_has_started_afresh() {
         sleep(Duration::from_secs(2)).await;
     });
     assert_sound(&outcome);
+}
+
+/// The lost change came with a lease on another file, so no program here has seen it.
+#[test]
+#[should_panic(expected = "the commit was refused")]
+fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
+    let mut committed = Ok(());
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let mut clients = Vec::new();
+        for _ in 0..5 {
+            clients.push(mount(world).await);
+        }
+        let [maker, writer, other, ..] = &clients[..] else { unreachable!() };
+        let (ino, bait) = (make_file(other, "file").await, make_file(writer, "bait").await);
+        let stall = async {
+            for client in [maker, writer] {
+                chronicle::record(client.process.id, Fact::Harmed);
+                world.bucket.outages.lock().push((Some(client.process.id), Outage::Laneless));
+            }
+            maker.call(Call::SetMode(ino, 0o600)).await.unwrap();
+            maker.call(Call::Make(root("unrelated"), Kind::File)).await.unwrap();
+            writer.call(Call::Lookup(root("unrelated"))).await.unwrap();
+            [maker, writer].iter().for_each(|client| client.process.pause());
+            other.call(Call::Stat(bait)).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+            world.kill(&world.node(maker.process.id).unwrap());
+            world.bucket.outages.lock().clear();
+            writer.process.resume();
+        };
+        let edits = vec![Edit::Append(Data("entry".into()))];
+        committed = writer.edit(ino, edits, stall, Finish::Close).await;
+    });
+    assert_sound(&outcome);
+    committed.expect("the commit was refused");
 }
 
 /// The steward and another mount stall together again and again amid random work on few names, so that

@@ -41,8 +41,12 @@ impl Meanwhile {
         change.names().filter_map(|(_, old, _)| old).any(|old| match old.kind {
             Kind::Directory => is_moved(old) && self.may_have_had(old.ino, Use::Write),
             // A commit shows in the premises, and a mount that still has the file open tells each steward.
-            _ => self.uses.contains(&(old.ino, Use::Write)),
+            _ => self.was_written(old.ino),
         })
+    }
+
+    pub(super) fn was_written(&self, ino: Ino) -> bool {
+        self.uses.contains(&(ino, Use::Write))
     }
 
     pub(super) fn is_redated(&self, ino: Ino) -> bool {
@@ -98,7 +102,7 @@ impl Meanwhile {
         stale.map(|(name, _, new)| (name, new.filter(|it| it.kind == Kind::File).map(|it| it.ino)))
     }
 
-    fn may_have_had(&self, ino: Ino, how: Use) -> bool {
+    pub(super) fn may_have_had(&self, ino: Ino, how: Use) -> bool {
         self.uses.contains(&(ino, how)) || (self.is_incomplete && !self.remade.contains(&ino))
     }
 }

@@ -101,6 +101,7 @@ impl Redo {
                         (holds, early) = (holds && awaited.is_some(), early.or(awaited));
                     }
                 }
+                holds &= !self.meanwhile.breaks_tie(change, transaction)?;
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
                 if !holds || self.meanwhile.is_undone_by(change) {

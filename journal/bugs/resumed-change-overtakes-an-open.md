@@ -1,0 +1,17 @@
+# A change that was made again came between the two halves of an open
+
+**How it showed.** A mount ran `rm out` or `mv dir dir.old`, and stalled. Another began to open `dir/out`, and the first came back between the
+lookup and the open. The write, fsync and close succeeded, and the file was not at its path. A thousand other lookups in between had the same effect on a move.
+
+**Cause.** A write was reported only at the open, and its directory came from a table of 1,024 hints.
+
+**Fix.** While any writer is absent, a mount keeps the name and the ancestry of the latest 32,768 files that it has looked up (`crates/fs/src/lookups.rs`). An open for writing
+takes leases on those and reports them. If they have changed and such a writer is back, it fails with `ESTALE`, and the kernel walks the path again.
+
+**Cost.** Some megabytes until 40 s after an absence, and leases on the directories above. The kernel starts again only once, so a program could see `ESTALE` if the file
+is replaced during both attempts, in the moments of a redo.
+
+**Test.** `resumed-change-overtakes-an-open`.
+
+**Still open.** A move that is made again earlier in the walk is not caught (`resumed-move-overtakes-a-path`). The request that ends the walk names only its directory, and is
+the same as one from a program that is working in that directory, whose file rightly goes with it. Refusing both once would fail that program's calls where the kernel does not restart them.

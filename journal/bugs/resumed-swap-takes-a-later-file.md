@@ -1,0 +1,13 @@
+# A change that was made again took a link that had been written through, or a file that was locked
+
+**How it showed.** A mount swapped a symbolic link and stalled. Another wrote and closed a file through the old link, and after the resumption
+it was not at that path. Or the mount removed a lock file, another locked it as flock(1) does, and after the resumption a third program got the same lock.
+
+**Cause.** Only an open for writing tied a program to a name. Neither of these opens the inode of that name for writing.
+
+**Fix.** Following a link is reported as a read. A redo that takes a name from a link that has been followed resolves its target, and conflicts if that has been written, or
+anything below it. One that takes a name from a file that has been opened conflicts if another mount has a lock on it at that moment (`mount/redo/ties.rs`).
+
+**Cost.** Those conflicts lapse the mount that resumes, also if the link was only read and its target was written by another path. The redo takes a few more leases.
+
+**Test.** `resumed-swap-takes-a-later-file`, `resumed-removal-takes-a-held-lock`.
