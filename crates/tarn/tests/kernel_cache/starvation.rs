@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, hint, thread};
 
+use rustix::process::setpriority_process;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getcpu, sched_setaffinity};
 use tarn_testbed::{Signal, Testbed, in_container};
 
@@ -15,6 +16,7 @@ const CALLERS: usize = 8;
 
 #[test]
 fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
+    stop_being_nice();
     let testbed = Testbed::with_volume(TARN);
     let elsewhere = testbed.mount();
     let mounts = [testbed.mount(), testbed.mount_with(in_container)];
@@ -58,6 +60,7 @@ fn a_caller_that_is_starved_between_its_answer_and_taking_it() {
 /// The daemon cannot take such an answer back, and meanwhile the other mount gets its leases.
 #[test]
 fn nor_while_its_daemon_is_paused() {
+    stop_being_nice();
     // The scheduler decides whether an attempt gets that far. Every attempt's answers are checked.
     assert!(
         (0..10).any(|_| pause_amid_starved_callers() > 0),
@@ -105,6 +108,12 @@ fn pause_amid_starved_callers() -> usize {
 
 pub(crate) fn crowded(bustle: &(dyn Fn() + Sync), pairs: usize, check: &dyn Fn()) {
     if pairs == 0 { check() } else { amid(bustle, || crowded(bustle, pairs - 1, check)) }
+}
+
+/// A caller's debt lasts in proportion to its rivals' weight. Under `nice` they would weigh a ninth as
+/// much, and it would be paid off before any change. This thread's children inherit its priority.
+fn stop_being_nice() {
+    setpriority_process(None, 0).unwrap();
 }
 
 /// Gives `thread` the lowest priority.
