@@ -4,9 +4,10 @@
 
 **Cause.** The [rule for LMDB](lmdb-two-mounts.md) applied only to files with a lock file's name, and the kernel resolves a link without telling the mount which name led there.
 
-**Fix.** The magic number alone marks a lock file. The name still serves to find the data, which is committed early for a process that exits without syncing. Under another
-name, such a process's data is committed only by its close, a moment after its lock has gone.
+**Fix.** The magic number alone marks a lock file.
 
 **Cost.** Any program's shared lock on exactly the first byte of a file now reads that file's first four bytes, and drops its cached pages if the program had a lock on it already.
 
 **Test.** `lmdb-lock-file-is-a-link`.
+
+**Attacked.** With a link at either file, a process that did not sync [gave up its lock before its data was saved](lmdb-data-outlasts-its-lock.md).

@@ -7,18 +7,21 @@
 //! the shared lock is refused, and `mdb_env_open` returns the error.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Errno, Handle, LockRequest, Result};
 
-use super::open_files::OpenFiles;
+use super::open_files::{OpenFile, OpenFiles};
 use crate::kernel_cache::KernelCache;
 use crate::nodes::lmdb_data_name;
 use crate::write_calls::Proof;
 
 /// How a lock file starts. Its name does not tell, since a link may give it any.
 const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
+/// The data has the same number within this many bytes, after a header whose size depends on the build.
+const DATA_HEADER_BYTES: u32 = 28;
 
 /// Treats the lock on the first byte of a database's lock file specially.
 pub(super) struct Lmdb {
@@ -74,19 +77,42 @@ impl Lmdb {
         let is_farewell = unlock.family == LockFamily::Range
             && unlock.first == 0
             && self.users.lock().remove(&(ino, unlock.owner));
-        let Some((directory, name)) = is_farewell.then(|| self.data_file(ino)).flatten() else {
+        if !is_farewell {
             return Ok(());
+        }
+        let commit = async |file: &OpenFile| {
+            let commit = self.cache.filesystem.commits.commit_inode(file.ino);
+            self.files.committing(file, proof, commit).await
         };
-        let filesystem = &self.cache.filesystem;
-        let Ok(found) = filesystem.names.lookup(directory, &name).await else { return Ok(()) };
-        let Some(file) = self.files.find(|file| file.ino == found.ino) else { return Ok(()) };
-        self.files.committing(&file, proof, filesystem.commits.commit_inode(file.ino)).await
+        if let Some(file) = self.data_beside(ino).await {
+            return commit(&file).await;
+        }
+        // A link has hidden which database this is, so it may be any.
+        let mut committed = Ok(());
+        for (handle, file) in self.files.readers_that_write() {
+            if self.is_unsaved_data(handle).await {
+                committed = committed.and(commit(&file).await);
+            }
+        }
+        committed
     }
 
-    /// Where the database would be, if `ino` has the name of a lock file.
-    fn data_file(&self, ino: Ino) -> Option<(Ino, Vec<u8>)> {
+    /// The open file that has the data's name, if `ino` has the name of a lock file.
+    async fn data_beside(&self, ino: Ino) -> Option<Arc<OpenFile>> {
         let lock_file = self.cache.nodes.dentry_of(ino.into())?;
-        let name = lmdb_data_name(&lock_file.name)?.to_vec();
-        Some((self.cache.nodes.ino(lock_file.directory), name))
+        let (directory, name) =
+            (self.cache.nodes.ino(lock_file.directory), lmdb_data_name(&lock_file.name)?);
+        let found = self.cache.filesystem.names.lookup(directory, name).await.ok()?;
+        self.files.find(|file| file.ino == found.ino)
+    }
+
+    async fn is_unsaved_data(&self, handle: Handle) -> bool {
+        let filesystem = &self.cache.filesystem;
+        filesystem.commits.has_staged(handle)
+            && filesystem
+                .reads
+                .read(handle, 0, DATA_HEADER_BYTES)
+                .await
+                .is_ok_and(|start| start.bytes.as_chunks().0.contains(&MAGIC))
     }
 }

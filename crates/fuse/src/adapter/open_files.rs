@@ -63,6 +63,13 @@ impl OpenFiles {
         self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
     }
 
+    /// The handles that are open for both reading and writing.
+    pub(super) fn readers_that_write(&self) -> Vec<(Handle, Arc<OpenFile>)> {
+        let files = self.files.lock();
+        let both = files.iter().filter(|(_, file)| file.access.reads && file.access.writes);
+        both.map(|(handle, file)| (*handle, file.clone())).collect()
+    }
+
     /// One of the handles through which `ino` could be mapped for writing.
     pub(super) fn mappable_for_writing(&self, ino: Ino) -> Option<(Handle, Arc<OpenFile>)> {
         let files = self.files.lock();
