@@ -14,6 +14,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsmount, fsopen,
 };
+use rustix::process::Pid;
 
 /// What follows `fuse.` in the type of Tarn's mounts.
 pub(crate) const SUBTYPE: &str = "tarn";
@@ -99,8 +100,14 @@ impl MountEntry {
     }
 
     /// Whether this only shows, in a second place, all or part of the mount that its daemon made.
-    pub fn is_bind_mount(&self) -> io::Result<bool> {
-        Ok(self.is_bind_mount_in(&fs::read("/proc/self/mountinfo")?))
+    ///
+    /// A copy of a mount namespace lists its mounts in the order of the tree and not by age. So the
+    /// table of the `daemon` decides, if that has this mount on the same directory.
+    pub fn is_bind_mount(&self, daemon: Option<Pid>) -> io::Result<bool> {
+        let theirs = daemon.and_then(|pid| fs::read(format!("/proc/{pid}/mountinfo")).ok());
+        let ours = fs::read("/proc/self/mountinfo")?;
+        let table = theirs.filter(|it| Self::find(it, &self.directory).as_ref() == Some(self));
+        Ok(self.is_bind_mount_in(&table.unwrap_or(ours)))
     }
 
     /// The mount of a volume that this one hides, if it is on the same directory.

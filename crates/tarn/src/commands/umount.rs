@@ -46,13 +46,14 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
         entry.unmount(Unmount::Abort).map_err(|error| Failure::at(directory, error))?;
         return Ok(None);
     }
+    let daemon = Daemon::connect(&entry);
     // Programs may be using the daemon's own mount, however idle this one is.
-    if entry.is_bind_mount()? {
+    if entry.is_bind_mount(daemon.as_ref().ok().and_then(Daemon::pid))? {
         return Err(Failure::new(format!("{} is a bind mount", directory.display()))
             .hint(remove_it)
             .hint("To stop the daemon, name the directory that it was started on."));
     }
-    let daemon = Daemon::connect(&entry)?.watch_for_exit()?;
+    let daemon = daemon?.watch_for_exit()?;
     unmount_when_idle(&entry).map_err(|error| match error.kind() {
         ErrorKind::ResourceBusy => Failure::new(format!("{} is in use", directory.display())).hint(
             "Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM.",

@@ -47,6 +47,10 @@ impl Daemon {
         Ok(Self { stream, process })
     }
 
+    pub(crate) fn pid(&self) -> Option<Pid> {
+        self.process.as_ref().map(|(pid, _)| *pid)
+    }
+
     /// The one answer to `question`.
     pub(crate) fn ask<T: DeserializeOwned>(self, question: Question) -> Result<T, Failure> {
         self.stream.set_read_timeout(Some(ANSWER_PATIENCE))?;
