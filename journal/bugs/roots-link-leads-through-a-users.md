@@ -11,3 +11,5 @@ if it ends at something that this user owns, so an export through somebody's lin
 **Cost.** An export refuses a path with another user's link to what is not theirs.
 
 **Test.** `roots-link-leads-through-a-users` and `export-follows-a-users-link`.
+
+**Attacked.** A link to a user's own directory, [as seen in their mount namespace](link-leads-into-a-users-namespace.md), still led to root's.

@@ -65,6 +65,8 @@ pub fn path_of(file: &File) -> PathBuf {
 #[derive(Default)]
 struct Walk {
     links: u32,
+    /// How many links in /proc it has followed.
+    jumps: u32,
 }
 
 impl Walk {
@@ -86,13 +88,17 @@ impl Walk {
 
     /// Where that leads which was `found` under `name`. By now the name may be another link's.
     fn follow(&mut self, directory: &File, name: &OsStr, found: File) -> io::Result<File> {
-        let link = found.metadata()?;
+        let (link, jumps) = (found.metadata()?, self.jumps);
         let reached = match self.text_of(&found)? {
             Some(text) => self.along(directory, &text, None)?,
-            None if link.is_symlink() => openat(directory, name, NAMING, Mode::empty())?.into(),
+            None if link.is_symlink() => {
+                self.jumps += 1;
+                openat(directory, name, NAMING, Mode::empty())?.into()
+            }
             None => return Ok(found),
         };
-        if !is_trusted(&link) && reached.metadata()?.uid() != link.uid() {
+        // /proc leads into mount namespaces, and in their own a user can bind anything anywhere.
+        if !is_trusted(&link) && (self.jumps > jumps || reached.metadata()?.uid() != link.uid()) {
             let name = name.display();
             return Err(io::Error::other(format!("{name} is another user's symbolic link")));
         }
