@@ -13,4 +13,4 @@ retired a forked volume that had a fast log, its name is freed not by the end of
 
 **Test.** `fast-log-destroy-leaves-data`.
 
-**Attacked.** A second run at the wrong endpoint, where the bucket lists as empty, succeeds and leaves the log. That is open (`destroy-repeated-at-the-wrong-endpoint`).
+**Attacked.** A second run at the wrong endpoint, where the bucket lists as empty, [succeeded and left the log](destroy-repeated-at-the-wrong-endpoint.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `file-size-limit-kills-the-daemon`.
+
+**Attacked.** Under limits of 20 bytes, 4 KiB and 1 MiB, a mount saved 9 MiB and read it back, `tarn gc`, `fsck` and `fork` worked, and `tarn export` failed in good order.

@@ -9,7 +9,10 @@ With a fast log, the last unmount succeeded though the file was only there, and 
 listing finds (`upkeep/src/stranded.rs`). A fork copies their live chunks into a pack of its own, and fails if it cannot. While any is listed, the last unmount of a
 volume with a fast log fails, and so does `tarn move-log` without `--accept-loss`.
 
-**Cost.** Format 4, which a volume has only while the list is not empty. A fork then reads the whole index. An unmount with a fast log reads the head once more,
-and only warns if it cannot. A segment that is really damaged looks the same, so it makes these commands fail until its file has been removed and `tarn gc` has run.
+**Cost.** Format 4, which a volume has only while the list is not empty. A fork then reads the whole index.
+A segment that is really damaged looks the same, so it makes these commands fail until its file has been removed and `tarn gc` has run.
 
 **Test.** `fork-lacks-a-stranded-chunk` and `stranded-chunk-stays-in-the-fast-log`.
+
+**Attacked.** Eleven commands of the last build without format 4 all refused such a volume, and changed no object. That build still mounted and checked a fork of it, and
+mounted the volume itself after `tarn gc`. An unmount [succeeded if it could not read the head again](umount-cannot-reread-the-head.md), and a read-only mount's failed for nothing.

@@ -12,3 +12,5 @@ checks every link of the chain, and so finds such forks that were made earlier. 
 **Cost.** One more GET to fork a fork or a snapshot. Two more for `tarn fsck`, for each further ancestor.
 
 **Test.** `fork-of-an-unpinned-copy`, and `fsck_follows_the_whole_chain_of_pins` in `crates/volume`.
+
+**Attacked.** Copies of a fork, of a fork's fork and of its snapshot could not be forked, and `tarn fsck` failed the first two. Destroying one copy and both ancestors left the real fork whole.

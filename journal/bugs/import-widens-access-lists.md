@@ -14,3 +14,5 @@ stored are no longer listed or exported. The modes that those imports stored are
 others too.
 
 **Test.** `import-widens-access-lists`, and the test in `crates/volume/src/access_list.rs`.
+
+**Attacked.** 400 files, directories and FIFOs with random lists, and hard links to some, were imported. None of 9,594 checks of access, by six sets of ids, was allowed only afterwards. A list on the root was heeded too.

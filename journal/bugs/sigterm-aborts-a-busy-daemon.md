@@ -10,3 +10,5 @@ is polled then.
 **Cost.** None.
 
 **Test.** `sigterm-aborts-a-busy-daemon`.
+
+**Attacked.** Eighteen daemons got SIGTERM or SIGINT, up to three times, amid appends, locks, listings and removals. All exited with 0.

@@ -13,3 +13,5 @@ The seven closes now all succeed, in 33 s.
 **Cost.** An upload whose connection dies part of the way through is sent again up to one deadline later, which is 2 s and a second for each megabyte.
 
 **Test.** The two cases, and `an_upload_that_is_still_leaving_is_neither_copied_nor_given_up` in `crates/store/tests/store/pacing.rs`.
+
+**Attacked.** Two closes of 3.8 MiB on 3 Mbit/s, with the link cut for 5 s part of the way through, succeeded in 39 s. So did the next, and another mount read all three.

@@ -10,3 +10,5 @@ of names with an `@` failed.
 **Cost.** The other commands wait that long too. A wrong address is reported as soon as before.
 
 **Test.** `throttled-mount-gives-up-early`.
+
+**Attacked.** Ten commands ran while the main store, and then that of the fast log, throttled for 12 s. The two that start a log [gave up](throttled-log-fails-a-create.md).

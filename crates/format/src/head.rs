@@ -12,13 +12,14 @@ use crate::{
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = STRANDED_VERSION;
+pub const FORMAT_VERSION: u32 = UNEMPTIED_LOG_VERSION;
 /// Each format after this one adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
 const KINSHIP_VERSION: u32 = 3;
 const STRANDED_VERSION: u32 = 4;
-/// How postcard writes `None`, or an empty set.
+const UNEMPTIED_LOG_VERSION: u32 = 5;
+/// How postcard writes `None`, an empty set, or `false`.
 const NONE: u8 = 0;
 
 const MAGIC: &[u8; 4] = b"TARN";
@@ -56,6 +57,9 @@ pub struct Head {
     /// The checkpointed segments that may still hold the only copy of a chunk, since it could not be
     /// read. Format 3 ends before this field.
     pub stranded: BTreeSet<ObjectId>,
+    /// Set in a retired head until its fast log has nothing left but the anchor. Until then, a log
+    /// that is not found has not been deleted. Format 4 ends before this field.
+    pub has_unemptied_log: bool,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -143,6 +147,7 @@ impl Head {
             log: None,
             kinship: None,
             stranded: BTreeSet::new(),
+            has_unemptied_log: false,
         }
     }
 
@@ -193,6 +198,7 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if self.has_unemptied_log => UNEMPTIED_LOG_VERSION,
             _ if !self.stranded.is_empty() => STRANDED_VERSION,
             (_, Some(_)) => KINSHIP_VERSION,
             (Some(_), None) => FAST_LOG_VERSION,

@@ -38,6 +38,7 @@ pub(crate) struct LogState {
     /// What the first head said. It never changes: a deposed writer that followed the log to a new
     /// place would not meet its seal there.
     named: Arc<OnceLock<Option<FastLog>>>,
+    last_head_sent: Arc<Mutex<Option<Bytes>>>,
     connect: Option<Box<ConnectToLog>>,
     bucket: OnceLock<Result<Bucket, StoreError>>,
     /// When the last read that found the anchor was sent.
@@ -47,12 +48,18 @@ pub(crate) struct LogState {
 impl LogState {
     /// Wraps the volume's own backend, so that its heads are noticed.
     pub(crate) fn watch(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
-        Arc::new(HeadWatcher { backend, named: self.named.clone() })
+        let (named, last_head_sent) = (self.named.clone(), self.last_head_sent.clone());
+        Arc::new(HeadWatcher { backend, named, last_head_sent })
     }
 
     /// A state that learns from the same heads, and reaches the log through `connect`.
     pub(crate) fn connecting_with(&self, connect: Box<ConnectToLog>) -> Self {
-        Self { named: self.named.clone(), connect: Some(connect), ..Self::default() }
+        let (named, last_head_sent) = (self.named.clone(), self.last_head_sent.clone());
+        Self { named, last_head_sent, connect: Some(connect), ..Self::default() }
+    }
+
+    pub(crate) fn last_head_sent(&self) -> Option<Bytes> {
+        self.last_head_sent.lock().clone()
     }
 
     pub(crate) fn named(&self) -> Option<&FastLog> {
@@ -81,7 +88,11 @@ impl LogState {
         let log = FastLog { url: url.to_owned(), nonce: main.host.random() };
         let bucket = self.connect(main, &log)?;
         let begin = async {
-            bucket.with_patience(BRIEF_PATIENCE).read_if_present(FastLog::ANCHOR).await?;
+            match bucket.with_patience(BRIEF_PATIENCE).read_if_present(FastLog::ANCHOR).await {
+                // A log that answers, if only to throttle, is at the right address.
+                Err(StoreError::Unavailable(_)) if bucket.silence() < BRIEF_PATIENCE => {}
+                outcome => _ = outcome?,
+            }
             bucket.check_conditional_writes().await?;
             let _ = bucket.create(FastLog::ANCHOR, Bytes::new(), Urgency::Foreground).await?;
             Ok(())
@@ -160,6 +171,15 @@ impl StoreError {
 struct HeadWatcher {
     backend: Arc<dyn Backend>,
     named: Arc<OnceLock<Option<FastLog>>>,
+    last_head_sent: Arc<Mutex<Option<Bytes>>>,
+}
+
+impl HeadWatcher {
+    fn note_put(&self, key: &str, body: &Bytes) {
+        if key == Head::KEY {
+            *self.last_head_sent.lock() = Some(body.clone());
+        }
+    }
 }
 
 #[async_trait]
@@ -187,6 +207,7 @@ impl Backend for HeadWatcher {
         body: Bytes,
         condition: Condition,
     ) -> Result<Version, RequestError> {
+        self.note_put(key, &body);
         self.backend.put(key, body, condition).await
     }
 
@@ -197,6 +218,7 @@ impl Backend for HeadWatcher {
         condition: Condition,
         progress: Progress<'_>,
     ) -> Result<Version, RequestError> {
+        self.note_put(key, &body);
         self.backend.put_watched(key, body, condition, progress).await
     }
 

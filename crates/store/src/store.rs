@@ -237,6 +237,12 @@ impl Store {
         if self.fast_log().is_some() { 4 } else { 1 }
     }
 
+    /// The head that this store last tried to write. It shows what a steward leaves in the log,
+    /// with no request that could fail.
+    pub fn last_head_sent(&self) -> Option<Bytes> {
+        self.log.last_head_sent()
+    }
+
     /// Prepares an empty log under `url`, for a head to name.
     pub async fn start_log(&self, url: &str) -> Result<FastLog, ProbeError> {
         self.log.start(&self.main, url).await

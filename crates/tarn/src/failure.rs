@@ -89,7 +89,8 @@ impl From<HeadError> for Failure {
                 "Wait for that to finish. If it failed, `tarn destroy` or `tarn snapshot --delete` clears it."
             }
             HeadError::Retired => {
-                "Choose another name. If its forks have all gone, run `tarn destroy` on it again."
+                "Choose another name. If its forks have all gone, run `tarn destroy` on it again. \
+                 If that misses a log that is gone for good, first run `tarn move-log --remove --accept-loss`."
             }
             HeadError::Damaged(_) => "Check that the URL names a Tarn volume.",
         })

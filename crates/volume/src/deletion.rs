@@ -32,6 +32,21 @@ pub(crate) async fn list_doomed(store: &Store) -> Result<Vec<Listed>, StoreError
     Ok(listing)
 }
 
+/// Deletes all of a log but its anchor. It gives `None` if the log is not there.
+pub(crate) async fn empty_log(
+    store: &Store,
+    log: &FastLog,
+) -> Result<Option<Vec<Listed>>, StoreError> {
+    let log = store.log_bucket(log)?;
+    let mut listing = log.list("", None).await?;
+    if listing.is_empty() {
+        return Ok(None);
+    }
+    listing.retain(|listed| listed.key != FastLog::ANCHOR);
+    log.delete(&listing.iter().map(|listed| listed.key.clone()).collect::<Vec<_>>()).await?;
+    Ok(Some(listing))
+}
+
 /// No later volume uses the same directory, so this may come as late as it likes.
 pub(crate) async fn delete_log(store: &Store, log: &FastLog) -> Result<Vec<Listed>, StoreError> {
     let log = store.log_bucket(log)?;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tarn_format::{FastLog, Head};
+use tarn_format::{FastLog, Head, HeadError};
 use tarn_host::HostRef;
 use tarn_store::Store;
 
-use crate::VolumeError;
 use crate::head::{is_abandoned, read_head};
+use crate::{VolumeError, retire};
 
 /// What to do if the old log holds commits that have not been checkpointed into the main bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,12 @@ pub async fn move_log(
     uncheckpointed: Uncheckpointed,
 ) -> Result<Moved, VolumeError> {
     let stored = read_head(&store).await?.ok_or(VolumeError::Missing)?;
-    let old = Head::decode(&stored.bytes)?;
+    let old = match Head::decode(&stored.bytes) {
+        Err(HeadError::Retired) if url.is_none() && uncheckpointed == Uncheckpointed::Abandon => {
+            return Ok(Moved { old_log: retire::give_up_log(&store).await?, abandoned_lanes: 0 });
+        }
+        head => head?,
+    };
     // The new log has no seals, so every writer's lease must have run out.
     if !old.members.is_empty() && !is_abandoned(stored.age) {
         return Err(VolumeError::Mounted(old.members.into_iter().map(|it| it.address).collect()));
@@ -76,13 +81,12 @@ pub async fn move_log(
     }
 }
 
-/// Fails if the volume is paused, and some file still depends on its fast log.
-pub async fn check_at_rest(store: &Store) -> Result<(), VolumeError> {
-    if store.fast_log().is_none() {
-        return Ok(());
+/// Fails if the volume was closed through `store` while some file still depended on its fast log.
+pub fn check_at_rest(store: &Store) -> Result<(), VolumeError> {
+    match store.last_head_sent().and_then(|bytes| Head::decode(&bytes).ok()) {
+        Some(head) if head.log.is_some() && head.steward.is_none() => check_none_stranded(&head),
+        _ => Ok(()),
     }
-    let head = Head::decode(&read_head(store).await?.ok_or(VolumeError::Missing)?.bytes)?;
-    if head.steward.is_some() { Ok(()) } else { check_none_stranded(&head) }
 }
 
 fn check_none_stranded(head: &Head) -> Result<(), VolumeError> {

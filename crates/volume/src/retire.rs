@@ -5,15 +5,19 @@
 //! alone, and whoever takes the last pin off a retired volume finishes destroying that one too.
 //!
 //! A retired head names the fast log until that has been deleted, and stays for as long as it does.
+//! A log that has been deleted looks like one at another endpoint, so its anchor goes last, after the
+//! head has recorded that all else has gone.
 
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tarn_chunks::{CacheConfig, Reader};
-use tarn_format::{Head, HeadError, Kinship, ObjectId, Phase, Pin, PinKey, Stage, StandIn};
+use tarn_format::{
+    FastLog, Head, HeadError, Kinship, ObjectId, Phase, Pin, PinKey, Stage, StandIn,
+};
 use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, list_pins};
 
-use crate::deletion::{after, delete_log, list_doomed};
+use crate::deletion::{after, delete_log, empty_log, list_doomed};
 use crate::head::{is_abandoned, read_head};
 use crate::pins::holder_of;
 use crate::{Destroyed, VolumeError};
@@ -31,6 +35,9 @@ pub(crate) async fn retire(
         // Its log holds no commit, and whoever withdraws the claim may have no way there.
         head.log = None;
     }
+    head.has_unemptied_log = head.log.is_some();
+    // No fork depends on a segment.
+    head.stranded.clear();
     head.kinship.get_or_insert_default().phase = Phase::Retired;
     if store.replace(Head::KEY, version, head.encode()).await? != Some(head.encode()) {
         return Err(VolumeError::Overtaken);
@@ -49,12 +56,36 @@ pub(crate) async fn finish(store: &Store) -> Result<Destroyed, VolumeError> {
 
 /// Deletes a retired volume's fast log, and then takes it out of the head.
 async fn discard_log(store: &Store) -> Result<Vec<Listed>, StoreError> {
-    let Some((mut head, stored)) = retired_head(store).await? else { return Ok(Vec::new()) };
-    let Some(log) = head.log.take() else { return Ok(Vec::new()) };
-    let deleted = delete_log(store, &log).await?;
-    // Only a rival that has done the same can have changed the head.
-    store.replace(Head::KEY, &stored.version, head.encode()).await?;
+    let mut deleted = Vec::new();
+    while let Some((mut head, stored)) = retired_head(store).await?
+        && let Some(log) = head.log.clone()
+    {
+        if !head.has_unemptied_log {
+            deleted.extend(delete_log(store, &log).await?);
+            head.log = None;
+        } else if let Some(objects) = empty_log(store, &log).await? {
+            deleted.extend(objects);
+            head.has_unemptied_log = false;
+        } else if read_head(store).await?.is_some_and(|later| later.bytes == stored.bytes) {
+            return Err(StoreError::LogLost(log.url));
+        } else {
+            continue;
+        }
+        // Only a rival that has done the same can have changed the head.
+        if store.replace(Head::KEY, &stored.version, head.encode()).await? == Some(stored.bytes) {
+            return Err(StoreError::Unavailable("it has kept the old head".to_owned()));
+        }
+    }
     Ok(deleted)
+}
+
+/// Takes a lost fast log out of a retired head, so that the volume can be destroyed without it.
+pub(crate) async fn give_up_log(store: &Store) -> Result<Option<FastLog>, VolumeError> {
+    let (mut head, stored) = retired_head(store).await?.ok_or(VolumeError::Overtaken)?;
+    let log = head.log.take();
+    head.has_unemptied_log = false;
+    let found = store.replace(Head::KEY, &stored.version, head.encode()).await?;
+    if found == Some(head.encode()) { Ok(log) } else { Err(VolumeError::Overtaken) }
 }
 
 /// The same, but it leaves a fast log, and takes every pin as needed. It does nothing to a volume that is not retired.

@@ -64,6 +64,17 @@ fn only_a_volume_with_a_stranded_segment_needs_format_4() {
 }
 
 #[test]
+fn only_a_retired_volume_whose_log_is_yet_to_be_emptied_needs_format_5() {
+    let log = Some(FastLog { url: "s3://fast/logs".into(), nonce: 0xabc });
+    let kinship = Some(Box::new(Kinship { phase: Phase::Retired, ..Kinship::default() }));
+    let head = Head { log, kinship, has_unemptied_log: true, ..samples::head() };
+    for stored in golden("head-with-unemptied-log", head.encode()) {
+        assert_eq!(Head::decode_in_any_phase(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x05\0\0\0"));
+    }
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };

@@ -15,7 +15,7 @@ use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Mount, MountOptions};
 use tarn_s3::{S3Config, VolumeUrl};
 use tarn_store::{Store, StoreError};
-use tarn_volume::{Hold, VolumeError, check_at_rest, first_contact, guarded_path};
+use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -123,20 +123,15 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
     };
     let served = served.await.map_err(cannot_mount);
 
-    let mut saved = filesystem.unmount().await.map_err(|_| {
+    let saved = filesystem.unmount().await.map_err(|_| {
         Failure::new(format!("{} is unmounted, but some changes could not be saved", args.url))
             .hint("Whatever close or fsync confirmed is stored, though perhaps only in the volume's fast log, \
              if it has one. The mount's log has the reason.")
     });
-    if saved.is_ok() {
-        match check_at_rest(&store).await {
-            Err(error @ VolumeError::Stranded(_)) => {
-                saved = Err(Failure::from(error).during(format!("{} is unmounted", args.url)));
-            }
-            Err(error) => tracing::warn!("cannot tell whether a file needs the fast log: {error}"),
-            Ok(()) => {}
-        }
-    }
+    let saved = saved.and_then(|()| {
+        check_at_rest(&store)
+            .map_err(|error| Failure::from(error).during(format!("{} is unmounted", args.url)))
+    });
     if let Some(hold) = hold
         && let Err(error) = hold.release().await
     {

@@ -1,10 +1,5 @@
 """`tarn destroy` is interrupted while it deletes the fast log, and is run again with the wrong TARN_LOG_ENDPOINT_URL, at which a bucket of
-that name is empty. It succeeds, and files' bytes stay in the real log for ever. An uninterrupted run is the control.
-
-Cause: only the first run checks the log's anchor. To a later one, a log that has been deleted and one that is elsewhere look the same.
-
-Fix: delete the rest of the log, note that in the retired head, and only then delete the anchor. A log that is lost before that note
-would need a way to be given up, as would one that an earlier version deleted without a note.
+that name is empty. It does not succeed while files' bytes stay in the real log. An uninterrupted run is the control.
 """
 import os
 

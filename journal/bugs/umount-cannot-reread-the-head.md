@@ -1,0 +1,12 @@
+# An unmount that could not read the head again overlooked a stranded chunk
+
+**How it showed.** The last mount closed a volume with a chunk that was [stranded](fork-lacks-a-stranded-chunk.md) in the fast log. Its next read of the head failed, and
+`tarn umount` succeeded. The unmount of a read-only mount of that volume then failed, though it had left nothing there.
+
+**Cause.** Every unmount asked the store what state the volume was in. That request can fail, and its answer does not say whose doing the state is.
+
+**Fix.** The daemon looks at the last head that it sent itself. Only the mount that closes the volume sends one without a steward.
+
+**Cost.** None. It saves a read at every unmount of a volume with a fast log.
+
+**Test.** `umount-cannot-reread-the-head`.
