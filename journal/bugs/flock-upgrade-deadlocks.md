@@ -9,3 +9,5 @@
 **Cost.** None. As on a local disk, an upgrade that is interrupted leaves no lock.
 
 **Test.** `flock-upgrade-deadlocks`.
+
+**Attacked.** For 15 s, four programs on two mounts for each kind of lock reopened a file, locked or upgraded, and gave up at random. No lock had two holders, and none was left.

@@ -19,6 +19,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of};
+use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::{self, Errand};
 use crate::mount_table::MountEntry;
@@ -75,12 +76,22 @@ impl OwnCalls {
 
     /// Takes the kernel's lock on a file that `writer` is writing to. Like the other calls here, it
     /// gives `None` if there is no way to reach the inode.
-    pub(crate) async fn lock(&'static self, node: NodeId, writer: Thread) -> Option<FileLock> {
+    pub(crate) async fn lock(&'static self, node: NodeId, writer: Caller) -> Option<FileLock> {
+        self.lock_from(node, writer.thread, Some(writer.user)).await
+    }
+
+    /// The same for a file that `caller` is using, and that `writing_user` may be writing to.
+    pub(crate) async fn lock_from(
+        &'static self,
+        node: NodeId,
+        caller: Thread,
+        writing_user: Option<u32>,
+    ) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let place = LOCK_SHARES.take(writer).await;
+        let place = LOCK_SHARES.take_for(writing_user).await;
         let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
         let call = self
-            .start(Errand::Lock, Target::FileToLock(node), Some(writer), Some(locked), make)
+            .start(Errand::Lock, Target::FileToLock(node), Some(caller), Some(locked), make)
             .await;
         Some(FileLock { unlock: has_lock.await.ok()?, call })
     }

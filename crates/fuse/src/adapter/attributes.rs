@@ -52,8 +52,9 @@ impl InodeAttributes {
         handle: Option<Handle>,
     ) -> Result<Stat> {
         if self.own_calls.node_of(thread).is_some() {
+            let mark = self.nodes.mark();
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
-            self.nodes.tell(node, &stat);
+            self.nodes.tell_since(node, &stat, mark);
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             return Ok(stat);
@@ -88,6 +89,9 @@ impl InodeAttributes {
         let thread = check.caller.thread;
         let (ino, is_own) = (self.nodes.ino(node), self.own_calls.node_of(thread).is_some());
         self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+        if !is_own {
+            self.nodes.copy(node, |copy| copy.note_named());
+        }
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
