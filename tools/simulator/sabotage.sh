@@ -74,7 +74,7 @@ without "a carried batch is stored" a_carried_batch \
 without "a release spares the grants that it crossed" random_plans \
     coordination 's/\*number > grants_seen/*number > grants_seen + 1000/'
 without "a read lease counts from the heartbeat" a_slow_sealer \
-    coordination 's/valid_until.max(sent + read_lease)/valid_until.max(now + read_lease)/'
+    coordination 's/session.valid_until.max(sent/session.valid_until.max(now/;s/contact.valid_until.max(sent/contact.valid_until.max(contact.heard_at/'
 without "a sealed mount is waited out" a_sealed_mounts_keys \
     coordination 's/is_recorded && self.now >= peer.valid_until/is_recorded/'
 without "a successor waits out the old read lease" a_successor_waits_out \
