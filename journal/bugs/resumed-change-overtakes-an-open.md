@@ -14,4 +14,4 @@ is replaced during both attempts, in the moments of a redo.
 **Test.** `resumed-change-overtakes-an-open`.
 
 **Still open.** A move that is made again earlier in the walk is not caught (`resumed-move-overtakes-a-path`). The request that ends the walk names only its directory, and is
-the same as one from a program that is working in that directory, whose file rightly goes with it. Refusing both once would fail that program's calls where the kernel does not restart them.
+the same as one from a program that is working in that directory, whose file rightly goes with it. Refusing both once has not been tried. It would use up the kernel's one restart, which a moved directory already needs.
