@@ -46,6 +46,7 @@ def run(rig):
                 (a / name / "afterwards").write_text("")
 
         out = b / name / "dir/out"
+        assert out.exists(), f"the change was stored before the pause: {os.listdir(b / name)}"
         obstacle = os.open(out, os.O_RDONLY)
         fcntl.fcntl(obstacle, fcntl.F_SETLEASE, fcntl.F_RDLCK)
         is_opening.clear()
