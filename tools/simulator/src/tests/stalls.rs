@@ -15,6 +15,7 @@ use crate::history::{Call, Data, Edit, Fact, Name};
 use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
 use crate::run::{audit, simulate, simulate_for};
+use crate::workload::Role;
 use crate::world::World;
 use crate::{Activity, Ending, Fault, Outcome, Plan, Strike, Target, chronicle, run, workload};
 
@@ -313,6 +314,24 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
         assert_sound(&outcome);
         assert_eq!(outcome.mentions("has lapsed"), 0);
     }
+}
+
+/// Only a writer that carried the steward's batch could store it, and none has any use for it.
+#[test]
+#[should_panic(expected = "the read-only mount stalled")]
+fn a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane() {
+    let mut has_answered = false;
+    simulate(&Plan::calm(), 0, async |world| {
+        let (steward, _idle) = (mount(world).await, mount(world).await);
+        let node = world.add_node(Role::ReadOnlyMount, None);
+        let reader = world.mount(&node).await.unwrap().unwrap();
+        chronicle::record(steward.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((Some(steward.process.id), Outage::Laneless));
+        steward.call(Call::Make(root("file"), Kind::File)).await.unwrap();
+        has_answered = timeout(seconds(15), reader.call(Call::List(Ino::ROOT))).await.is_ok();
+        world.bucket.outages.lock().clear();
+    });
+    assert!(has_answered, "the read-only mount stalled");
 }
 
 /// Its PUT is held up until the seal has the slot.
