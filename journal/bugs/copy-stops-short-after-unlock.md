@@ -5,9 +5,11 @@ with no error.
 
 **Cause.** The kernel cuts the request at its own size, which an alert raises. Only a close or an fsync waited for the alert.
 
-**Fix.** Giving up a lock, or making it shared, waits for the alert too, after the lock has gone (`Mount::await_alerts`). A `rename`, a
-`link` and a log's own commit still do not, and semantics.md does not promise that they do.
+**Fix.** Giving up a lock, or making it shared, waits for the alert too, after the lock has gone (`Mount::await_alerts`). A log's own
+commit still does not.
 
 **Cost.** An unlock that commits a file which is not private waits for a round.
 
 **Test.** `copy-stops-short-after-unlock`.
+
+**Attacked.** With `rename` and `link` in place of the unlock. [Both stopped short](copy-stops-short-after-rename.md), which is fixed.

@@ -15,3 +15,6 @@ has the size, before any `stat` or lock shows it.
 taken for the kernel's. After a `fallocate` that extends a file which is open for reading, the next `stat` makes a call of the daemon's own.
 
 **Test.** `fallocate-zeroes-mapped-append`, `extending-zeroes-mapped-append`.
+
+**Attacked.** With appends, writes, `ftruncate` and `fallocate` that extend a mapped file, stores of zeros into the new bytes, and racing
+`stat`s, faults, drops and `chmod`s. That [lost stores on one mount](stat-drops-mapped-zeros.md), which is fixed.

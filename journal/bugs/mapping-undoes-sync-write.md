@@ -13,3 +13,6 @@ stored](mapping-overwrites-other-mounts-bytes.md), or, if that cannot be told, a
 **Cost.** One notification for each synchronous write or hole in a file that is also open for reading.
 
 **Test.** `mapping-undoes-sync-write`.
+
+**Attacked.** With four threads on one mount and on two, which made synchronous writes, holes and stores in their own parts of the same
+pages, and checked every byte. It held.

@@ -18,3 +18,6 @@ every read by a process that has such a mapping: 0.7 ms in place of 0.03, in a d
 exempt, by its name.
 
 **Test.** `read-into-mapping-lost`.
+
+**Attacked.** With random reads into mappings beside stores and drops of their pages, which held, and with [a reused thread
+id](reused-thread-id-loses-read-into-mapping.md), which did not and is fixed.

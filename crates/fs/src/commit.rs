@@ -194,6 +194,15 @@ impl Commits {
         }
     }
 
+    /// Like [`Self::commit_inode`], and if that commits anything, [`Self::await_alerts`] too.
+    pub(crate) async fn publish(&self, ino: Ino) -> Result<()> {
+        if self.context.open.has_staged(ino) {
+            self.commit_inode(ino).await?;
+            self.await_alerts(ino).await;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn commit_file(&self, file: &OpenFile) -> Result<()> {
         let _turn = file.turn.lock().await;
         self.commit_in_turn(file).await

@@ -15,6 +15,11 @@ use crate::{Result, inode};
 
 /// Past this many stretches, filler is staged as if it had been stored.
 const STRETCHES_MAX: usize = 1 << 14;
+/// A write-back of up to this many separate stores finds room for its filler.
+pub const STORES_AT_ONCE: usize = STRETCHES_MAX / 4;
+/// Once all files together have this many, which takes about 20 MB, each is committed as soon as it has
+/// any. At twice as many, there is no room for more.
+const MOUNT_STRETCHES_HIGH: usize = 1 << 19;
 
 /// Where committed bytes come from: a chunk, and where in the file that chunk would begin. `None`
 /// is a hole.
@@ -49,8 +54,19 @@ impl Beneath {
 }
 
 impl Filler {
-    pub(crate) fn room(&self) -> usize {
-        STRETCHES_MAX.saturating_sub(self.gaps.len().max(self.sources.len()))
+    pub(crate) fn stretches(&self) -> usize {
+        self.gaps.len().max(self.sources.len())
+    }
+
+    /// How many more stretches it can take, if all files together have `total`.
+    pub(crate) fn room(&self, total: usize) -> usize {
+        let own = STRETCHES_MAX.saturating_sub(self.stretches());
+        own.min((2 * MOUNT_STRETCHES_HIGH).saturating_sub(total))
+    }
+
+    /// Whether the next write-back might find no room, if all files together have `total` stretches.
+    pub(crate) fn is_crowded(&self, total: usize) -> bool {
+        self.stretches() > if total < MOUNT_STRETCHES_HIGH { STRETCHES_MAX / 2 } else { 0 }
     }
 
     pub(crate) fn gaps(&self) -> &RangeSet<u64> {

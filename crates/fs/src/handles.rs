@@ -190,7 +190,14 @@ impl Handles {
         if !self.context.open.has_staged(open.file.ino) {
             self.receive_changes(&open).await?;
         }
-        self.commits.commit_file(&open.file).await?;
+        if let Err(errno) = self.commits.commit_file(&open.file).await {
+            // If the writes have been thrown away, this is the fsync that says so. Another may never
+            // arrive, since the kernel sends none after a page that we refuse.
+            if !self.context.open.has_staged(open.file.ino) {
+                let _ = self.context.open.report_loss(&open);
+            }
+            return Err(errno);
+        }
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.mount.flush().await?;

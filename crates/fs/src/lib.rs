@@ -64,6 +64,7 @@ pub use batches::{BatchTag, Batches};
 pub use commit::{Commits, Room};
 pub use context::Options;
 pub use errno::{Errno, Result};
+pub use filler::STORES_AT_ONCE;
 pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use inode::Stat;

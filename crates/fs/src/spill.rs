@@ -182,13 +182,20 @@ impl Spiller {
         self.usage.stretches.load(Ordering::Relaxed)
     }
 
+    /// How many stretches of filler all files together have staged.
+    pub(crate) fn filler_stretches(&self) -> usize {
+        self.usage.filler_stretches.load(Ordering::Relaxed)
+    }
+
     /// Brings the totals up to date with `staged`, and returns its bytes.
-    fn account(&self, staged: &mut Staged) -> usize {
+    pub(crate) fn account(&self, staged: &mut Staged) -> usize {
         let (bytes, stretches) = (staged.memory_bytes(), staged.stretches());
         staged.memory_share = None;
         self.usage.bytes.fetch_add(bytes, Ordering::Relaxed);
         self.usage.stretches.fetch_add(stretches, Ordering::Relaxed);
-        staged.memory_share = Some(MemoryShare { total: self.usage.clone(), bytes, stretches });
+        let (total, filler_stretches) = (self.usage.clone(), staged.filler.stretches());
+        total.filler_stretches.fetch_add(filler_stretches, Ordering::Relaxed);
+        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_stretches });
         bytes
     }
 

@@ -26,6 +26,15 @@ pub(crate) struct Changes {
     /// The number of the last change to each byte.
     last: RangeMap<u64, u64>,
     made: u64,
+    /// Shared by the opens that have emptied the file, and are still dropping its pages.
+    emptying: Arc<()>,
+}
+
+impl Changes {
+    /// Whether the pages that are written back now have been cut off.
+    pub(crate) fn is_emptying(&self) -> bool {
+        Arc::strong_count(&self.emptying) > 1
+    }
 }
 
 /// A change that has been staged. Pass it to [`Bypass::end`].
@@ -64,6 +73,21 @@ impl Bypass {
         let own = turn.last.overlapping(&change.bytes).filter(|(_, it)| **it == change.number);
         let own: Vec<_> = own.map(|(bytes, _)| bytes.clone()).collect();
         own.into_iter().for_each(|bytes| turn.last.remove(bytes));
+    }
+
+    /// Runs `stage`, which empties the file, and then `drop_pages`. The kernel goes on writing pages back
+    /// during an open with `O_TRUNC`, and those must not fill the file again.
+    pub(crate) async fn empty<T>(
+        &self,
+        stage: impl Future<Output = Result<T>>,
+        drop_pages: impl Future<Output = ()>,
+    ) -> Result<T> {
+        let turn = self.changes.lock().await;
+        let staged = stage.await?;
+        let _emptying = turn.emptying.clone();
+        drop(turn);
+        drop_pages.await;
+        Ok(staged)
     }
 
     /// Returns once every change that has begun has ended.

@@ -274,6 +274,12 @@ impl Thread {
         Some(String::from_utf8_lossy(&fs::read(self.path_of(name)?).ok()?).into_owned())
     }
 
+    /// A number that no later thread with its id has: that of its inode in `/proc`. It also changes if
+    /// the kernel evicts that inode.
+    pub(crate) fn incarnation(self) -> Option<u64> {
+        Some(rustix::fs::stat(self.path_of("")?).ok()?.st_ino)
+    }
+
     fn path_of(self, name: &str) -> Option<String> {
         self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))
     }

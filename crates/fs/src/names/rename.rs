@@ -87,7 +87,7 @@ impl Names {
                 Attempt::NeedsCommit(ino) => ino,
             };
             require(is_between_writes(ino), libc::ESTALE)?;
-            self.commits.commit_inode(ino).await?;
+            self.commits.publish(ino).await?;
             committed.push(ino);
         }
         if let Some(entry) = replaced {

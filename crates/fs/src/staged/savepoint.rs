@@ -10,6 +10,10 @@ use rangemap::RangeSet;
 use super::{Edit, Position, Staged};
 use crate::pieces::Pieces;
 
+/// Once a savepoint holds this many pieces or bytes for a mapping's stores, it is given up, and the call stays.
+const STORES_MAX: usize = 1 << 12;
+const STORED_BYTES_MAX: usize = 1 << 20;
+
 /// What it takes to undo one call.
 pub(crate) enum Savepoint {
     /// The call appends, behind this many bytes of earlier appends.
@@ -25,6 +29,8 @@ pub(crate) struct Overlay {
     displaced: Pieces,
     /// What [`Staged::least_size`] would be without the call, once that has written anything.
     least_size: Option<u64>,
+    /// How many stores have been put into `displaced`, and their bytes.
+    stores: (usize, usize),
 }
 
 impl Staged {
@@ -38,6 +44,7 @@ impl Staged {
                     written: RangeSet::new(),
                     displaced: Pieces::default(),
                     least_size: None,
+                    stores: (0, 0),
                 }))
             }
         });
@@ -62,6 +69,25 @@ impl Staged {
             // The other edits wait for the kernel's lock on the file, so the call is over. And
             // appends that have been given their offsets can no longer be told from other writes.
             _ => self.savepoint = None,
+        }
+    }
+
+    /// Notes that `stores` through a mapping have just been staged, which are no part of the call.
+    pub(crate) fn keep_stores<'a>(&mut self, stores: impl Iterator<Item = (u64, &'a [u8])>) {
+        let Some(Savepoint::Overlaying(call)) = &mut self.savepoint else { return };
+        for (start, bytes) in stores {
+            let store = start..start + bytes.len() as u64;
+            call.least_size = call.least_size.map(|size| size.max(store.end));
+            for written in call.written.overlapping(&store) {
+                let (from, to) = (written.start.max(start), written.end.min(store.end));
+                let part = &bytes[(from - start) as usize..(to - start) as usize];
+                call.displaced.write(from, part);
+                call.stores = (call.stores.0 + 1, call.stores.1 + part.len());
+            }
+            if call.stores.0 > STORES_MAX || call.stores.1 > STORED_BYTES_MAX {
+                self.savepoint = None;
+                return;
+            }
         }
     }
 

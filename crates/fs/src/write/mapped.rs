@@ -28,10 +28,33 @@ impl Writes {
         let _turn = open.file.turn.lock().await;
         self.context.require_writer(open.life)?;
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
+        if staged.is_ok() {
+            let stores =
+                stretches(is_stored, true).map(|it| (offset + it.start as u64, &pages[it]));
+            open.file.staged.lock().keep_stores(stores);
+        }
         if open.has_staged() {
             open.file.note_write_back();
         }
         staged
+    }
+
+    /// Commits the file's staged writes if there might be no room for the next write-back's filler. The
+    /// caller sees to it that no `write()` call is half-way through.
+    pub async fn commit_if_much_filler(&self, handle: Handle) -> Result<()> {
+        let file = self.context.open.handle(handle)?.file.clone();
+        let is_due = {
+            let staged = file.staged.lock();
+            // Other mounts must not see a rewrite half done. And only one write-back waits out an outage.
+            staged.filler.is_crowded(self.spiller.filler_stretches())
+                && staged.cut.is_none()
+                && !staged.has_failed
+        };
+        if is_due {
+            // After a failure the stores are still staged, or recorded as lost.
+            let _ = Box::pin(self.commits.commit_file(&file)).await;
+        }
+        Ok(())
     }
 
     async fn stage_stores(
@@ -41,7 +64,18 @@ impl Writes {
         pages: &[u8],
         is_stored: &[bool],
     ) -> Result<()> {
-        let Some(last) = is_stored.iter().rposition(|it| *it) else { return Ok(()) };
+        let Some(last) = is_stored.iter().rposition(|it| *it) else {
+            // Stores that change no byte still change the times.
+            let is_first = {
+                let staged = open.file.staged.lock();
+                staged.is_empty() && staged.savepoint.is_none()
+            };
+            return if is_first {
+                self.edit_in_turn(open, Edit::Grow(0), false).await
+            } else {
+                Ok(())
+            };
+        };
         let found = match is_stored.contains(&false) {
             true => self.look_beneath(open, offset..offset + pages.len() as u64).await,
             false => None,
@@ -64,9 +98,12 @@ impl Writes {
         for ((merged, byte), is_stored) in merged.iter_mut().zip(pages).zip(is_stored) {
             *merged = if *is_stored { *byte } else { *merged };
         }
-        let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]);
+        let total = self.spiller.filler_stretches();
+        let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()], total);
         self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
-        open.file.staged.lock().filler.add(gaps, beneath);
+        let mut staged = open.file.staged.lock();
+        staged.filler.add(gaps, beneath);
+        self.spiller.account(&mut staged);
         Ok(())
     }
 
@@ -90,8 +127,8 @@ impl Writes {
 }
 
 /// The stretches from `offset` that neither these stores nor any staged change have touched, as many
-/// as the filler has room for.
-fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>> {
+/// as the filler has room for while all files together have `total`.
+fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool], total: usize) -> Vec<Range<u64>> {
     let length = staged.kept(offset + is_stored.len() as u64).saturating_sub(offset);
     if length == 0 {
         return Vec::new();
@@ -105,7 +142,7 @@ fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>
         }
     }
     // The filler that these pages hold now is about to be replaced.
-    let room = staged.filler.room() + staged.filler.gaps().overlapping(&pages).count();
+    let room = staged.filler.room(total) + staged.filler.gaps().overlapping(&pages).count();
     let gaps = stretches(&is_written, false).take(room);
     gaps.map(|gap| offset + gap.start as u64..offset + gap.end as u64).collect()
 }

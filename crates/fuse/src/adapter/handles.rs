@@ -9,6 +9,7 @@ use super::ioctls::batch_tag;
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
 use super::set_id::SetId;
+use crate::bypass::Bypass;
 use crate::caller::{Caller, READ, WRITE};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
@@ -142,7 +143,7 @@ impl Handles {
         &self,
         ino: Ino,
         open: Open,
-        write_calls: &WriteCalls,
+        (write_calls, bypass): (&WriteCalls, &Bypass),
         proof: Proof,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
@@ -151,11 +152,21 @@ impl Handles {
         }
         let lost = self.set_id.drop_known_bits(open.caller, ino, open.drop_privileges).await?;
         let lock = |writer| self.own_calls.lock(ino.into(), writer);
-        let _turn = write_calls.between_calls(proof, lock).await;
-        let opened = self.filesystem.handles.open(ino, mode).await?;
-        self.filesystem.writes.drop_privileges(opened.0, lost)?;
-        self.nodes.copy(ino, |copy| copy.resize(|_| 0));
-        Ok(opened)
+        let turn = write_calls.between_calls(proof, lock).await;
+        let stage = async {
+            let opened = self.filesystem.handles.open(ino, mode).await?;
+            self.filesystem.writes.drop_privileges(opened.0, lost)?;
+            self.nodes.copy(ino, |copy| copy.resize(|_| 0));
+            Ok(opened)
+        };
+        let drop_pages = async {
+            // Whoever has a page locked may be waiting for the turn.
+            drop(turn);
+            if self.nodes.may_be_dirty(ino) {
+                self.cache.notifier.drop_pages_at_once(ino.into(), 0..i64::MAX as u64).await;
+            }
+        };
+        Box::pin(bypass.empty(stage, drop_pages)).await
     }
 
     async fn open_file(&self, ino: Ino, open: Open, proof: Proof) -> Result<Opened> {
@@ -170,7 +181,7 @@ impl Handles {
         {
             self.nodes.note_unseen_writer(ino);
         }
-        let opened = self.open_handle(ino, open, &write_calls, proof).await;
+        let opened = self.open_handle(ino, open, (&write_calls, &bypass), proof).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
         let (lock_owners, is_commit_due) = Default::default();

@@ -4,7 +4,7 @@
 //! them. If it has dropped them meanwhile, as it does at every `mmap` of their file, the bytes reach
 //! no file. Nothing tells us of that, so such a read's bytes must be staged as stores are.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -25,9 +25,11 @@ pub(super) struct MappedBuffers {
 struct Known {
     /// Every file that may be mapped for writing, and some that no longer are.
     files: BTreeSet<Ino>,
+    /// How many there were when the latter were last weeded out.
+    files_kept: usize,
     /// Threads that have mapped none of them. A new mapping has no pages until some are read, so
-    /// that holds until then.
-    bystanders: HashSet<Thread>,
+    /// that holds until then. Each has its incarnation, since a later thread can have the same id.
+    bystanders: HashMap<Thread, u64>,
     pages_read: u64,
 }
 
@@ -48,6 +50,10 @@ impl MappedBuffers {
         if self.may_be_buffer(ino) {
             let mut known = self.known.lock();
             known.files.insert(ino);
+            if known.files.len() > 2 * known.files_kept {
+                known.files.retain(|ino| self.cache.nodes.may_be_dirty(*ino));
+                known.files_kept = known.files.len();
+            }
             known.bystanders.clear();
             known.pages_read += 1;
         }
@@ -60,17 +66,19 @@ impl MappedBuffers {
         source: Ino,
         read: Range<u64>,
     ) -> Vec<Store> {
-        let pages_read = {
+        let (pages_read, bystander) = {
             let mut known = self.known.lock();
             while known.files.first().is_some_and(|ino| !self.cache.nodes.may_be_dirty(*ino)) {
                 known.files.pop_first();
             }
-            if known.files.is_empty() || !reader.is_visible() || known.bystanders.contains(&reader)
-            {
+            if known.files.is_empty() || !reader.is_visible() {
                 return Vec::new();
             }
-            known.pages_read
+            (known.pages_read, known.bystanders.get(&reader).copied())
         };
+        if bystander.is_some() && bystander == reader.incarnation() {
+            return Vec::new();
+        }
         reader
             .look_apart(move || self.look(reader, source, read, pages_read))
             .await
@@ -97,12 +105,13 @@ impl MappedBuffers {
         if !mappings.is_empty() {
             return Some(stores(&reader.reading(source)?, &mappings, read));
         }
+        let incarnation = reader.incarnation()?;
         let mut known = self.known.lock();
         if known.bystanders.len() == BYSTANDERS_MAX {
             known.bystanders.clear();
         }
         if known.pages_read == pages_read {
-            known.bystanders.insert(reader);
+            known.bystanders.insert(reader, incarnation);
         }
         None
     }

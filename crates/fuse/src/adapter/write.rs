@@ -151,7 +151,12 @@ impl Writes {
             copy.note_lock_taken(file.ino.into());
             copy.note_writers_excluded();
         });
-        self.filesystem.handles.sync(handle).await?;
+        let synced = self.filesystem.handles.sync(handle).await;
+        if synced.is_err() && self.nodes.may_be_dirty(file.ino) {
+            // Pages may hold bytes that have been lost, and storing those again would change nothing.
+            self.notifier.drop_pages_at_once(file.ino.into(), 0..i64::MAX as u64).await;
+        }
+        synced?;
         self.cache.correct_size(file.ino, thread).await;
         Ok(())
     }

@@ -15,7 +15,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use foldhash::quality::RandomState;
 use rustix::param::page_size;
-use tarn_fs::{Errno, Result};
 
 /// A page is copied while all the mount's twins take less than this.
 const COPIES_BYTES_MAX: usize = 64 << 20;
@@ -82,17 +81,23 @@ impl Twins {
     /// Decides, for each of the `bytes` that the kernel writes back from `start`, whether it
     /// `is_stored`. The verdicts on a page that has no twin stay as they are, and those that are false
     /// mark what this mount is changing. `current` is what the file has from `start`.
+    ///
+    /// Returns false if the stores to some page cannot be told, and so are all left out.
+    #[must_use]
     pub(crate) fn find_stores(
         &self,
         start: u64,
         bytes: &[u8],
         current: Option<&[u8]>,
         is_stored: &mut [bool],
-    ) -> Result<()> {
+    ) -> bool {
+        let mut has_all = true;
         let mut current = current.map(|current| current.chunks(page_size()));
         for ((start, page), is_stored) in pages(start, bytes).zip(is_stored.chunks_mut(page_size()))
         {
-            let current = current.as_mut().map(|pages| trimmed(pages.next().unwrap_or_default()));
+            let current = current.as_mut().map(|pages| pages.next().unwrap_or_default());
+            let (is_cut_off, current) =
+                (current.is_some_and(<[u8]>::is_empty), current.map(trimmed));
             let Some(twin) = self.0.get(&start) else { continue };
             let old = match (&twin.likeness, current) {
                 (Likeness::Copy(old), _) => old,
@@ -108,9 +113,11 @@ impl Twins {
                 }
                 // A page that is cut short has been truncated.
                 (Likeness::Hash(_), Some(_))
-                    if page.len() == page_size() && !is_stored.contains(&false) =>
+                    if page.len() == page_size() && !is_cut_off && !is_stored.contains(&false) =>
                 {
-                    return Err(Errno(libc::EIO));
+                    is_stored.fill(false);
+                    has_all = false;
+                    continue;
                 }
                 (Likeness::Hash(_), _) => continue,
             };
@@ -119,7 +126,7 @@ impl Twins {
                     && (*byte != 0 || at < twin.beyond_size);
             }
         }
-        Ok(())
+        has_all
     }
 
     /// Adds the best twin that there is room for, if there is any.
@@ -167,7 +174,7 @@ mod tests {
 
     fn stores(twins: &Twins, page: &[u8]) -> Vec<usize> {
         let mut is_stored = vec![true; page.len()];
-        twins.find_stores(0, page, None, &mut is_stored).unwrap();
+        assert!(twins.find_stores(0, page, None, &mut is_stored));
         (0..page.len()).filter(|at| is_stored[*at]).collect()
     }
 
@@ -179,6 +186,23 @@ mod tests {
         assert_eq!(stores(&twins, b"a\0c\0e"), [1, 4]);
         twins.note_written_back(0, b"a\0c\0e");
         assert_eq!(stores(&twins, b"abc\0\0"), [1, 4]);
+    }
+
+    #[test]
+    fn a_hashed_page_that_the_file_no_longer_has_loses_only_its_own_stores() {
+        let (size, mut twins) = (page_size(), Twins::default());
+        let mut current = vec![b'.'; 2 * size];
+        for (start, page) in pages(0, &current) {
+            MEMORY_BYTES.fetch_add(OVERHEAD_BYTES, Ordering::Relaxed);
+            let likeness = Likeness::Hash(HASHER.hash_one(page));
+            twins.0.insert(start, Twin { likeness, beyond_size: size, is_last: false });
+        }
+        let (mut bytes, mut is_stored) = (current.clone(), vec![true; 2 * size]);
+        (bytes[0], bytes[size], current[1]) = (b'm', b'm', b'w');
+        assert!(!twins.find_stores(0, &bytes, Some(&current), &mut is_stored));
+        assert!((0..2 * size).filter(|at| is_stored[*at]).eq([size]));
+        // Beyond the end of the file there is nothing to destroy.
+        assert!(twins.find_stores(0, &bytes, Some(&[]), &mut vec![true; 2 * size]));
     }
 
     #[test]

@@ -1,9 +1,4 @@
-"""A mapping makes over 16,384 separate stores, which the kernel writes back. Before they are committed, another mount writes and syncs a byte between two of them.
-The commit puts the old byte back.
-
-Cause: the filler between the stores is tracked in memory, and is bounded (crates/fs/src/filler.rs). So are the twins that find the stores, at about 2 GiB of pages.
-Fix: keep a bitmap for each page in place of its stretches, and keep both on the local disk beyond the bounds.
-"""
+"""A mapping makes tens of thousands of separate stores, which the kernel writes back. Another mount writes and syncs a byte between two of them, and that byte stays."""
 import mmap
 import os
 

@@ -3,9 +3,11 @@
 //! It sends them through whichever handle was last mapped for writing, in the name of whichever
 //! thread made it do so. Neither says who stored to them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rustix::param::page_size;
-use tarn_fs::{Handle, Result};
+use tarn_fs::{Errno, Handle, Result, STORES_AT_ONCE};
 
 use super::Writes;
 use crate::adapter::open_files::OpenFile;
@@ -28,22 +30,35 @@ impl Writes {
             _ => None,
         };
         let current = current.as_ref().map(|excerpt| &*excerpt.bytes);
-        let (mut is_stored, _turn) = file.bypass.possible_stores(offset, pages.len()).await;
-        self.nodes
-            .twins(ino, |twins| twins.find_stores(offset, &pages, current, &mut is_stored))
-            .transpose()?;
-        let has_stores: Vec<_> =
-            is_stored.chunks(page_size()).map(|page| page.contains(&true)).collect();
-        let mut from = 0;
-        for run in has_stores.chunk_by(|one, next| one == next) {
-            let (start, to) =
-                (offset + from as u64, pages.len().min(from + run.len() * page_size()));
-            if run[0] {
-                writes.write_back(handle, start, &pages[from..to], &is_stored[from..to]).await?;
-            }
-            self.nodes.twins(ino, |twins| twins.note_written_back(start, &pages[from..to]));
-            from = to;
+        let (mut is_stored, turn) = file.bypass.possible_stores(offset, pages.len()).await;
+        if turn.is_emptying() {
+            return Ok(());
         }
-        Ok(())
+        let has_all = self
+            .nodes
+            .twins(ino, |twins| twins.find_stores(offset, &pages, current, &mut is_stored));
+        for run in runs(&is_stored) {
+            let (start, pages) = (offset + run.start as u64, &pages[run.clone()]);
+            writes.write_back(handle, start, pages, &is_stored[run]).await?;
+            self.nodes.twins(ino, |twins| twins.note_written_back(start, pages));
+            file.write_calls.if_idle(writes.commit_if_much_filler(handle)).await?;
+        }
+        if has_all == Some(false) { Err(Errno(libc::EIO)) } else { Ok(()) }
     }
+}
+
+/// Divides pages into runs of which either all have stores or none has, and that need no more filler
+/// than may be staged at once.
+fn runs(is_stored: &[bool]) -> Vec<Range<usize>> {
+    let mut runs: Vec<(Range<usize>, usize)> = Vec::new();
+    for (start, page) in (0..).step_by(page_size()).zip(is_stored.chunks(page_size())) {
+        let stores = page.chunk_by(|one, next| one == next).filter(|stretch| stretch[0]).count();
+        match runs.last_mut() {
+            Some((run, all)) if (*all == 0) == (stores == 0) && *all + stores <= STORES_AT_ONCE => {
+                (run.end, *all) = (start + page.len(), *all + stores);
+            }
+            _ => runs.push((start..start + page.len(), stores)),
+        }
+    }
+    runs.into_iter().map(|(run, _)| run).collect()
 }

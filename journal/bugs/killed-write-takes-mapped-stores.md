@@ -1,0 +1,12 @@
+# Taking back a killed `write` took a mapping's stores with it
+
+**How it showed.** While one program was in a large `write`, another stored through a mapping of that range. The first was killed, and the
+stores were gone, though `msync` succeeded.
+
+**Cause.** Every write within the call's range was taken for one of its pieces, write-backs too.
+
+**Fix.** The savepoint keeps the stores among what it would put back (`Staged::keep_stores`).
+
+**Cost.** Beyond 4,096 such stores or 1 MiB the savepoint is given up, so the stores stay and the killed call can be torn.
+
+**Test.** `killed-write-takes-mapped-stores`.

@@ -1,0 +1,12 @@
+# Stores that changed no byte left the file's old time
+
+**How it showed.** A program wrote an output through a mapping, with the bytes that it had already. Its time stayed, so `make` would run
+that program for ever.
+
+**Cause.** Since [only changed bytes count as stores](mapping-overwrites-other-mounts-bytes.md), nothing was staged.
+
+**Fix.** A write-back without stores stages a change of the times, if nothing else is staged.
+
+**Cost.** Such an `msync` or close commits, as it did before there were twins.
+
+**Test.** `same-stores-leave-old-time`.
