@@ -28,6 +28,7 @@ impl Mount {
                     in_use: &self.shared.in_use,
                     has_leases: false,
                     may_write: false,
+                    may_be_slowed: false,
                     has_lapsed: state.lapse.is_some(),
                     life: state.life,
                     effects: Effects::default(),

@@ -43,6 +43,7 @@ impl Mount {
             in_use: &shared.in_use,
             has_leases: true,
             may_write: false,
+            may_be_slowed: false,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),

@@ -224,12 +224,13 @@ impl Shared {
             in_use: &self.in_use,
             has_leases: self.setup.may_store,
             may_write,
+            may_be_slowed,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),
         };
         let result = operation(&mut transaction);
-        let mut effects = transaction.effects;
+        let (is_slowed, mut effects) = (transaction.is_slowed(), transaction.effects);
         if let Some(miss) = effects.miss.take() {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
         } else if effects.writes && !self.setup.may_store {
@@ -238,7 +239,7 @@ impl Shared {
             Ok(Err(Unavailable::Lapsed.into()))
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
-        } else if may_be_slowed && state.view.is_backlogged_for(effects.record.chunk_bytes()) {
+        } else if is_slowed {
             Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)

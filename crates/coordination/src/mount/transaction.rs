@@ -41,6 +41,8 @@ pub struct Transaction<'a> {
     pub(super) in_use: &'a Registry,
     pub(super) has_leases: bool,
     pub(super) may_write: bool,
+    /// Whether it has yet to wait for a backlog of chunks, which it does at most once.
+    pub(super) may_be_slowed: bool,
     pub(super) has_lapsed: bool,
     pub(super) life: Life,
     pub(super) effects: Effects,
@@ -67,15 +69,14 @@ pub(super) struct Effects {
 }
 
 impl Effects {
+    fn lacks_anything(&self) -> bool {
+        let waits = self.lacks_lease || self.awaits_strays || self.awaits_maker;
+        waits || self.miss.is_some() || self.is_damaged
+    }
+
     /// Whether the attempt had all that it needed, and leaves nothing to be done.
     pub(super) fn is_plain_read(&self) -> bool {
-        let lacks =
-            self.lacks_lease || self.awaits_strays || self.miss.is_some() || self.is_damaged;
-        !lacks
-            && !self.awaits_maker
-            && !self.writes
-            && self.watches.is_empty()
-            && self.shown.is_none()
+        !self.lacks_anything() && !self.writes && self.watches.is_empty() && self.shown.is_none()
     }
 }
 
@@ -243,12 +244,18 @@ impl Transaction<'_> {
     /// Succeeds only if this attempt is the one that counts. An operation calls it after its last
     /// read or write, before changing anything outside the transaction, and must then return `Ok`.
     pub fn confirm(&self) -> Result<(), Incomplete> {
-        let Effects { lacks_lease, awaits_strays, writes, .. } = self.effects;
-        if lacks_lease || awaits_strays || (writes && !self.may_write) {
+        // This must fail for every reason for which `Shared::attempt` throws an attempt away.
+        let effects = &self.effects;
+        if effects.lacks_anything() || (effects.writes && !self.may_write) || self.is_slowed() {
             Err(Incomplete(()))
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the attempt must wait for a checkpoint, because of the chunks that it adds.
+    pub(super) fn is_slowed(&self) -> bool {
+        self.may_be_slowed && self.view.is_backlogged_for(self.effects.record.chunk_bytes())
     }
 
     /// Confirms the attempt, and takes a stake in this mount's right to write.

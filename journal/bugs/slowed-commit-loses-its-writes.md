@@ -1,0 +1,15 @@
+# A commit that waited for a checkpoint lost its writes
+
+**How it showed.** After 160 MiB had been replaced through a mapping, 2 MiB of the file had its old bytes, though `msync` and `close` had
+succeeded. Plain files of under 4 MiB came out empty in the same way, once they were written faster than checkpoints took them. It came with
+[the bound on the backlog](checkpoint-backlog-stalls-resume.md).
+
+**Cause.** A commit gives up its staged writes once `Transaction::confirm` has said that this attempt is the one that counts. The backlog
+was looked at only afterwards. So the attempt was thrown away, and the next one committed nothing.
+
+**Fix.** `confirm` fails for every reason for which an attempt is thrown away: the backlog, and also a wait for an absent writer, a block
+that is missing and a damaged value.
+
+**Cost.** None.
+
+**Test.** `slowed-commit-loses-its-writes`.
