@@ -8,9 +8,10 @@
 Staging the attributes instead would have hidden a `chmod` that had returned.
 
 Many programs call `fchmod` or `fchown` between `O_TRUNC` and their first write. That commits nothing, since other mounts would see an empty file, so such a mode
-does apply to the old bytes until the commit. Setting the modification time commits even an empty file, since a program does that last.
+does apply to the old bytes until the commit.
 
-**Cost.** The call waits for a large file's upload, which its close would have waited for, and fails if the commit does. Like a `rename`, a `chmod` by
-another program shows the other mounts what has been written so far.
+**Cost.** The call waits for a large file's upload, which its close would have waited for, and fails if the commit does.
 
 **Test.** `attributes-overtake-their-bytes`, and `posix/late_commits.rs` for the empty file.
+
+**Attacked.** Each kind of attribute was set at each stage of a rewrite, by the writer and by another program. The first form of this fix [published empty and half-written files](attributes-publish-half-a-rewrite.md), and missed extended attributes.

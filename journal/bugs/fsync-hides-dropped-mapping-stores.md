@@ -16,3 +16,5 @@ the close of every descriptor that was open for writing.
 
 **Test.** `fsync-hides-dropped-mapping-stores`, `rejoin-fsync-misses-lost-writes`, `mapped-store-error-swallowed`, `batch-misses-failed-writeback` and
 `batch-succeeds-after-losing-mapped-stores`.
+
+**Attacked.** Descriptors of each access mode were closed before and after pages were refused. The writer's close always failed, but [so did a reader's](readers-close-fails-for-refused-page.md).

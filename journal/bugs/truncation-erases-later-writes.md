@@ -12,7 +12,10 @@ Committing first would have shown half a rewrite at every `stat`.
 
 **Cost.** A write at an offset takes a shared lease on its file, which is a round trip if another mount has just committed it, and it may wait once for 6.4 s in an outage. A truncation lists the fragments that it removes
 at the call too. A read of appended bytes that nobody has read sends one message. The protocol's version rises, and an appended chunk's number takes up to nine more bytes before compression. The stored format is the same.
-If a reader's link breaks just as it reads, its message can be lost, and the bytes may still move.
 
 **Test.** `truncation-erases-later-writes`, `append-overwritten-by-earlier-write`, `append-overwritten-by-pinned-append` and `staged-truncation-hides-appends`;
 `posix/late_commits.rs`; and the simulator, whose reference predicts every byte of a merge, and which refusals are allowed.
+
+**Attacked.** About 3,500 random scripts of writes, appends, truncations, holes, reads and closes on three mounts, with every commit checked, some under daemons in a container. Also writes made while
+cut off, killed writes beside appends, and volumes of the previous build. That found [appends that moved after a read](read-append-moves.md), [a count that wraps](truncation-count-wraps.md)
+and [a dropped append](rewrite-drops-unseen-append.md). A plain write over a mount's own uncommitted append moves with that append.

@@ -237,6 +237,8 @@ pub(crate) enum ToMount {
     /// Other mounts have used these inodes while the receiver was absent.
     Used(Vec<(Ino, Use)>),
     Shown(Shown),
+    /// Some mount's link has broken, so a [`Shown`] of its may never have arrived.
+    Unheard,
 }
 
 /// A read has shown a file's appended bytes up to `end` (see `mount/shown.rs`).

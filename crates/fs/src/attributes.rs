@@ -11,7 +11,7 @@ use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::handles::Handles;
-use crate::staged::Staged;
+use crate::staged::Author;
 use crate::write::Writes;
 use crate::{Errno, Handle, OpenMode, Permissions, Result, Stat, inode};
 
@@ -87,6 +87,7 @@ impl Inodes {
     pub async fn set_attributes(
         &self,
         caller: &dyn Permissions,
+        author: Author,
         ino: Ino,
         handle: Option<Handle>,
         mut changes: AttributeChanges,
@@ -120,7 +121,7 @@ impl Inodes {
         };
         if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
             let _turn = file.turn.lock().await;
-            if describes(&changes, &file.staged.lock()) {
+            if file.staged.lock().goes_with_attributes(author) {
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
                 Box::pin(self.commits.commit_with(&file, &step)).await?;
@@ -130,11 +131,18 @@ impl Inodes {
         self.context
             .change(|transaction, now| {
                 let new = store(transaction, now)?;
-                if let (Some(file), Some(_)) = (self.context.open.file(ino), modified) {
-                    // Reading first means that nothing can fail once the staged time has been changed.
+                let outlasts_writes = modified.is_some() || changes.mode.is_some();
+                if let Some(file) = self.context.open.file(ino).filter(|_| outlasts_writes) {
+                    // Reading first means that nothing can fail once what is staged has been changed.
                     self.context.stat_in(transaction, ino)?;
                     transaction.confirm()?;
-                    file.staged.lock().set_modified(new.modified);
+                    let mut staged = file.staged.lock();
+                    if modified.is_some() {
+                        staged.set_modified(new.modified);
+                    }
+                    if changes.mode.is_some() {
+                        staged.lost_privileges.set_id_bits = 0;
+                    }
                 }
                 self.context.stat_in(transaction, ino)
             })
@@ -159,17 +167,6 @@ impl Inodes {
         self.context.open.remove(handle);
         truncated
     }
-}
-
-/// Whether `changes` must be committed along with what is `staged`, or they would describe the old bytes.
-///
-/// A truncation that no bytes have followed is normally the beginning of a rewrite, and committing it would show
-/// an empty file. But a program that sets the time has finished writing. And a later commit would clear set-id bits.
-fn describes(changes: &AttributeChanges, staged: &Staged) -> bool {
-    let awaits_bytes = staged.cut == Some(0) && staged.data_bytes() == 0;
-    let cannot_wait = matches!(changes.modified, Some(SetTime::To(_)))
-        || changes.mode.is_some_and(|mode| mode & 0o6000 != 0);
-    !staged.is_empty() && (!awaits_bytes || cannot_wait)
 }
 
 fn changed(old: &Attributes, changes: &AttributeChanges, now: Time) -> Attributes {

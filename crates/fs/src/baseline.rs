@@ -22,7 +22,11 @@ use crate::origin::Origin;
 pub(crate) struct Baseline {
     /// Its version at the last change that found nothing to be kept. `None` if none could look.
     version: Option<u64>,
-    /// Its size then.
+    /// Its version at the first change that could look.
+    first_version: Option<u64>,
+    /// The lineage is not trusted to show that nothing has arrived beneath the writes.
+    is_thorough: bool,
+    /// Its size at `version`.
     pub(crate) size: u64,
     pub(crate) hearing: Hearing,
     /// Its version when it was truncated.
@@ -53,6 +57,15 @@ impl Baseline {
     pub(crate) fn advance(&mut self, committed: &Attributes, hearing: Hearing) {
         (self.version, self.size) = (Some(committed.version), committed.size);
         (self.hearing, self.remembered) = (hearing, None);
+        self.first_version.get_or_insert(committed.version);
+    }
+
+    /// Has every written range searched if another mount has committed at all. The lineage's counts
+    /// wrap, so it may save a read or a write that work, but not a commit.
+    pub(crate) fn be_thorough(&mut self, committed: &Attributes) {
+        if self.first_version.is_some_and(|first| first != committed.version) {
+            (self.is_thorough, self.remembered) = (true, None);
+        }
     }
 
     /// Notes that a truncation comes after all that is in `committed`.
@@ -74,7 +87,11 @@ impl Baseline {
     }
 
     pub(crate) fn is_current(&self, committed: &Attributes) -> bool {
-        self.version == Some(committed.version)
+        self.version == Some(committed.version) && !self.is_thorough
+    }
+
+    pub(crate) fn shares_lineage(&self, committed: &Attributes) -> bool {
+        self.version.map(lineage::of) == Some(lineage::of(committed.version))
     }
 
     /// Whether another mount has rewritten the file since it was truncated.
@@ -96,7 +113,10 @@ impl Baseline {
         let mut arrivals = BTreeMap::new();
         // Only a truncation lets an append land before the old end.
         let has_shrunk = |then| lineage::is_truncated(then, committed.version);
-        if self.version.is_some_and(|then| reach.minds_writes || has_shrunk(then)) {
+        if self
+            .version
+            .is_some_and(|then| self.is_thorough || reach.minds_writes || has_shrunk(then))
+        {
             for range in reach.written.filter(|range| range.start < reach.from) {
                 let found = find_all(transaction, ino, range)?.into_iter();
                 let new = found.filter(|it| !self.known.contains(&it.extent.chunk));

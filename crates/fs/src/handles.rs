@@ -1,6 +1,7 @@
 //! The life of a handle: open, the waiting half of close, fsync and release.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join;
@@ -107,6 +108,7 @@ impl Handles {
     pub fn note_rewriter(&self, handle: Handle) {
         if let Ok(open) = self.context.open.handle(handle) {
             *open.file.rewriter.lock() = Some(handle);
+            open.is_rewriter.store(true, Ordering::Relaxed);
         }
     }
 

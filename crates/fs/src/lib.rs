@@ -76,7 +76,7 @@ pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
-pub use staged::Position;
+pub use staged::{Author, Position};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
 pub use write::Writes;

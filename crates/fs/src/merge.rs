@@ -58,7 +58,7 @@ impl Merge {
         let written = written.map(|(start, piece)| start..start + piece.length());
         let reach = Reach { from, written, minds_writes: staged.has_failed };
         let arrivals = baseline.arrivals(transaction, (ino, committed), reach)?;
-        let hearing = baseline.hearing;
+        let (hearing, is_same_lineage) = (baseline.hearing, baseline.shares_lineage(committed));
         let has_rival = baseline.has_rival_rewrite(committed) && staged.is_rewrite();
 
         let is_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Append;
@@ -69,15 +69,20 @@ impl Merge {
         let is_whole = |first: &Located| first.start >= from && first.extent.skip == 0;
         // Whoever has read them would meet them again. After a truncation no reader expects otherwise.
         let lineage = lineage::of(committed.version);
+        // Another mount's truncation may have left bytes that were read before it.
+        let was_read_before = !is_same_lineage && transaction.has_heard_of(ino);
         let is_fixed = |first: &Located| {
-            staged.cut.is_none() && transaction.may_have_shown(ino, lineage, first.start, hearing)
+            staged.cut.is_none()
+                && (was_read_before
+                    || transaction.may_have_shown(ino, lineage, first.start, hearing))
         };
         let moves = tail.first().is_some_and(|first| is_whole(first) && !is_fixed(first))
             && tail.iter().all(is_append)
             && (staged.cut.is_some() || tail.iter().any(is_in_the_way));
 
         let staying = writes.iter().filter(|_| !has_rival).chain(tail.iter().filter(|_| !moves));
-        merge.is_conflict = has_rival && staged.has_failed;
+        let may_be_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Unsure;
+        merge.is_conflict = has_rival && (staged.has_failed || writes.iter().any(may_be_append));
         for located in staying {
             let may_replace =
                 Origin::of(located.extent.chunk) == Origin::Write && !staged.has_failed;

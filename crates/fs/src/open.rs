@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
@@ -50,6 +50,8 @@ pub(crate) struct OpenHandle {
     /// The mount's life when it was opened. In any later one it can at most be read.
     pub(crate) life: Life,
     pub(crate) is_directory: bool,
+    /// Whether it was opened with `O_TRUNC`.
+    pub(crate) is_rewriter: AtomicBool,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
@@ -168,6 +170,7 @@ impl OpenFiles {
         let open = OpenHandle {
             file: file.clone(),
             is_directory: stat.attributes.kind == Kind::Directory,
+            is_rewriter: AtomicBool::new(false),
             life,
             wrote_in: AtomicU64::new(0),
             read_unsaved: Mutex::default(),

@@ -15,6 +15,8 @@ pub(crate) enum Origin {
     Append,
     /// It may be either, so an earlier call may neither move it nor write over it.
     Unsure,
+    /// The same, or an append, but it is part of a rewrite, which a rival rewrite replaces whole.
+    Rewrite,
 }
 
 impl Origin {
@@ -22,7 +24,8 @@ impl Origin {
         match chunk.number & (APPEND | UNSURE) {
             0 => Self::Write,
             APPEND => Self::Append,
-            _ => Self::Unsure,
+            UNSURE => Self::Unsure,
+            _ => Self::Rewrite,
         }
     }
 
@@ -32,6 +35,7 @@ impl Origin {
             Self::Write => 0,
             Self::Append => APPEND,
             Self::Unsure => UNSURE,
+            Self::Rewrite => APPEND | UNSURE,
         };
         ChunkId { number: chunk.number | mark, ..chunk }
     }

@@ -85,6 +85,15 @@ pub enum Position {
     InDoubt(u64),
 }
 
+/// Who changes a file's attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    /// The program that is writing the file, for all that is known.
+    Writer,
+    /// Another program, which cannot know how far the writer has got.
+    Bystander,
+}
+
 /// A change that says where it goes.
 pub(crate) enum Edit<'a> {
     Write(u64, &'a [u8]),
@@ -153,14 +162,22 @@ impl Staged {
         })
     }
 
+    /// Whether it must be committed along with a change of attributes, which would otherwise describe the old
+    /// bytes. A rewrite is not, if that could show other mounts an empty file or half of the new one.
+    pub(crate) fn goes_with_attributes(&self, author: Author) -> bool {
+        let is_unfinished =
+            self.cut == Some(0) && (self.data_bytes() == 0 || author == Author::Bystander);
+        !self.is_empty() && !is_unfinished
+    }
+
     /// Whether `edit` is a truncation that cuts off all that any staged one does.
     pub(crate) fn is_superseded_by(&self, edit: &Edit<'_>) -> bool {
         matches!(edit, Edit::Truncate(size) if self.cut.is_none_or(|cut| *size <= cut))
     }
 
     /// Notes that the write in `range` may have been an append.
-    pub(crate) fn doubt(&mut self, range: Range<u64>) {
-        self.origins.insert(range, Origin::Unsure);
+    pub(crate) fn doubt(&mut self, range: Range<u64>, is_rewriters: bool) {
+        self.origins.insert(range, if is_rewriters { Origin::Rewrite } else { Origin::Unsure });
     }
 
     pub(crate) fn note_failure(&mut self) {
@@ -178,12 +195,14 @@ impl Staged {
     /// The origin of each piece that is in memory: first the positioned ones, then the appends.
     pub(crate) fn memory_origins(&self) -> Vec<Origin> {
         // A rewrite's own appends are part of what a rival rewrite replaces.
-        let append = if self.is_rewrite() { Origin::Unsure } else { Origin::Append };
+        let is_rewrite = self.is_rewrite();
+        let append = if is_rewrite { Origin::Rewrite } else { Origin::Append };
         let origin = |(start, piece): (u64, &Piece)| {
             let range = start..start + piece.length();
             match self.origins.overlapping(&range).next() {
                 None => Origin::Write,
                 Some((all, Origin::Append)) if all.start <= start && range.end <= all.end => append,
+                Some((_, first)) if is_rewrite || *first == Origin::Rewrite => Origin::Rewrite,
                 Some(_) => Origin::Unsure,
             }
         };

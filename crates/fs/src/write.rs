@@ -5,6 +5,7 @@ mod mapped;
 mod survey;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tarn_format::Ino;
@@ -102,11 +103,11 @@ impl Writes {
     }
 
     /// Records that pages of a mapping could not be staged. The program that stored to them is in no
-    /// call that could fail, and the kernel tells only whoever next happens to read or close the file.
-    pub fn note_refused(&self, handle: Handle, errno: Errno) {
-        if let Ok(open) = self.context.open.handle(handle) {
-            self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
-        }
+    /// call that could fail, so its close or fsync will.
+    pub fn note_refused(&self, handle: Handle, errno: Errno) -> Result<()> {
+        let open = self.context.open.handle(handle)?;
+        self.context.open.note_loss(open.file.ino, Loss::Refused(errno));
+        Ok(())
     }
 
     /// Makes a stretch read as zeros and take no space. The size stays.
@@ -159,7 +160,7 @@ impl Writes {
         let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
         let edit = self.survey(open, edit, is_in_doubt).await?;
         if is_in_doubt {
-            file.staged.lock().doubt(edit.replaces());
+            file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();

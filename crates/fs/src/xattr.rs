@@ -12,6 +12,7 @@ use crate::errno::require;
 use crate::limits::{
     MARKS_MAX, XATTR_LIST_BYTES_MAX, XATTR_VALUES_BYTES_MAX, XATTRS_MAX, require_room_in_index,
 };
+use crate::staged::Author;
 use crate::{CAPABILITIES, Errno, Permissions, Result, Stat, inode};
 
 /// An import may have brought more than `XATTRS_MAX`, but no list that the kernel takes has this many.
@@ -62,26 +63,30 @@ impl Xattrs {
         Ok(found.await?.iter().map(|(key, _)| name_in(key).to_vec()).collect())
     }
 
-    /// Sets an extended attribute. For [`CAPABILITIES`], the caller sees to it that no `write()` call
-    /// is half-way through.
+    /// Sets an extended attribute. That may commit the file's staged writes, so the caller sees to it that
+    /// no `write()` call is half-way through.
     pub async fn set(
         &self,
         caller: &dyn Permissions,
+        author: Author,
         ino: Ino,
         name: &[u8],
         value: &[u8],
         mode: XattrMode,
     ) -> Result<()> {
-        if name == CAPABILITIES {
-            // Their commit would remove it, though the writes came first.
-            self.commits.commit_inode(ino).await?;
-        }
-        self.change_xattr(caller, ino, name, Some(Bytes::copy_from_slice(value)), mode).await
+        self.change_xattr(caller, author, ino, name, Some(Bytes::copy_from_slice(value)), mode)
+            .await
     }
 
-    /// Removes an extended attribute.
-    pub async fn remove(&self, caller: &dyn Permissions, ino: Ino, name: &[u8]) -> Result<()> {
-        self.change_xattr(caller, ino, name, None, XattrMode::Replace).await
+    /// Removes an extended attribute, on the same terms.
+    pub async fn remove(
+        &self,
+        caller: &dyn Permissions,
+        author: Author,
+        ino: Ino,
+        name: &[u8],
+    ) -> Result<()> {
+        self.change_xattr(caller, author, ino, name, None, XattrMode::Replace).await
     }
 
     /// Whether `key` holds capabilities that this mount's staged writes have taken away.
@@ -96,29 +101,41 @@ impl Xattrs {
     async fn change_xattr(
         &self,
         caller: &dyn Permissions,
+        author: Author,
         ino: Ino,
         name: &[u8],
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<()> {
         let key = Key::new(ino, Part::Xattr(name));
-        self.context
-            .change(|transaction, now| {
-                let mut attributes = inode::load(transaction, ino)?;
-                let inode = Stat { ino, attributes: attributes.clone() };
-                caller.change_xattr(&inode, name, value.is_none())?;
-                let exists = transaction.get_bytes(&key)?.is_some();
-                require(mode != XattrMode::Create || !exists, libc::EEXIST)?;
-                require(mode != XattrMode::Replace || exists, libc::ENODATA)?;
-                if let Some(value) = &value {
-                    require_room(transaction, &key, value)?;
-                }
-                attributes.changed = now;
-                inode::store(transaction, ino, &attributes);
-                transaction.put_bytes(key.clone(), value.clone());
-                Ok(())
-            })
-            .await
+        let store = |transaction: &mut Transaction<'_>, now| {
+            let mut attributes = inode::load(transaction, ino)?;
+            let inode = Stat { ino, attributes: attributes.clone() };
+            caller.change_xattr(&inode, name, value.is_none())?;
+            let exists = transaction.get_bytes(&key)?.is_some();
+            require(mode != XattrMode::Create || !exists, libc::EEXIST)?;
+            require(mode != XattrMode::Replace || exists, libc::ENODATA)?;
+            if let Some(value) = &value {
+                require_room(transaction, &key, value)?;
+            }
+            attributes.changed = now;
+            inode::store(transaction, ino, &attributes);
+            transaction.put_bytes(key.clone(), value.clone());
+            Ok(())
+        };
+        // The kernel removes capabilities by itself, before a write and so perhaps in the middle of a rewrite.
+        let is_kernels = name == CAPABILITIES && value.is_none();
+        let Some(file) = self.context.open.file(ino).filter(|_| !is_kernels) else {
+            return self.context.change(store).await;
+        };
+        let _turn = file.turn.lock().await;
+        if file.staged.lock().goes_with_attributes(author) {
+            return Box::pin(self.commits.commit_with(&file, &store)).await;
+        }
+        self.context.change(store).await?;
+        // The staged writes came first, so their commit must not remove it.
+        file.staged.lock().lost_privileges.capabilities &= name != CAPABILITIES;
+        Ok(())
     }
 }
 

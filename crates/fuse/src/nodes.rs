@@ -18,7 +18,7 @@ use std::time::Instant;
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Stat, Tenure};
+use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
@@ -102,6 +102,7 @@ struct Open {
     has_appended: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
+    last_writer: Option<Thread>,
     /// Kept while one of the handles could be mapped for writing.
     twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -305,6 +306,21 @@ impl Nodes {
 
     pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {
         self.with(ino, |node| Some(node.open.as_ref()?.write_calls.clone()))
+    }
+
+    /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.
+    pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>) {
+        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.last_writer = thread));
+    }
+
+    /// Whether `thread` may belong to the process that last wrote to `ino`.
+    pub(crate) fn author(&self, ino: Ino, thread: Thread) -> Author {
+        let writer = self.with(ino, |node| node.open.as_ref()?.last_writer);
+        let is_apart = |writer: Thread| Some(writer.process()?.leader != thread.process()?.leader);
+        match writer.filter(|writer| *writer != thread).and_then(is_apart) {
+            Some(true) => Author::Bystander,
+            _ => Author::Writer,
+        }
     }
 
     pub(crate) fn note_unseen_writer(&self, ino: Ino) {

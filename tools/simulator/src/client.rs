@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    AttributeChanges, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position, Result,
-    Stat, Timing, Trusted, Writes,
+    AttributeChanges, Author, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position,
+    Result, Stat, Timing, Trusted, Writes,
 };
 
 use crate::chronicle;
@@ -320,7 +320,11 @@ impl Client {
                 .map(done),
             Call::SetMode(ino, mode) => {
                 let changes = AttributeChanges { mode: Some(*mode), ..Default::default() };
-                filesystem.inodes.set_attributes(&Trusted, *ino, None, changes).await.map(done)
+                filesystem
+                    .inodes
+                    .set_attributes(&Trusted, Author::Writer, *ino, None, changes)
+                    .await
+                    .map(done)
             }
             Call::Lookup((parent, name)) => {
                 let began = chronicle::position();

@@ -121,6 +121,7 @@ impl Shared {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
             ToMount::Shown(shown) => self.in_use.note_shown(shown),
+            ToMount::Unheard => self.in_use.begin_hearing(),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }

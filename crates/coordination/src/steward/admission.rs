@@ -102,6 +102,9 @@ impl Steward {
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
+        if join.writer.is_some() && join.suspended_at.is_none() {
+            self.peers.broadcast(&ToMount::Unheard);
+        }
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);

@@ -35,6 +35,7 @@ pub(super) fn write_record(
     let mut attributes = inode::load(transaction, ino)?;
     let (committed_size, usage) = (attributes.size, Usage::of(&attributes));
     let is_unread = blank::is_unread(transaction, (ino, &attributes), hearing);
+    staged.baseline.iter_mut().for_each(|baseline| baseline.be_thorough(&attributes));
     let merge = Merge::of(transaction, ino, &attributes, staged)?;
     if merge.is_conflict {
         return Ok(None);

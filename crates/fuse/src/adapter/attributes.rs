@@ -120,7 +120,10 @@ impl InodeAttributes {
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let mut stat = match is_own || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await?,
-            false => self.filesystem.inodes.set_attributes(check, ino, handle, changes).await?,
+            false => {
+                let author = self.nodes.author(ino, thread);
+                self.filesystem.inodes.set_attributes(check, author, ino, handle, changes).await?
+            }
         };
         // The kernel holds the file's lock, so no `write()` call is half-way through.
         if let Some((handle, size)) = handle.zip(changes.size)

@@ -2,7 +2,7 @@
 
 use rustix::thread::CapabilitySet;
 use tarn_format::{Attributes, Ino, Kind};
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Result, Trusted};
+use tarn_fs::{AttributeChanges, Author, Errno, Filesystem, Result, Trusted};
 
 use super::open_files::OpenFiles;
 use crate::caller::Caller;
@@ -52,7 +52,11 @@ impl SetId {
         let kept = stat.attributes.mode & !cleared_mode;
         if cleared_mode != 0 {
             let changes = AttributeChanges { cleared_mode, ..AttributeChanges::default() };
-            stat = self.filesystem.inodes.set_attributes(&Trusted, ino, None, changes).await?;
+            stat = self
+                .filesystem
+                .inodes
+                .set_attributes(&Trusted, Author::Writer, ino, None, changes)
+                .await?;
         }
         self.nodes.tell(ino.into(), &stat);
         Ok((SET_USER | SET_GROUP) & !kept)

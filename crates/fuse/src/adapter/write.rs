@@ -70,12 +70,15 @@ impl Writes {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
+        self.nodes.note_writer(file.ino, (!write.is_from_mapping).then_some(write.caller.thread));
         if write.is_from_mapping {
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;
-            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
-            let staged = self.write_back((handle, &file), offset, data).await;
-            return staged.inspect_err(refused).map(|()| length);
+            if let Err(errno) = self.write_back((handle, &file), offset, data).await {
+                // The kernel drops the stores either way, and would tell whoever next reads or closes the file.
+                self.filesystem.writes.note_refused(handle, errno)?;
+            }
+            return Ok(length);
         }
         let outcome = self.write_piece((handle, &file), write).await;
         if outcome.is_err() {

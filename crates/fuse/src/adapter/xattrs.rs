@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
-use tarn_fs::{Errno, Filesystem, Result, XattrMode};
+use tarn_fs::{CAPABILITIES, Errno, Filesystem, Result, XattrMode};
 
 use crate::caller::Caller;
 use crate::dentry::NodeId;
@@ -17,6 +17,7 @@ const GUARDED_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 
 /// Answers the requests about extended attributes.
 pub(crate) struct Xattrs {
+    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
@@ -25,7 +26,7 @@ pub(crate) struct Xattrs {
 impl Xattrs {
     pub(super) fn new(cache: &'static KernelCache) -> Self {
         let KernelCache { filesystem, nodes, notifier, .. } = cache;
-        Self { filesystem, nodes, notifier }
+        Self { cache, filesystem, nodes, notifier }
     }
 
     pub(crate) async fn get_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<Bytes> {
@@ -52,11 +53,11 @@ impl Xattrs {
         value: Vec<u8>,
         mode: XattrMode,
     ) -> Result<()> {
+        let (ino, name) = (self.nodes.ino(node), settable(&name)?);
+        self.cache.end_write_call(ino).await;
         let _holding = self.notifier.holding(node);
-        self.filesystem
-            .xattrs
-            .set(check, self.nodes.ino(node), settable(&name)?, &value, mode)
-            .await
+        let author = self.nodes.author(ino, check.caller.thread);
+        self.filesystem.xattrs.set(check, author, ino, name, &value, mode).await
     }
 
     pub(crate) async fn remove_xattr(
@@ -65,8 +66,13 @@ impl Xattrs {
         node: NodeId,
         name: Vec<u8>,
     ) -> Result<()> {
+        let (ino, name) = (self.nodes.ino(node), supported(&name)?);
+        if name != CAPABILITIES {
+            self.cache.end_write_call(ino).await;
+        }
         let _holding = self.notifier.holding(node);
-        self.filesystem.xattrs.remove(check, self.nodes.ino(node), supported(&name)?).await
+        let author = self.nodes.author(ino, check.caller.thread);
+        self.filesystem.xattrs.remove(check, author, ino, name).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tarn_format::{Head, Ino, Kind};
-use tarn_fs::{Errno, OpenMode, Trusted, XattrMode};
+use tarn_fs::{Author, Errno, OpenMode, Trusted, XattrMode};
 use tokio::time::{sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -33,7 +33,7 @@ async fn flood(client: &Client, files: Vec<Ino>) -> (usize, Option<Errno>) {
             let (ino, name) = (files[count / 16], format!("user.{count}"));
             let set = filesystem
                 .xattrs
-                .set(&Trusted, ino, name.as_bytes(), &[0; 64 << 10], XattrMode::Set)
+                .set(&Trusted, Author::Writer, ino, name.as_bytes(), &[0; 64 << 10], XattrMode::Set)
                 .await;
             if set.is_err() {
                 return (count, set.err());

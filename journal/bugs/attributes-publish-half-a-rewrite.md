@@ -1,0 +1,15 @@
+# A `chmod` or `touch` showed other mounts an empty file, or half a rewrite
+
+**How it showed.** While a program rewrote a file, another ran `chmod` or `touch` on it, and other mounts read the part that had been written so far. Setting a time or a set-id bit
+before the first write showed them an empty file. Extended attributes, for their part, were still shared and stored ahead of the bytes that they described.
+
+**Cause.** [The commit that goes with a change of attributes](attributes-overtake-their-bytes.md) was made whoever asked, and for extended attributes never.
+
+**Fix.** One rule for all attributes (`Staged::goes_with_attributes`). A file that has been emptied is committed with them only if bytes have followed, and the caller may be the process that wrote
+those. Otherwise the change is stored by itself, and the later commit does not undo it.
+
+**Cost.** Such a change describes the old bytes until the commit (`attributes-overtake-an-unfinished-rewrite`, open). That cannot be helped: other mounts must see it at once, and may see neither an
+empty file nor half of one, which leaves only the old bytes. The writer's own call after some bytes cannot be told from that of `cp -p`, and so still commits them
+(`writers-chmod-publishes-half-a-rewrite`, open). So does anybody's, if the daemon cannot see its callers. A change by another thread than the last writer reads two files in `/proc`.
+
+**Test.** `attributes-publish-half-a-rewrite` and `xattr-overtakes-its-bytes`.

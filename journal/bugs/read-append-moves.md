@@ -1,0 +1,14 @@
+# Appended bytes moved after a read had shown them
+
+**How it showed.** One mount staged a write at the end of a log, a second appended there, and a third read the record. The first mount's commit moved it all the same,
+if the file had been truncated meanwhile without losing the record, or if the reader was cut off as it read.
+
+**Cause.** Word of a read names the file's lineage, and was ignored once any truncation had changed that. And a mount doubted what it had heard only if its *own* link had broken.
+
+**Fix.** If the lineage has changed since the write, any read of the file that has been heard of counts. And when a mount rejoins or is suspended, the steward tells the others
+(`Unheard`) before its leases can go to them, so they assume that it has read everything.
+
+**Cost.** One more message in the protocol. After any mount's stall, a commit that would have moved appends fails instead (`write-refused-for-unread-append`, open), and a new file that was
+open at that moment is dated afresh by its first commit. The only way to know would be a round trip in every read of appended bytes, and a record that outlives the steward.
+
+**Test.** `read-append-moves`.

@@ -1,0 +1,12 @@
+# A reader's `read` or `close` failed for another program's lost stores
+
+**How it showed.** A program stored to a mapping beyond the quota. The next `read` or `close` of that file on that mount failed with `EIO`, even through a read-only descriptor.
+
+**Cause.** The daemon recorded the loss, but also failed the kernel's write-back. The kernel keeps that error with the inode, and gives it to whoever comes first.
+
+**Fix.** Once the loss is [on record](fsync-hides-dropped-mapping-stores.md), the write-back is answered as done. The kernel drops the stores either way, and the record fails the writer's close, `msync` and fsync.
+
+**Cost.** `sync_file_range` and `syncfs`, which never reach the daemon and make nothing durable, no longer report the error. A writable descriptor that has only read still fails its close
+(`unused-writable-close-fails-for-refused-page`, open): the kernel announces no `mmap`, and sends every mapping's pages through one handle, so sparing it could spare a writer.
+
+**Test.** `readers-close-fails-for-refused-page`.

@@ -1,0 +1,12 @@
+# After 65,536 truncations, a write overwrote a later append
+
+**How it showed.** A write stayed uncommitted while another mount truncated the file 65,536 times, which took 10 s, and then appended. The write's commit replaced the start of that record.
+
+**Cause.** A commit looked for appends before the old end only if the file's count of truncations had changed, and that count has 16 bits.
+
+**Fix.** A commit searches every range that it writes if any other mount has committed since its first change. Only reads and writes still go by the count.
+
+**Cost.** One more lookup for each written range, in such a commit. The count of rewrites wraps too, which mixes two rewrites but destroys nothing (`rewrite-count-wraps`, open).
+Wider counts would come out of the version's random half, which caches rely on, or need a new stored format.
+
+**Test.** `truncation-count-wraps`.
