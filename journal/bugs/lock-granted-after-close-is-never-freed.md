@@ -16,3 +16,4 @@ then be kept. So that lock lasts until the other process closes the file too.
 **Test.** `lock-granted-after-close-is-never-freed` and `late-lock-lasts-while-its-file-is-shared`. `unseen-late-lock-lasts` shows what is left.
 
 **Attacked.** With an inherited descriptor the lock stayed, which is mended as above.
+That [dropped a second thread's lock](late-lock-takes-a-live-one.md), which is mended too. Locks on unlinked and replaced files, through very long paths, a detached mount and a thread's own table of descriptors were kept.

@@ -3,14 +3,15 @@
 //! The kernel names the owner of a `flock` or an `F_OFD_SETLK` after the address of its open file,
 //! which the next open may reuse, and it sends RELEASE without waiting. So a new handle can lock
 //! under the name of a dead one whose release is still to come. That release must end the dead
-//! handle's locks, and only those.
+//! handle's locks, and only those. The same goes for a process's lock that is granted through a
+//! descriptor which has been closed, while the process locks again through another.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rangemap::RangeMap;
+use rangemap::RangeSet;
 use tarn_format::{Ino, LockFamily};
 use tarn_fs::{Handle, LockRequest};
 
@@ -20,8 +21,8 @@ pub(super) type OwnerName = (u64, bool);
 /// What has been locked in one file under one name.
 #[derive(Default)]
 pub(super) struct Owner {
-    /// The handle through which each stretch was last locked.
-    lockers: Mutex<RangeMap<u64, Handle>>,
+    /// What has been locked through each handle.
+    lockers: Mutex<BTreeMap<Handle, RangeSet<u64>>>,
     /// How many releases there have been. Each holds this mutex while it unlocks.
     pub(super) releases: tokio::sync::Mutex<u64>,
 }
@@ -46,7 +47,11 @@ impl LockOwners {
     /// Notes that `request` is about to unlock.
     pub(super) fn note_unlock(&self, ino: Ino, request: LockRequest) {
         let owner = self.0.lock().get(&(ino, name_of(request))).and_then(Weak::upgrade);
-        owner.inspect(|owner| owner.lockers.lock().remove(stretch_of(request)));
+        let Some(owner) = owner else { return };
+        owner.lockers.lock().retain(|_, locked| {
+            locked.remove(stretch_of(request));
+            !locked.is_empty()
+        });
     }
 
     /// Waits for the releases of `ino`'s locks that are under way. False if there were none.
@@ -69,14 +74,20 @@ impl LockOwners {
 impl Owner {
     /// Notes that `request` has been granted through `handle`.
     pub(super) fn note_lock(&self, request: LockRequest, handle: Handle) {
-        self.lockers.lock().insert(stretch_of(request), handle);
+        self.lockers.lock().entry(handle).or_default().insert(stretch_of(request));
     }
 
-    /// The stretches that the release of `handle` unlocks: all that no other handle has locked.
-    pub(super) fn ended_by(&self, handle: Handle) -> Vec<Range<u64>> {
-        let mut others = self.lockers.lock().clone().into_iter().collect::<Vec<_>>();
-        others.retain(|(_, locker)| *locker != handle);
-        RangeMap::from_iter(others).gaps(&EVERYTHING).collect()
+    /// Forgets `handle`, and returns the stretches that its release unlocks: all that no other handle has locked.
+    pub(super) fn release(&self, handle: Handle) -> Vec<Range<u64>> {
+        self.lockers.lock().remove(&handle);
+        self.unclaimed(EVERYTHING)
+    }
+
+    /// The parts of `stretch` that no handle has locked.
+    pub(super) fn unclaimed(&self, stretch: Range<u64>) -> Vec<Range<u64>> {
+        let lockers = self.lockers.lock();
+        let locked = lockers.values().flat_map(RangeSet::iter).cloned();
+        RangeSet::from_iter(locked).gaps(&stretch).collect()
     }
 }
 
@@ -87,6 +98,6 @@ pub(super) fn name_of(request: LockRequest) -> OwnerName {
     (request.owner, request.family == LockFamily::Whole)
 }
 
-fn stretch_of(request: LockRequest) -> Range<u64> {
+pub(super) fn stretch_of(request: LockRequest) -> Range<u64> {
     request.first..request.last + 1
 }

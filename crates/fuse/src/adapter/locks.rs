@@ -7,7 +7,7 @@ use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
 use tokio::time::Instant;
 
 use super::lmdb::Lmdb;
-use super::lock_owners::{EVERYTHING, LockOwners, name_of};
+use super::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
 use super::lock_waits::LockWaits;
 use super::open_files::{OpenFile, OpenFiles};
 use super::sqlite::Sqlite;
@@ -68,12 +68,7 @@ impl Locks {
         if may_be_joining {
             self.lmdb.prepare_to_share(file.ino, request).await;
         }
-        self.lock((handle, &file), request, locking, proof).await?;
-        if request.family == LockFamily::Range && has_lost_descriptor(thread, file.ino).await {
-            // The kernel is about to fail the call, and will not ask us to undo it.
-            Box::pin(self.unlock(&file, request, proof)).await?;
-            return Err(Errno(libc::EBADF));
-        }
+        self.lock((handle, &file), request, locking, thread).await?;
         if may_be_joining
             && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino, request)).await
         {
@@ -124,7 +119,7 @@ impl Locks {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
             let mut releases = owner.releases.lock().await;
             *releases += 1;
-            for stretch in owner.ended_by(handle) {
+            for stretch in owner.release(handle) {
                 // No caller waits for a release, and the filesystem has already logged any failure.
                 let _ =
                     self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
@@ -138,9 +133,9 @@ impl Locks {
         (handle, file): (Handle, &OpenFile),
         request: LockRequest,
         locking: Locking,
-        proof: Proof,
+        thread: Thread,
     ) -> Result<()> {
-        let owner = self.lock_owners.of(file.ino, request);
+        let (owner, proof) = (self.lock_owners.of(file.ino, request), Proof::Thread(thread));
         let mut releases_before = *owner.releases.lock().await;
         loop {
             let outcome = match locking {
@@ -158,6 +153,11 @@ impl Locks {
             // Unless that is seen, only the release can end the lock. One that has failed may be in doubt.
             file.lock_owners.lock().insert(name_of(request), owner.clone());
             outcome?;
+            if request.family == LockFamily::Range && has_lost_descriptor(thread, file.ino).await {
+                // The kernel is about to fail the call, and will not ask us to undo it.
+                Box::pin(self.undo_lock(file, &owner, request, proof)).await?;
+                return Err(Errno(libc::EBADF));
+            }
             let releases = owner.releases.lock().await;
             if *releases == releases_before {
                 owner.note_lock(request, handle);
@@ -166,6 +166,23 @@ impl Locks {
             // The release of an earlier handle with this name may have taken the new lock with it.
             releases_before = *releases;
         }
+    }
+
+    /// Gives back a lock that has not been noted, except where another thread has since taken its
+    /// process's lock. This counts as a release, so that a thread which is just doing so tries again.
+    async fn undo_lock(
+        &'static self,
+        file: &OpenFile,
+        owner: &Owner,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        let mut releases = owner.releases.lock().await;
+        *releases += 1;
+        for stretch in owner.unclaimed(stretch_of(request)) {
+            self.unlock_stretch(file, request.owner, request.family, stretch, proof).await?;
+        }
+        Ok(())
     }
 
     async fn try_lock(
