@@ -16,3 +16,4 @@ A small save beside them took at most 0.15 s, against 0.12. Larger files go in p
 **Test.** `checkpoint-backlog-stalls-resume`.
 
 **Attacked.** With 200 writing threads in place of 24, the paused mount still came back by itself.
+A later check of the files' bytes found that [a commit which waited lost its writes](slowed-commit-loses-its-writes.md), which is fixed.
