@@ -12,3 +12,5 @@ mount point of their own namespace.
 **Cost.** Git itself looks at the files that have such a name elsewhere in the tree, and at those below them.
 
 **Test.** `bulk-stat-sees-under-a-moving-mount`.
+
+**Attacked.** The same race told nothing with a mount point whose name has a space, a backslash and a newline.

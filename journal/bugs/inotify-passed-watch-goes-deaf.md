@@ -10,3 +10,5 @@ Other users' are left out, or one user could delay everybody's searches (`inotif
 **Cost.** One pass over a user's descriptors each time that one of their watchers ends.
 
 **Test.** `inotify-passed-watch-goes-deaf`.
+
+**Attacked.** The watch went on hearing for a user who is not root, when its sender closed it and lived on, and when it lay in the socket for 3 s after its sender had ended.

@@ -11,3 +11,5 @@ back, since two mounts could take turns to earn it.
 **Cost.** On a volume that is well over its limit, a rewrite that overlaps another mount's can be refused once such overlaps have used up the leeway.
 
 **Test.** `quota-evaded-by-ratcheting-rewrites`.
+
+**Attacked.** The case was run again, and held. No other attack was tried.

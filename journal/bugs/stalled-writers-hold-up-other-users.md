@@ -10,3 +10,5 @@ them all (`many-user-ids-hold-up-other-users`, open).
 **Cost.** One read of `/proc` for each such thread. Callers that the daemon cannot see have one share between them.
 
 **Test.** `stalled-writers-hold-up-other-users`.
+
+**Attacked.** Under a daemon in a container, where all callers have one share, the other user's close returned beside 140 and 600 stalled appends.

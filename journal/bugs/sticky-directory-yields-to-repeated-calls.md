@@ -14,3 +14,6 @@ waits until the kernel's cached name has expired, so that no later call can do w
 **Cost.** A referred call on a directory can take about 25 ms longer. Each lookup looks at one list, which is nearly always empty.
 
 **Test.** `sticky-directory-yields-to-repeated-calls` and `sticky-removal-gives-estale`.
+
+**Attacked.** A hundred referred removals and moves, beside lookups of their names and other moves, all succeeded within 20 ms. But a referral ends with any change
+of the inode's change time, so removing a file that is being written gives `ESTALE` (`unseen-capability-cannot-remove-a-busy-file`, open).

@@ -12,3 +12,5 @@ Such a root can still win a race against another thread's `stat`, since its requ
 **Cost.** A member of a group that the daemon cannot see gets `ESTALE` if the owner changes during the call.
 
 **Test.** `unseen-namespace-root-touches-a-lost-file`.
+
+**Attacked.** The race against `stat` can be won (`unseen-namespace-root-races-to-touch-a-file`, open).

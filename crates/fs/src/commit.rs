@@ -5,7 +5,6 @@ mod record;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -19,7 +18,7 @@ use crate::losses::Loss;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::{Due, Quotas, REMOVAL_DELAY, RESERVATION_DELAY};
+use crate::quota::{Due, PutOff, Quotas, RESERVATION_DELAY};
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
@@ -49,8 +48,8 @@ enum Attempt {
 pub enum Room {
     /// The file has been committed for its sake.
     Freed,
-    /// Call [`Commits::free_room_put_off`] after this long.
-    PutOff(Duration),
+    /// Call [`Commits::free_room_put_off`] once [`PutOff::until_wanted`] says so.
+    PutOff(PutOff),
     /// There is nothing to do about it.
     Unaffected,
 }
@@ -148,20 +147,15 @@ impl Commits {
         let Ok(open) = self.context.open.handle(handle) else { return Room::Unaffected };
         match self.quotas.note_removal(&open.file, range).await {
             Some(Due::Now) if self.commit_removals(&open.file).await => Room::Freed,
-            Some(Due::Soon) => Room::PutOff(REMOVAL_DELAY),
+            Some(Due::WhenWanted(put_off)) => Room::PutOff(put_off),
             _ => Room::Unaffected,
         }
     }
 
-    /// Whether [`Self::free_room_put_off`] would have anything to do.
-    pub fn has_room_to_free(&self, ino: Ino) -> bool {
-        self.context.open.file(ino).is_some_and(|file| file.has_room_to_free())
-    }
-
-    /// Commits `ino`, unless it has been filled again. The caller sees to it that no `write()` call is
+    /// Commits the file, unless it has been filled again. The caller sees to it that no `write()` call is
     /// half-way through.
-    pub async fn free_room_put_off(&self, ino: Ino) {
-        if let Some(file) = self.context.open.file(ino).filter(|file| file.has_room_to_free()) {
+    pub async fn free_room_put_off(&self, put_off: PutOff) {
+        if let Some(file) = put_off.file() {
             self.commit_removals(&file).await;
         }
     }

@@ -73,7 +73,7 @@ pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
-pub use quota::{Quotas, Space};
+pub use quota::{PutOff, Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;

@@ -16,13 +16,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reservation};
 
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
-use self::removals::PutOff;
-pub(crate) use self::removals::{Due, REMOVAL_DELAY, Removals};
+pub use self::removals::PutOff;
+use self::removals::Withheld;
+pub(crate) use self::removals::{Due, Removals};
 pub(crate) use self::rewrites::Rewrite;
 use self::rewrites::Rewrites;
 use crate::context::Context;
@@ -64,19 +66,19 @@ pub struct Quotas {
     this: Weak<Self>,
     charges: Charges,
     nameless: NamelessFiles,
-    put_off: PutOff,
+    withheld: Mutex<Withheld>,
     rewrites: Rewrites,
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, put_off, rewrites) = Default::default();
+        let (charges, nameless, withheld, rewrites) = Default::default();
         Arc::new_cyclic(|this| Self {
             context,
             this: this.clone(),
             charges,
             nameless,
-            put_off,
+            withheld,
             rewrites,
         })
     }
@@ -84,7 +86,9 @@ impl Quotas {
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
         self.outlast_removals().await;
-        self.outlast_put_off(None).await;
+        if self.is_short_of_room().await {
+            self.claim_room(None).await;
+        }
         Ok(self.context.mount.glimpse(|transaction| self.space_in(transaction)).await?)
     }
 
@@ -140,7 +144,7 @@ impl Quotas {
         match self.try_to_admit(file, position, length).await {
             Err(Errno(libc::EDQUOT)) => {
                 Box::pin(self.outlast_removals()).await;
-                Box::pin(self.outlast_put_off(Some(file.ino))).await;
+                Box::pin(self.claim_room(Some(file.ino))).await;
                 Box::pin(self.try_to_admit(file, position, length)).await
             }
             outcome => outcome,

@@ -124,19 +124,19 @@ impl KernelCache {
     ) -> bool {
         let commits = &self.filesystem.commits;
         let room = commits.free_room(handle, range).await;
-        if let Room::PutOff(delay) = room {
+        let is_freed = matches!(room, Room::Freed);
+        if let Room::PutOff(put_off) = room {
             tokio::spawn(async move {
-                sleep(delay).await;
                 let lock = |writer| self.own_calls.lock(ino.into(), writer);
-                if commits.has_room_to_free(ino)
+                if put_off.until_wanted().await
                     && let Some(write_calls) = self.nodes.write_calls(ino)
                     && let Some(_turn) = write_calls.between_whole_calls(lock).await
                 {
-                    commits.free_room_put_off(ino).await;
+                    commits.free_room_put_off(put_off).await;
                 }
             });
         }
-        matches!(room, Room::Freed)
+        is_freed
     }
 
     /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock

@@ -1,0 +1,19 @@
+"""A write can be refused while another mount has yet to commit a truncation that would make room for it.
+
+That mount commits only once the room that it withholds is more than is left, and a burst can use up the rest before it has heard.
+The refused writer has no way to ask for the room, or to know that waiting would help (journal/bugs/quota-commits-a-slow-save.md).
+"""
+import os
+import time
+
+
+def run(rig):
+    rig.start("--quota", "10MB", latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    (a / "log").write_bytes(bytes(4_000_000))
+    os.ftruncate(os.open(a / "log", os.O_WRONLY), 0)
+    time.sleep(2)
+    try:
+        (b / "other").write_bytes(bytes(9_000_000))
+    except OSError as error:
+        rig.expect(False, f"2 s after another mount emptied the only file: {error.strerror}")
