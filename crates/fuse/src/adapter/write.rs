@@ -70,12 +70,15 @@ impl Writes {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
+        self.nodes.note_writer(file.ino, (!write.is_from_mapping).then_some(write.caller.thread));
         if write.is_from_mapping {
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;
-            let refused = |errno: &Errno| self.filesystem.writes.note_refused(handle, *errno);
-            let staged = self.write_back((handle, &file), offset, data).await;
-            return staged.inspect_err(refused).map(|()| length);
+            if let Err(errno) = self.write_back((handle, &file), offset, data).await {
+                // The kernel drops the stores either way, and would tell whoever next reads or closes the file.
+                self.filesystem.writes.note_refused(handle, errno)?;
+            }
+            return Ok(length);
         }
         let outcome = self.write_piece((handle, &file), write).await;
         if outcome.is_err() {
@@ -151,7 +154,12 @@ impl Writes {
             copy.note_lock_taken(file.ino.into());
             copy.note_writers_excluded();
         });
-        self.filesystem.handles.sync(handle).await?;
+        let synced = self.filesystem.handles.sync(handle).await;
+        if synced.is_err() && self.nodes.may_be_dirty(file.ino) {
+            // Pages may hold bytes that have been lost, and storing those again would change nothing.
+            self.notifier.drop_pages_at_once(file.ino.into(), 0..i64::MAX as u64).await;
+        }
+        synced?;
         self.cache.correct_size(file.ino, thread).await;
         Ok(())
     }
