@@ -19,3 +19,4 @@ a piece in the daemon, and comes for harmless signals too. Ending every call aft
 **Test.** `killed-write-is-torn` and `killed-write-takes-only-itself`. `killed-unseen-write-is-torn` shows what is left.
 
 **Attacked.** Core dumps and limits on a file's size [lost bytes](core-file-is-taken-back.md), and an `exec` [still tore a call](write-ended-by-exec-is-torn.md). Those are mended.
+So is the loss of [a short write](short-write-is-taken-back.md), but for a remainder.

@@ -9,4 +9,6 @@ stores were gone, though `msync` succeeded.
 
 **Cost.** Beyond 4,096 such stores or 1 MiB the savepoint is given up, so the stores stay and the killed call can be torn.
 
-**Test.** `killed-write-takes-mapped-stores`.
+**Test.** `killed-write-takes-mapped-stores`, and `stalled-write-takes-a-store`, which has no race. `killed-write-beside-many-stores-is-torn` shows what is left.
+
+**Attacked.** Stores in the part that a stalled call had written, and in the part that it never reached, were both kept. So was the call, beside 2 MiB of them.

@@ -10,3 +10,5 @@ then taken back unless its last piece was broken off. If that look blocks, or th
 **Cost.** One more look in `/proc` for a call of several pieces.
 
 **Test.** `write-ended-by-exec-is-torn`.
+
+**Attacked.** A call that had returned short at a bad address [was taken back](short-write-is-taken-back.md) at an `exec`, or at an exit under another name. That is mended.

@@ -132,6 +132,18 @@ impl WriteCalls {
         self.progress.lock().await.keep_call();
     }
 
+    /// Keeps what the call of `piece` has written, if it is about to return a short count. Its caller
+    /// must still be waiting for our reply.
+    pub(crate) async fn keep_if_short(&self, piece: Piece) {
+        if let Sequel::More(call) = piece.sequel
+            && call.keep_if_short(piece.writer.thread).await
+            && let Progress::After(last) | Progress::CutAfter(last) =
+                &mut *self.progress.lock().await
+        {
+            last.sequel = Sequel::Unknown;
+        }
+    }
+
     /// Keeps the call of `piece` from going on, now that it has been committed and synced. Its caller
     /// must still be waiting for our reply.
     pub(crate) async fn cut_synced(

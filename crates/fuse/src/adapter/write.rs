@@ -142,6 +142,9 @@ impl Writes {
                 Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
                     .await;
             }
+        } else if piece.may_have_sequel() {
+            // This comes last, since an address can go bad while the piece waits to be staged.
+            Box::pin(file.write_calls.keep_if_short(piece)).await;
         }
         Ok(length)
     }

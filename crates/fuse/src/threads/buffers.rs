@@ -1,4 +1,4 @@
-//! Where in a thread's memory the bytes of its `read` go, and which files are mapped there.
+//! Where in a thread's memory the bytes of its `read` or `write` are, and which files are mapped there.
 //!
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
 //! which may be waiting for this daemon. Call it only within [`Thread::look_apart`].
@@ -78,6 +78,33 @@ impl Thread {
             false => offset,
         };
         Some(Reading { offset, buffers })
+    }
+
+    /// Whether `bytes` of what `call` writes are seen to be at good addresses.
+    pub(crate) fn can_supply(self, call: SystemCall, bytes: Range<u64>) -> bool {
+        let [_, address, count, ..] = call.arguments;
+        let buffers = match call.number {
+            libc::SYS_write | libc::SYS_pwrite64 => Vec::from_iter([stretch(address, count)]),
+            _ => self.vectors(address, count).unwrap_or_default(),
+        };
+        let (mut skipped, mut wanted) = (bytes.start, bytes.end - bytes.start);
+        let mut copy = vec![0_u8; wanted as usize];
+        let ours = libc::iovec { iov_base: copy.as_mut_ptr().cast(), iov_len: copy.len() };
+        let mut theirs = Vec::new();
+        for buffer in buffers {
+            let start = buffer.start.saturating_add(skipped).min(buffer.end);
+            let length = wanted.min(buffer.end - start);
+            (skipped, wanted) = (skipped - (start - buffer.start), wanted - length);
+            if length > 0 {
+                theirs.push(libc::iovec { iov_base: start as _, iov_len: length as usize });
+            }
+        }
+        // A read of `mem` in `/proc` would succeed on pages that the program itself may not read.
+        // SAFETY: it writes only to `copy`, and takes the other addresses for the other process's.
+        let copied = unsafe {
+            libc::process_vm_readv(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+        };
+        usize::try_from(copied) == Ok(copy.len())
     }
 
     /// The buffers that `count` of `struct iovec` describe.

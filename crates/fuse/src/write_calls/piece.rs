@@ -88,7 +88,7 @@ impl Piece {
             _ => {
                 let leader = self.writer.thread.process()?.leader;
                 let program = Status::of(leader)?.program;
-                Sequel::More(Unfinished { cache, ino, leader, program, call, rest })
+                Sequel::More(Unfinished { cache, ino, leader, program, call, total, rest })
             }
         };
         (rest > 0).then_some(total)

@@ -30,6 +30,8 @@ pub(crate) struct Unfinished {
     /// What that thread showed as the call began.
     pub(super) program: Program,
     pub(super) call: SystemCall,
+    /// How many bytes it is to write in all.
+    pub(super) total: u64,
     /// How many bytes are still to come.
     pub(super) rest: u64,
 }
@@ -63,6 +65,21 @@ impl Unfinished {
         self.cache.filesystem.writes.release_savepoint(self.ino);
     }
 
+    /// Keeps the call, and says so, if the bytes that come next cannot be read. `writer` must be waiting for
+    /// our reply: once its thread or its program has ended, nothing tells such a call from a killed one.
+    pub(super) async fn keep_if_short(self, writer: Thread) -> bool {
+        // The kernel gives up a whole page's worth if it copies them through its cache.
+        let start = self.total - self.rest;
+        let next = start..self.total.min(start + rustix::param::page_size() as u64);
+        // A look that waits for a page keeps the call even if we have given up on it by then.
+        let runtime = tokio::runtime::Handle::current();
+        let look = move || {
+            let _entered = runtime.enter();
+            (!writer.can_supply(self.call, next)).then(|| self.keep())
+        };
+        writer.look_apart(look).await.is_some()
+    }
+
     async fn was_killed(self, writer: Thread, is_broken_off: bool) -> bool {
         let look = move || match self.fate_of(writer) {
             Fate::Killed => Some(Some(!has_left(writer, self.call))),
@@ -73,7 +90,7 @@ impl Unfinished {
             return is_killed;
         }
         // The thread can no longer tell. But no thread is killed without the rest of its program,
-        // and a bad address nearly always breaks a piece off. A look blocks if the process is in `exec`.
+        // and no bad address was seen to come next. A look blocks if the process is in `exec`.
         !is_broken_off
             && self.leader.look_apart(move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
