@@ -279,11 +279,12 @@ impl Commits {
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
-            self.quotas.note_commit(file, &attributes);
             file.round.fetch_add(1, Ordering::Relaxed);
-            Ok(Attempt::Committed {
-                _staged: Box::new(std::mem::replace(&mut *staged, Staged::new(life))),
-            })
+            let committed = std::mem::replace(&mut *staged, Staged::new(life));
+            // Quotas look in the table of open files, and an open holds that while it waits for `staged`.
+            drop(staged);
+            self.quotas.note_commit(file, &attributes);
+            Ok(Attempt::Committed { _staged: Box::new(committed) })
         });
         committed.await
     }

@@ -23,6 +23,7 @@ pub(crate) struct OpenFile {
     /// The mount's hearing when the first of them was opened.
     pub(crate) hearing: Hearing,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
+    /// Whoever holds it must not use [`OpenFiles`], whose lock comes first.
     pub(crate) staged: Mutex<Staged>,
     /// Held by whoever adds to `staged` or commits it, through any wait.
     pub(crate) turn: tokio::sync::Mutex<()>,
