@@ -7,13 +7,13 @@ program did, and the file was empty.
 But a bad address just where a piece would begin breaks none off, and the kernel then sends nothing more.
 
 **Fix.** Before it answers a piece that should have a sequel, the daemon tries to read the next page's worth of the caller's buffers. If that fails,
-however late, the call is kept whatever becomes of its thread.
+however late, the call is kept whatever becomes of its thread. And in a program with one thread, an `exec` shows that the call has returned.
 
-**What is left.** The address may go bad in the microseconds between that look and the kernel's own, or 16 other looks for the same user may be stuck. The call
-can then still be taken back, if its thread and its program both end, or it calls `exec`, before anything else has closed, synced or written to the file.
+**What is left.** The address may go bad in the microseconds between that look and the kernel's own, or 16 other looks for the same user may be stuck. In a program with threads, the call
+can then still be taken back, if its thread and its program both end, or the program calls `exec`, before anything else has closed, synced or written to the file.
 To keep every call whose thread is gone would cure that, but would tear the killed calls of most programs with threads.
 
 **Cost.** One look for each piece but a call's last: 160 MiB in calls of 4 MiB took 0.11 to 0.19 s, against 0.11 s before any call was inspected. A piece waits up to 2 s longer if
 the next page cannot be had. A daemon that is refused `process_vm_readv` takes no killed call back.
 
-**Test.** `short-write-is-taken-back` and `failed-buffer-takes-its-write-back`. `many-failed-buffers-take-a-write-back` shows what is left.
+**Test.** `short-write-is-taken-back`, `lone-writer-loses-write-at-exec` and `failed-buffer-takes-its-write-back`. `many-failed-buffers-take-a-write-back` shows what is left.

@@ -109,13 +109,15 @@ impl Unfinished {
         }
     }
 
-    /// Whether the process has begun an `exec` since the call began, given what it shows `now`.
+    /// Whether the process has begun an `exec` that may have ended the call, given what it shows `now`.
     fn is_replaced_by(self, now: Program) -> bool {
         let is_in_exec = || {
             let call = call_of(self.leader).and_then(|line| SystemCall::parse(&line));
             call.is_some_and(|call| [libc::SYS_execve, libc::SYS_execveat].contains(&call.number))
         };
         match now.stack {
+            // Only the writer can have called it, after its `write` had returned.
+            _ if self.program.has_one_thread => false,
             0 => now.name != self.program.name,
             stack => stack != self.program.stack || is_in_exec(),
         }
@@ -129,6 +131,7 @@ pub(super) struct Program {
     name: u64,
     /// Where its stack begins, or 0 once it has given up its memory.
     stack: u64,
+    has_one_thread: bool,
 }
 
 /// What a thread's `stat` shows. Reading that blocks while its process is in `exec`, which it cannot
@@ -149,7 +152,7 @@ impl Status {
         let number = |index: usize| fields.get(index - 3)?.parse::<u64>().ok();
         Some(Self {
             flags: number(9)?,
-            program: Program { name, stack: number(28)? },
+            program: Program { name, stack: number(28)?, has_one_thread: number(20)? == 1 },
             pending_signals: number(31)?,
         })
     }
