@@ -1,0 +1,33 @@
+"""Under a daemon in a container, a close fails with EIO because another mount wrote the same range at the end of the file.
+
+Two mounts make a plain write at the offset where the file ends, and close. The later commit should win, as it does if the daemons can see their
+callers, which is the control. Instead it is refused, and its bytes are lost.
+Cause: the kernel sends a write with RWF_APPEND as a plain write at the file's size, so an unseen write there is staged in doubt, and may neither
+replace another mount's bytes nor be replaced. Taking it for a plain write loses appends (rwf-append-overwrites).
+Fix: none is known while the kernel passes no flag on, and the daemon cannot inspect the call.
+"""
+import os
+import subprocess
+
+
+def run(rig):
+    rig.start(latency="5")
+    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
+    container.stdout.readline()
+    contain = ("nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children")
+    seeing = [rig.mount(name) for name in "ab"]
+    contained = [rig.mount(name, prefix=contain) for name in "cd"]
+
+    def later_commit_wins(name, mounts):
+        (mounts[0] / name).write_bytes(b"start\n")
+        earlier, later = (os.open(mount / name, os.O_WRONLY) for mount in mounts)
+        try:
+            os.pwrite(earlier, b"one\n", 6), os.pwrite(later, b"two\n", 6)
+            os.close(earlier), os.close(later)
+        except OSError as error:
+            return error
+        return (mounts[0] / name).read_bytes() == b"start\ntwo\n"
+
+    assert later_commit_wins("control", seeing) is True, "the control failed"
+    outcome = later_commit_wins("file", contained)
+    rig.expect(outcome is True, f"two plain writes at the end of a file gave {outcome or 'the wrong bytes'}")
