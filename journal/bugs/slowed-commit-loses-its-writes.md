@@ -13,3 +13,7 @@ that is missing and a damaged value.
 **Cost.** None.
 
 **Test.** `slowed-commit-loses-its-writes`.
+
+**Attacked.** Nine programs on three mounts wrote, appended, mapped, truncated, punched, locked, renamed and set attributes while checkpoints were
+held back: by itself, with pauses, with cuts, with failed and unanswered PUTs, and with the steward killed. A cold mount had every byte whose close had succeeded.
+So it did after an unmount or a `SIGTERM` during a slowed commit. Reading the other transactions for side effects found [a deadlock](reopened-nameless-file-deadlocks.md).
