@@ -112,6 +112,11 @@ impl Handles {
         }
     }
 
+    /// Whether `handle` was opened with `O_TRUNC`.
+    pub fn is_rewriter(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|open| open.is_rewriter.load(Ordering::Relaxed))
+    }
+
     /// Begins the close of a handle that is open for writing. That close answers for other mounts'
     /// changes to the file too, so this mount must have them.
     pub async fn catch_up(&self, handle: Handle) -> Result<()> {

@@ -108,7 +108,9 @@ impl Lmdb {
 
     async fn is_unsaved_data(&self, handle: Handle) -> bool {
         let filesystem = &self.cache.filesystem;
+        // LMDB never opens with `O_TRUNC`. That is a copy, of which others must not see a part.
         filesystem.commits.has_staged(handle)
+            && !filesystem.handles.is_rewriter(handle)
             && filesystem
                 .reads
                 .read(handle, 0, DATA_HEADER_BYTES)
