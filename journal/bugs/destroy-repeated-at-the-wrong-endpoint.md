@@ -11,3 +11,6 @@ mark has been cleared. Heads that earlier versions retired have no mark, and are
 A run that is interrupted just after it has cleared the mark, and repeated at the wrong endpoint, leaves the anchor, which is empty.
 
 **Test.** `destroy-repeated-at-the-wrong-endpoint` and `destroy-interrupted-at-every-step`.
+
+**Attacked.** Three runs at once, and a lost reply to each of the first six writes in turn, with and without a fork: all finished, and left the log empty.
+The anchor that can stay has a case, `destroy-leaves-the-logs-anchor`, which is expected to fail.

@@ -11,3 +11,6 @@ of their own they can.
 **Cost.** None.
 
 **Test.** `link-leads-into-a-users-namespace`.
+
+**Attacked.** Links by way of `fd`, `root`, `task`, `/dev/fd/..`, a link of root's and a second link of the user's, each also behind a link of root's,
+were tried as an export's target, a log, a pid file and a cache. None reached root's directory.

@@ -10,3 +10,6 @@ dead mount's.
 **Cost.** None.
 
 **Test.** `snapshot-mount-unprotected-after-short-outage`.
+
+**Attacked.** It held for an outage of 38 s that began just before a renewal, with the deletion 4 s after it. Against eight kinds of instant failure,
+the renewals made at most about three requests a second.

@@ -6,6 +6,9 @@
 
 **Fix.** If the log has answered at all in that time, the command goes on with its usual patience, as it does for a log that exists already.
 
-**Cost.** None. A wrong address is reported as soon as before.
+**Cost.** A wrong address is reported as soon as before, unless a server there answers with errors that may pass.
 
 **Test.** `throttled-log-fails-a-create`.
+
+**Attacked.** It held for 20 s of throttling, and when only PUTs were throttled. An address that refuses, is silent or hangs up was reported in 4 s.
+One that answers everything with 502 now takes 37 s.

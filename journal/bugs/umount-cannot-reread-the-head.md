@@ -10,3 +10,5 @@
 **Cost.** None. It saves a read at every unmount of a volume with a fast log.
 
 **Test.** `umount-cannot-reread-the-head`.
+
+**Attacked.** It held when the replies to the closing mount's writes of the head were lost, and three healthy mounts that left at once all succeeded.

@@ -10,3 +10,6 @@ container has another path outside. So in a namespace that shows the volume only
 **Cost.** One more read of a mount table.
 
 **Test.** `umount-of-a-bind-in-a-copied-namespace`.
+
+**Attacked.** It held for a moved mount, one that had propagated from the daemon's namespace, and one bound over itself. The exception above does lose
+unsaved work, as it did before, and has a case that is expected to fail: `umount-of-a-namespaces-only-bind`.

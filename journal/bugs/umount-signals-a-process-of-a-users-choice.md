@@ -12,3 +12,5 @@ user's, since removing it would not unmount what was meant.
 **Cost.** None.
 
 **Test.** `umount-signals-a-process-of-a-users-choice`, and `commands-trust-a-users-socket`.
+
+**Attacked.** It held when the user's whole socket folder was a link to root's, and their mount was on a directory of its own.
