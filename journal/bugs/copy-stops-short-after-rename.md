@@ -12,3 +12,6 @@ log's, has nobody to hold up.
 seconds.
 
 **Test.** `copy-stops-short-after-rename`.
+
+**Attacked.** Two mounts renamed and linked new, shared and mapped files at once, also under daemons in another pid namespace. Renames never stalled,
+but [links did](link-waits-for-its-own-reply.md).

@@ -8,9 +8,12 @@ stores](mapping-overwrites-other-mounts-bytes.md). Also, the fsync whose commit 
 next page was refused, and after a refused page the kernel sends no FSYNC that could report it.
 
 **Fix.** An fsync that fails drops the pages of a file that may be mapped for writing. If its own commit has thrown the writes away, it is
-the one that reports them. Where a loss came in another call, a program that stores before every fsync still gets `EIO` from each, until it
-makes one with no store before it.
+the one that reports them. If the descriptor that was mapped last has lost writes too, a program that stores before every fsync still gets
+`EIO` from each, until an fsync through that descriptor (`stores-refused-until-each-mapper-syncs`, which is expected to fail).
 
 **Cost.** One notification for each such fsync.
 
 **Test.** `repeated-stores-lost-after-an-error`.
+
+**Attacked.** After a loss in a close, in a rename, or of another descriptor's write, one fsync failed and the next saved the stores. With a second
+mapping, every fsync failed, as above.

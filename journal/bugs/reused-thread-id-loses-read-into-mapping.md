@@ -12,3 +12,6 @@ is now weeded out as it grows, too.
 **Cost.** While any file may be mapped for writing, every read costs one `stat` in `/proc`.
 
 **Test.** `reused-thread-id-loses-read-into-mapping`.
+
+**Attacked.** Beside a program that kept mapping the file, 600 reads into new mappings all arrived: from a thread that had just read without one, from
+a new thread, and from a child.

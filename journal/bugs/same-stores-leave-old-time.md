@@ -10,3 +10,6 @@ that program for ever.
 **Cost.** Such an `msync` or close commits, as it did before there were twins.
 
 **Test.** `same-stores-leave-old-time`.
+
+**Attacked.** Another mount truncated, rewrote or appended to the file while such a change was staged. No call failed, and its bytes stayed. A time
+that is set between a store and its write-back is replaced, as it was before this fix.

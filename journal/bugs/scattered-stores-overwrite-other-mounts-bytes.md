@@ -15,3 +15,6 @@ s in a debug build, against 0.3 s in a release build without this. Replacing 160
 
 **Test.** `scattered-stores-overwrite-other-mounts-bytes`, `scattered-stores-fill-memory`. `scattered-stores-after-a-truncation-overwrite`
 is expected to fail.
+
+**Attacked.** Half a million stores were written back during an outage of 6 s, beside another mount's writes to those pages, and all of both were
+kept. When a mount lapsed or resumed amid write-backs, nothing that `msync` had confirmed was lost.

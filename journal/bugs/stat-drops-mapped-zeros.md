@@ -13,3 +13,6 @@ mapping raises that size as a write-back does.
 **Cost.** None.
 
 **Test.** `stat-drops-mapped-zeros`.
+
+**Attacked.** Over 5,000 zeros were stored to the last bytes of a file while another mount appended to it, with and without racing `fstat` and fsync.
+None was lost, and no other byte became zero.

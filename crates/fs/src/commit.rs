@@ -188,8 +188,8 @@ impl Commits {
         }
     }
 
-    /// Like [`Self::commit_inode`], and if that commits anything, [`Self::await_alerts`] too.
-    pub(crate) async fn publish(&self, ino: Ino) -> Result<()> {
+    /// Commits `ino`'s staged writes, if it has any, and then does as [`Self::await_alerts`].
+    pub async fn publish(&self, ino: Ino) -> Result<()> {
         if self.context.open.has_staged(ino) {
             self.commit_inode(ino).await?;
             self.await_alerts(ino).await;

@@ -189,7 +189,7 @@ impl Names {
         name: &[u8],
     ) -> Result<Stat> {
         let key = inode::entry_key(parent, name)?;
-        self.commits.publish(ino).await?;
+        self.commits.commit_inode(ino).await?;
         self.context
             .change(|transaction, now| {
                 let mut attributes = inode::load(transaction, ino)?;

@@ -31,7 +31,7 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// Whether the pages that are written back now have been cut off.
+    /// Whether the pages that are written back now may have been cut off.
     pub(crate) fn is_emptying(&self) -> bool {
         Arc::strong_count(&self.emptying) > 1
     }

@@ -39,6 +39,8 @@ impl Namespace {
         let _changing = self.changing(dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
+        // This waits for alerts, which wait for every reply that has been registered. So it comes first.
+        self.filesystem.commits.publish(ino).await?;
         let unsent =
             self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
         let stat = self

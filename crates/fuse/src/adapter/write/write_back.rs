@@ -17,7 +17,7 @@ impl Writes {
         &self,
         (handle, file): (Handle, &OpenFile),
         offset: u64,
-        pages: Bytes,
+        mut pages: Bytes,
     ) -> Result<()> {
         let (ino, writes) = (file.ino, &self.filesystem.writes);
         self.nodes.note_stored_to(ino, offset + pages.len() as u64);
@@ -32,7 +32,10 @@ impl Writes {
         let current = current.as_ref().map(|excerpt| &*excerpt.bytes);
         let (mut is_stored, turn) = file.bypass.possible_stores(offset, pages.len()).await;
         if turn.is_emptying() {
-            return Ok(());
+            // What has been written since the truncation can have been stored to since.
+            let size = Box::pin(self.filesystem.inodes.stat(ino)).await?.attributes.size;
+            pages.truncate(size.saturating_sub(offset).min(pages.len() as u64) as usize);
+            is_stored.truncate(pages.len());
         }
         let has_all = self
             .nodes

@@ -1,0 +1,13 @@
+# Two mounts' `link` calls waited for each other
+
+**How it showed.** Two mounts wrote to files that both had open for reading, and linked them at the same moment. The calls took 1.6 to 2 s.
+It came with [the fix for short copies](copy-stops-short-after-rename.md).
+
+**Cause.** A `link` registered its reply, and then waited for the other mount to heed an alert. But a mount heeds an alert only once the
+file's registered replies have been sent, so each waited for the other until the alerts timed out.
+
+**Fix.** The `link` commits the file and waits for the alert before it registers its reply.
+
+**Cost.** None.
+
+**Test.** `link-waits-for-its-own-reply`.

@@ -1,0 +1,37 @@
+"""After a file has lost writes, a program that stores before every fsync gets EIO from each, for as long as another has the file mapped and makes none.
+
+The kernel writes pages back through whichever descriptor was mapped last. If that one has lost writes too, it refuses all until an fsync through it has
+reported so, and each refusal is a new loss. A fix would let write-backs through once any fsync has reported the loss.
+"""
+import contextlib
+import mmap
+import os
+
+SIZE = 1 << 20
+
+
+def saves_again(a, b, name, mappers):
+    (a / name).write_bytes(b"." * SIZE)
+    files = [os.open(a / name, os.O_RDWR) for _ in range(mappers)]
+    mappings = [mmap.mmap(file, 0) for file in files]
+    there = os.open(b / name, os.O_RDWR | os.O_APPEND)
+    # This write conflicts with an append that a read has shown.
+    os.pwrite(files[0], b"w", SIZE)
+    os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+    mappings[0][:4] = b"mine"
+    with contextlib.suppress(OSError):
+        os.close(os.dup(files[0]))
+        raise AssertionError("there was no conflict")
+    for _ in range(5):
+        mappings[0][:4] = b"mine"
+        with contextlib.suppress(OSError):
+            os.fsync(files[0])
+            return os.pread(there, 4, 0) == b"mine"
+    return False
+
+
+def run(rig):
+    rig.start(latency="0")
+    a, b = rig.mount("a"), rig.mount("b")
+    assert saves_again(a, b, "alone", 1), "even a program that is alone cannot save its stores again"
+    rig.expect(saves_again(a, b, "shared", 2), "five fsyncs in a row failed, after one loss")
