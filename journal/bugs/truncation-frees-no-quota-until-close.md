@@ -1,17 +1,21 @@
-# A truncation through a descriptor freed no room until the close
+# A truncation through a descriptor frees no room until its commit
 
-**How it showed.** A program emptied its log with `ftruncate` and kept it open. Writes to other files still failed with `EDQUOT`.
+**This is open.** Three fixes were tried, and the last was undone.
 
-**Cause.** The truncation was only staged, and the tallies count what is committed. The same went for holes.
+**How it shows.** A program empties its log with `ftruncate` and keeps it open. Writes to other files still fail with `EDQUOT`.
 
-**Fix** (since [changed](small-truncations-free-no-quota.md)). Under a limit on bytes, an `ftruncate` or hole punch commits its file once the removals come to more than is left, or than a
-thousandth of the quota (at least 1 MiB). A credit for staged removals would have been a way round the quota: write a file, truncate it
-and never commit, write the next, and read them all from another mount. A rewrite with `O_TRUNC` is never committed for this reason, since
-other mounts must not see it empty, and it needs its room again.
+**Cause.** The truncation is only staged, and the tallies count what is committed. The same goes for holes and for `O_TRUNC`.
 
-**Cost.** Under a quota, other mounts can see a large file empty while it is rewritten by `ftruncate` and `write`, as on a local disk.
+**What was tried.** A credit for staged removals would be a way round the quota: write a file, truncate it and never commit, write the next, and read
+them all from another mount. So each fix committed the removal early. But a truncation often begins a save, which was then seen half done, and left so by a crash.
 
-**Test.** `truncation-frees-no-quota-until-close`, and `removals_free_room_on_every_mount_but_a_rewrite_stays_whole` in `life_cycle/quotas.rs`.
+| When it was committed | What that broke |
+| --- | --- |
+| At once, if it was large | Any large save (`quota-empties-a-file-rewritten-by-ftruncate`). Small removals still freed nothing. |
+| After 0.4 s, unless the file had been filled again | Any slow save (`quota-commits-a-slow-save`) |
+| After 0.4 s, and only if room was short | A slow save on a nearly full volume (`full-quota-commits-a-slow-save`) |
 
-**Attacked.** Many small truncations and holes freed nothing, and a quick save by `ftruncate` and `write` was seen empty. Both are
-[fixed](small-truncations-free-no-quota.md).
+A half-saved file is worse than a refused write. What is left to try is a record by which a refused writer asks the other mounts for room.
+
+**Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room` and `open-with-o-trunc-frees-no-quota` are
+expected to fail. The three cases in the table hold, and guard the next attempt.

@@ -2,7 +2,6 @@
 
 mod record;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,7 +17,7 @@ use crate::losses::Loss;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::{Due, PutOff, Quotas, RESERVATION_DELAY};
+use crate::quota::Quotas;
 use crate::spill::Spiller;
 use crate::staged::Staged;
 use crate::uses::ClockTimes;
@@ -42,16 +41,6 @@ enum Attempt {
     Conflict,
     /// The writes were meant for the file as their program saw it, and it has since lost a change.
     Unfounded,
-}
-
-/// What has become of the room that a truncation or a hole frees.
-pub enum Room {
-    /// The file has been committed for its sake.
-    Freed,
-    /// Call [`Commits::free_room_put_off`] once [`PutOff::until_wanted`] says so.
-    PutOff(PutOff),
-    /// There is nothing to do about it.
-    Unaffected,
 }
 
 /// Publishes staged writes.
@@ -139,34 +128,6 @@ impl Commits {
     /// commits stand all the same, and those kernels are told when the steward is back.
     pub async fn await_alerts(&self, ino: Ino) {
         let _ = self.context.mount.await_alerts(ino).await;
-    }
-
-    /// Call this after staging a truncation or a hole that removes `range`, whose room a quota may need.
-    /// The caller sees to it that no `write()` call is half-way through.
-    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> Room {
-        let Ok(open) = self.context.open.handle(handle) else { return Room::Unaffected };
-        match self.quotas.note_removal(&open.file, range).await {
-            Some(Due::Now) if self.commit_removals(&open.file).await => Room::Freed,
-            Some(Due::WhenWanted(put_off)) => Room::PutOff(put_off),
-            _ => Room::Unaffected,
-        }
-    }
-
-    /// Commits the file, unless it has been filled again. The caller sees to it that no `write()` call is
-    /// half-way through.
-    pub async fn free_room_put_off(&self, put_off: PutOff) {
-        if let Some(file) = put_off.file() {
-            self.commit_removals(&file).await;
-        }
-    }
-
-    /// After a failure the change is still staged, and its close or fsync reports it.
-    async fn commit_removals(&self, file: &OpenFile) -> bool {
-        let is_freed = Box::pin(self.commit_file(file)).await.is_ok();
-        if is_freed {
-            self.context.mount.hurry(RESERVATION_DELAY);
-        }
-        is_freed
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before

@@ -96,7 +96,6 @@ impl Handles {
                 .truncate(handle, 0)
                 .await
                 .inspect_err(|_| self.context.open.remove(handle))?;
-            self.context.open.handle(handle)?.file.note_emptied();
             self.note_rewriter(handle);
             let now = self.context.host.wall_clock_ns();
             self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);

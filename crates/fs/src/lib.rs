@@ -62,7 +62,7 @@ use tarn_format::Totals;
 
 pub use attributes::{AttributeChanges, Inodes, SetTime};
 pub use batches::{BatchTag, Batches};
-pub use commit::{Commits, Room};
+pub use commit::Commits;
 pub use context::Options;
 pub use errno::{Errno, Result};
 pub use filler::STORES_AT_ONCE;
@@ -74,7 +74,7 @@ pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
-pub use quota::{PutOff, Quotas, Space};
+pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;

@@ -11,7 +11,7 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
-use crate::quota::{Nameless, Removals, Rewrite};
+use crate::quota::{Nameless, Rewrite};
 use crate::staged::Staged;
 use crate::streams::Stream;
 use crate::usage::Charge;
@@ -43,7 +43,6 @@ pub(crate) struct OpenFile {
     pub(crate) charge: Mutex<Option<Charge>>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
     pub(crate) rewrite: Mutex<Option<Rewrite>>,
-    pub(crate) removals: Mutex<Removals>,
 }
 
 pub(crate) struct OpenHandle {
@@ -159,7 +158,6 @@ impl OpenFiles {
                 charge: Mutex::default(),
                 nameless: Mutex::default(),
                 rewrite: Mutex::default(),
-                removals: Mutex::default(),
             })
         };
         tables.handles_issued += 1;

@@ -8,7 +8,6 @@
 
 mod nameless;
 mod overwrites;
-mod removals;
 mod rewrites;
 
 use std::sync::atomic::AtomicU64;
@@ -16,15 +15,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reservation};
 
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
-pub use self::removals::PutOff;
-use self::removals::Withheld;
-pub(crate) use self::removals::{Due, Removals};
 pub(crate) use self::rewrites::Rewrite;
 use self::rewrites::Rewrites;
 use crate::context::Context;
@@ -39,7 +34,7 @@ const RESERVATION_STEPS: u64 = 1000;
 /// but never for less than this.
 const RESERVATION_STEP_BYTES_MIN: u64 = 1 << 20;
 /// How long a reservation waits for other changes to share its PUT.
-pub(crate) const RESERVATION_DELAY: Duration = Duration::from_millis(100);
+const RESERVATION_DELAY: Duration = Duration::from_millis(100);
 
 /// A volume's quota, and how much of it is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,29 +61,18 @@ pub struct Quotas {
     this: Weak<Self>,
     charges: Charges,
     nameless: NamelessFiles,
-    withheld: Mutex<Withheld>,
     rewrites: Rewrites,
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, withheld, rewrites) = Default::default();
-        Arc::new_cyclic(|this| Self {
-            context,
-            this: this.clone(),
-            charges,
-            nameless,
-            withheld,
-            rewrites,
-        })
+        let (charges, nameless, rewrites) = Default::default();
+        Arc::new_cyclic(|this| Self { context, this: this.clone(), charges, nameless, rewrites })
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
         self.outlast_removals().await;
-        if self.is_short_of_room().await {
-            self.claim_room(None).await;
-        }
         Ok(self.context.mount.glimpse(|transaction| self.space_in(transaction)).await?)
     }
 
@@ -144,7 +128,6 @@ impl Quotas {
         match self.try_to_admit(file, position, length).await {
             Err(Errno(libc::EDQUOT)) => {
                 Box::pin(self.outlast_removals()).await;
-                Box::pin(self.claim_room(Some(file.ino))).await;
                 Box::pin(self.try_to_admit(file, position, length)).await
             }
             outcome => outcome,

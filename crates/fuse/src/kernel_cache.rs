@@ -6,14 +6,13 @@
 //! request, and never assumes that the kernel has caught up.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Handle, Result, Room, Stat};
+use tarn_fs::{Errno, Filesystem, Result, Stat};
 use tokio::time::{sleep, timeout};
 
 use crate::dentry::NodeId;
@@ -112,31 +111,6 @@ impl KernelCache {
             self.own_calls.lock_from(ino.into(), caller.unwrap_or_else(Thread::current), None);
         let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
         let _ = timeout(PASSING_PATIENCE, pass).await;
-    }
-
-    /// Call this after staging a truncation or a hole that removes `range`, while the kernel holds the
-    /// file's lock. It has the file committed if a quota needs that room, and returns whether it has been.
-    pub(crate) async fn free_room(
-        &'static self,
-        ino: Ino,
-        handle: Handle,
-        range: Range<u64>,
-    ) -> bool {
-        let commits = &self.filesystem.commits;
-        let room = commits.free_room(handle, range).await;
-        let is_freed = matches!(room, Room::Freed);
-        if let Room::PutOff(put_off) = room {
-            tokio::spawn(async move {
-                let lock = |writer| self.own_calls.lock(ino.into(), writer);
-                if put_off.until_wanted().await
-                    && let Some(write_calls) = self.nodes.write_calls(ino)
-                    && let Some(_turn) = write_calls.between_whole_calls(lock).await
-                {
-                    commits.free_room_put_off(put_off).await;
-                }
-            });
-        }
-        is_freed
     }
 
     /// Deals with the last `write()` call on a file, for a request whose caller has the file's lock

@@ -118,19 +118,13 @@ impl InodeAttributes {
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let mut stat = match is_own || is_truncation && changes.size.is_none() {
+        let stat = match is_own || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await?,
             false => {
                 let author = self.nodes.author(ino, thread);
                 self.filesystem.inodes.set_attributes(check, author, ino, handle, changes).await?
             }
         };
-        // The kernel holds the file's lock, so no `write()` call is half-way through.
-        if let Some((handle, size)) = handle.zip(changes.size)
-            && self.cache.free_room(ino, handle, size..u64::MAX).await
-        {
-            stat = self.filesystem.inodes.stat(ino).await?;
-        }
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.
         let may_run = changes.mode.is_some_and(|mode| mode & 0o111 != 0);

@@ -202,9 +202,6 @@ impl Writes {
                 self.note_written_to(caller.thread, file.ino, offset + length);
             });
         }
-        if mode & zeroing != 0 {
-            self.cache.free_room(file.ino, handle, offset..offset + length).await;
-        }
         drop(turn);
         if let Some(hole) = hole {
             self.drop_pages_before(&file, hole).await;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
-use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, open, statvfs};
+use rustix::fs::{Mode, OFlags, open, statvfs};
 use tarn_testbed::{
     Mount, Placement, Testbed, VOLUME, run_script, side_by_side, succeed, wait_until,
 };
@@ -281,17 +281,10 @@ fn a_file_that_could_be_opened_again_counts_on_every_mount_and_any_other_stops_a
 }
 
 #[test]
-fn removals_free_room_on_every_mount_but_a_rewrite_stays_whole() {
+fn a_rewrite_stays_whole_on_a_full_volume() {
     let testbed = with_quota(&["--quota", "10MiB"]);
     let [here, there] = testbed.mounts();
     here.run("head -c 8M /dev/zero >log; head -c 2M /dev/zero >rewritten");
-    let log = File::options().write(true).open(here.join("log")).unwrap();
-    log.set_len(8 * MIB - 4096).unwrap();
-    assert_eq!(used(&here), (10 * MIB - 4096, 3));
-    fallocate(&log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 4 * MIB).unwrap();
-    assert_eq!(used(&here), (6 * MIB - 4096, 3));
-    await_use(&there, (6 * MIB - 4096, 3));
-
     let rewritten = File::create(here.join("rewritten")).unwrap();
     rewritten.set_len(1).unwrap();
     assert_eq!(fs::metadata(there.join("rewritten")).unwrap().len(), 2 * MIB);

@@ -1,8 +1,4 @@
-"""On a nearly full volume, a save by `ftruncate` and `write` that takes over 0.4 s is committed half-way, and a crash leaves it so.
-
-Other mounts must have a truncation's room within a second, and have no way to ask for it. A record by which a refused writer
-asks, and one by which it knows that waiting will help, would confine this to times when the room is really needed.
-"""
+"""Even on a nearly full volume, a slow save by `ftruncate` and `write` is not committed half-way, so a crash leaves the old bytes."""
 import os
 import time
 

@@ -1,6 +1,6 @@
 """Under a quota, as without one, another mount does not see a file empty while a program saves it with `ftruncate` and `write`, as vim does.
 
-What another mount can see, a crash can leave. A save that is held up for long is committed for the sake of its room, so it is not judged.
+What another mount can see, a crash can leave. quota-commits-a-slow-save judges saves that are held up for long.
 """
 import os
 import time

@@ -1,7 +1,6 @@
 """A write can be refused while another mount has yet to commit a truncation that would make room for it.
 
-That mount commits only once the room that it withholds is more than is left, and a burst can use up the rest before it has heard.
-The refused writer has no way to ask for the room, or to know that waiting would help (journal/bugs/quota-commits-a-slow-save.md).
+The refused writer has no way to ask for the room, or to know that waiting would help (journal/bugs/truncation-frees-no-quota-until-close.md).
 """
 import os
 import time

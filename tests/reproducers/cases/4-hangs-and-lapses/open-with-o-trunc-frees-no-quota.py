@@ -1,7 +1,7 @@
 """A file that is opened with O_TRUNC, and then stays open, frees no room under a quota until its next commit.
 
 Other mounts must go on seeing its old bytes until then, so those are still stored and can be read. To give their room away as well would let
-a user keep any amount of data. No way is known to have all three (journal/bugs/small-truncations-free-no-quota.md).
+a user keep any amount of data. No way is known to have all three (journal/bugs/truncation-frees-no-quota-until-close.md).
 """
 import time
 

@@ -1,6 +1,6 @@
-"""Truncations and holes through descriptors that stay open free their room, however little each one frees.
+"""Small truncations and holes through descriptors that stay open free no room, on their own mount or on another.
 
-The room is there at once on their own mount, and soon after on another.
+The cause is that of truncation-frees-no-quota-until-close. A fix must not depend on how much each one frees.
 """
 import ctypes
 import os
