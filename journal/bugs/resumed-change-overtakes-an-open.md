@@ -8,10 +8,11 @@ lookup and the open. The write, fsync and close succeeded, and the file was not 
 **Fix.** While any writer is absent, a mount keeps the name and the ancestry of the latest 32,768 files that it has looked up (`crates/fs/src/lookups.rs`). An open for writing
 takes leases on those and reports them. If they have changed and such a writer is back, it fails with `ESTALE`, and the kernel walks the path again.
 
-**Cost.** Some megabytes until 40 s after an absence, and leases on the directories above. The kernel starts again only once, so a program could see `ESTALE` if the file
-is replaced during both attempts, in the moments of a redo.
+**Cost.** Some megabytes until 40 s after an absence, and leases on the directories above.
 
 **Test.** `resumed-change-overtakes-an-open`.
 
 **Still open.** A move that is made again earlier in the walk is not caught (`resumed-move-overtakes-a-path`). The request that ends the walk names only its directory, and is
 the same as one from a program that is working in that directory, whose file rightly goes with it. Refusing both once has not been tried. It would use up the kernel's one restart, which a moved directory already needs.
+
+**Attacked.** With opens in a loop during a slow redo, beside creates, renames over the file and changes of its directory's mode. The last two let `ESTALE` reach the program ([mended](open-gives-estale-during-a-redo.md)).

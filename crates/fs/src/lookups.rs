@@ -4,7 +4,7 @@
 //! again between the two, the program writes to a file that is no longer at its path, although that call
 //! had returned before its own began. So such an open checks its lookup, and has the kernel start again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -32,6 +32,9 @@ pub(crate) struct Lookups {
 struct Table {
     newer: BTreeMap<Ino, Lookup>,
     older: BTreeMap<Ino, Lookup>,
+    /// The names whose open has had to start again during this absence. The kernel does that only once,
+    /// and would give a second ESTALE to the program.
+    restarted: BTreeSet<Key>,
     noted_at: Moment,
 }
 
@@ -51,7 +54,11 @@ impl Lookups {
         name: &Key,
         entry: Entry,
     ) -> Result<()> {
-        if entry.kind != Kind::File || !transaction.is_anybody_absent() {
+        let is_anybody_absent = transaction.is_anybody_absent();
+        if !is_anybody_absent && self.has_any.load(Ordering::Relaxed) {
+            self.table.lock().restarted.clear();
+        }
+        if entry.kind != Kind::File || !is_anybody_absent {
             self.take(context, entry.ino);
             return Ok(());
         }
@@ -80,9 +87,11 @@ impl Lookups {
             })?;
             let is_there = entry.is_some_and(|it| it.ino == file) && ancestry == lookup.ancestry;
             let has_resumed = lookup.absent.iter().any(|writer| transaction.is_live(*writer));
-            require(is_there || !has_resumed, libc::ESTALE)
+            Ok(is_there || !has_resumed)
         });
-        Box::pin(confirmed).await
+        let may_go_on =
+            Box::pin(confirmed).await? || !self.table.lock().restarted.insert(lookup.name);
+        require(may_go_on, libc::ESTALE)
     }
 
     fn take(&self, context: &Context, file: Ino) -> Option<Lookup> {
