@@ -11,3 +11,7 @@ anything below it. One that takes a name from a file that has been opened confli
 **Cost.** Those conflicts lapse the mount that resumes, also if the link was only read and its target was written by another path. The redo takes a few more leases.
 
 **Test.** `resumed-swap-takes-a-later-file`, `resumed-removal-takes-a-held-lock`.
+
+**Attacked.** With locks on a directory, below a moved directory and on a file that was opened before the stall. Each still gets two holders (`resumed-change-takes-the-path-of-a-lock`).
+A link that was only read, an absolute link that merely ends like a path in the volume, and a lock from before the removal each lapse the mount needlessly (`read-link-or-old-lock-lapses-stalled-mount`).
+The fix stays, since those lapses are reported and the losses were silent.

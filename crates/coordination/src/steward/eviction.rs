@@ -106,7 +106,6 @@ impl Steward {
         peer.standing = Standing::Sealing;
         peer.link = None;
         peer.demands.clear();
-        peer.is_gone |= peer.is_long_silent;
         let seat = peer.record.seat;
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);

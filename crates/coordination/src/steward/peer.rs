@@ -47,7 +47,7 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended, so that nothing need be kept for it.
     pub(super) is_gone: bool,
-    /// Whether the head had stood for longer than a lease when this steward came, and the writer has
+    /// Whether this steward found it suspended in a head that had stood for longer than a lease, and it has
     /// not answered since. Only an answer shows that the store was down, and its lease has not run out.
     pub(super) is_long_silent: bool,
     /// Why the mount has lapsed, if it has.

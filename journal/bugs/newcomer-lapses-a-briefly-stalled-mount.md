@@ -1,0 +1,12 @@
+# A mount that stalled as an outage ended lost its unsaved writes
+
+**How it showed.** The store was down for 33 s. The only mount stalled for 5 s as it came back, and a new mount reached the store first. The stalled mount lapsed.
+
+**Cause.** [An earlier fix](newcomer-revives-a-zombie.md) had a newcomer that finds an old head give up every writer that does not answer in 1.5 s.
+
+**Fix.** That now holds only for writers that the head lists as suspended. Any other is suspended as usual, and has 30 s to resume.
+
+**Cost.** A writer that really was cut off for over 30 s can resume under such a newcomer. That is the lesser bug: its changes are checked for conflicts and then stored,
+so nothing is lost, and its fsync tells the truth. What a vanished machine held is freed one session later.
+
+**Test.** `newcomer-lapses-a-briefly-stalled-mount`.
