@@ -14,6 +14,7 @@ can then still be taken back, if its thread and its program both end, or the pro
 To keep every call whose thread is gone would cure that, but would tear the killed calls of most programs with threads.
 
 **Cost.** One look for each piece but a call's last: 160 MiB in calls of 4 MiB took 0.11 to 0.19 s, against 0.11 s before any call was inspected. A piece waits up to 2 s longer if
-the next page cannot be had. A daemon that is refused `process_vm_readv` takes no killed call back.
+the next page cannot be had. A daemon that is refused `process_vm_readv` takes no killed call back. A look at a buffer that is mapped from the
+daemon's own mount is one more way for a thread to be stuck when the daemon is killed, which its sentinel then ends.
 
 **Test.** `short-write-is-taken-back`, `lone-writer-loses-write-at-exec` and `failed-buffer-takes-its-write-back`. `many-failed-buffers-take-a-write-back` shows what is left.
