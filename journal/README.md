@@ -99,6 +99,7 @@ Before any code, we read [what other systems did](prior-art.md).
   [the main job's benchmark](main-job-benchmark.md) and [the local store](local-store.md).
 - The bugs, by what found them: [simulation](bugs-found-by-simulation.md),
   [real programs](bugs-found-by-real-programs.md) and [a new user](bugs-found-by-a-new-user.md).
+- [One file for each bug](bugs) that a hunt round the protocol found, or an attack on its fix, and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [A second look](changed-tests.md) at every test that was changed after it failed.
