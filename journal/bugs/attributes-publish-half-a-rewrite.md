@@ -10,6 +10,10 @@ those. Otherwise the change is stored by itself, and the later commit does not u
 
 **Cost.** Such a change describes the old bytes until the commit (`attributes-overtake-an-unfinished-rewrite`, open). That cannot be helped: other mounts must see it at once, and may see neither an
 empty file nor half of one, which leaves only the old bytes. The writer's own call after some bytes cannot be told from that of `cp -p`, and so still commits them
-(`writers-chmod-publishes-half-a-rewrite`, open). So does anybody's, if the daemon cannot see its callers. A change by another thread than the last writer reads two files in `/proc`.
+(`writers-chmod-publishes-half-a-rewrite`, open). So does anybody's, if the daemon cannot see its callers. A change by another thread than the last writer reads a file in `/proc`.
 
 **Test.** `attributes-publish-half-a-rewrite` and `xattr-overtakes-its-bytes`.
+
+**Attacked.** A `chmod` or `setcap` let the rewrite [keep another mount's privileges](chmod-lets-a-rewrite-keep-later-privileges.md), and a writer's thread that
+[had ended](ended-threads-rewrite-is-published-early.md) let anybody publish it. After a rejoin, lost writes [failed other programs' changes](lost-writes-refuse-attributes-after-a-rejoin.md).
+All three are fixed. A failing `setxattr` or `removexattr` published nothing, nor did a write that cleared a set-id bit, and 9 MiB went with their attribute.

@@ -15,3 +15,6 @@ open at that moment is dated afresh by its first commit.
 the writer may not have been welcomed yet. It has to travel in the join and the welcome, from a bounded record that outlasts the close. A mount that does not rejoin must still count as having read.
 
 **Test.** `read-append-moves`.
+
+**Attacked.** The record was read through a mapping, on the appending mount, on a read-only mount, and on mounts that were then unmounted or killed. A truncation
+that kept it followed, and the first three were also tried without. It never moved.

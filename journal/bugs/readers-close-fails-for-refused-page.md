@@ -10,3 +10,6 @@
 (`unused-writable-close-fails-for-refused-page`, open): the kernel announces no `mmap`, and sends every mapping's pages through one handle, so sparing it could spare a writer.
 
 **Test.** `readers-close-fails-for-refused-page`.
+
+**Attacked.** Over the quota, `msync`, `fsync`, `fdatasync` and `close` all failed, also after a reader's fsync, a second writer's `msync` or close, or `sync_file_range`. So did `msync`
+after the close, a new descriptor's fsync, and batches. On a lapsed and on a rejoined mount `msync`, `fsync` and `close` failed, for stores from before and after the stall.

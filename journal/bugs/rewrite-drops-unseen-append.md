@@ -9,3 +9,6 @@
 **Cost.** Under such a daemon, a plain write at the end of a file that was just rewritten can fail another mount's rewrite. A chunk's two highest bits use their fourth value.
 
 **Test.** `rewrite-drops-unseen-append`.
+
+**Attacked.** Under such a daemon, rivals by `>`, `tee`, `cp`, `cp -p` and a synchronous `dd`, of up to 20 MiB, were replaced without an error, and records that `>>` added were kept.
+A plain write after `truncate` failed the other mount's rewrite, as the cost says.

@@ -10,3 +10,5 @@
 Wider counts would come out of the version's random half, which caches rely on, or need a new stored format.
 
 **Test.** `truncation-count-wraps`.
+
+**Attacked.** 60 random mixtures of staged overwrites with another mount's appends, reads and writes looked for a commit that the wider search refuses needlessly. None was, and no staged byte was lost.

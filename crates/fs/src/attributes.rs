@@ -122,7 +122,7 @@ impl Inodes {
         };
         if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
             let _turn = file.turn.lock().await;
-            if file.staged.lock().goes_with_attributes(author) {
+            if self.commits.goes_with_attributes(&file, author) {
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
                 Box::pin(self.commits.commit_with(&file, &step)).await?;
@@ -142,7 +142,7 @@ impl Inodes {
                         staged.set_modified(new.modified);
                     }
                     if changes.mode.is_some() {
-                        staged.lost_privileges.set_id_bits = 0;
+                        staged.lost_privileges.note_mode_set(&new);
                     }
                 }
                 self.context.stat_in(transaction, ino)

@@ -19,7 +19,7 @@ use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
 use crate::spill::Spiller;
-use crate::staged::Staged;
+use crate::staged::{Author, Staged};
 use crate::uses::ClockTimes;
 use crate::{Errno, Handle, Result, inode};
 
@@ -169,6 +169,14 @@ impl Commits {
             return Ok(());
         }
         self.commit_with(file, &|_, _| Ok(())).await
+    }
+
+    /// Whether a change of attributes must be part of the file's commit. Writes that a lapse has lost
+    /// fail their writer's change, which would describe the old bytes, but nobody else's.
+    pub(crate) fn goes_with_attributes(&self, file: &OpenFile, author: Author) -> bool {
+        let life = file.staged.lock().life;
+        (author == Author::Writer || self.context.mount.check_life(life).is_ok())
+            && file.staged.lock().goes_with_attributes(author)
     }
 
     /// Commits the file's staged writes, of which there must be some, and takes `step` after them in the

@@ -283,7 +283,7 @@ impl Staged {
         }
     }
 
-    /// Whether its commit will remove the file's capabilities.
+    /// Whether its commit will remove the file's capabilities, unless they were set here after its writes.
     pub(crate) fn drops_capabilities(&self) -> bool {
         self.lost_privileges.capabilities && !self.is_empty()
     }

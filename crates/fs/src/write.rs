@@ -96,10 +96,16 @@ impl Writes {
         let open = self.context.open.writable(handle)?;
         let mut staged = open.file.staged.lock();
         // With nothing staged, an earlier note is for an edit that failed.
-        let earlier = if staged.is_empty() { 0 } else { staged.lost_privileges.set_id_bits };
-        staged.lost_privileges =
-            LostPrivileges { set_id_bits: earlier | set_id_bits, capabilities: true };
+        if staged.is_empty() {
+            staged.lost_privileges = LostPrivileges::default();
+        }
+        staged.lost_privileges.note_write(set_id_bits);
         Ok(())
+    }
+
+    /// Whether the file's staged changes do away with all its old bytes by a truncation.
+    pub fn is_emptied(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|open| open.file.staged.lock().cut == Some(0))
     }
 
     /// Records that pages of a mapping could not be staged. The program that stored to them is in no

@@ -45,8 +45,9 @@ impl Xattrs {
         let key = Key::new(ino, Part::Xattr(name));
         self.context
             .inspect(|transaction| {
-                let value =
-                    transaction.get_bytes(&key)?.filter(|_| !self.is_dropped(transaction, &key));
+                let value = transaction
+                    .get_bytes(&key)?
+                    .filter(|it| !self.is_dropped(transaction, &key, it));
                 value.ok_or(Errno(libc::ENODATA))
             })
             .await
@@ -57,7 +58,7 @@ impl Xattrs {
         let found = self.context.inspect(|transaction| {
             let mut found = scan(transaction, ino, LISTED_MAX)?;
             require(found.len() < LISTED_MAX, libc::E2BIG)?;
-            found.retain(|(key, _)| !self.is_dropped(transaction, key));
+            found.retain(|(key, value)| !self.is_dropped(transaction, key, value));
             Ok(found)
         });
         Ok(found.await?.iter().map(|(key, _)| name_in(key).to_vec()).collect())
@@ -90,11 +91,13 @@ impl Xattrs {
     }
 
     /// Whether `key` holds capabilities that this mount's staged writes have taken away.
-    fn is_dropped(&self, transaction: &Transaction<'_>, key: &Key) -> bool {
+    fn is_dropped(&self, transaction: &Transaction<'_>, key: &Key, value: &Bytes) -> bool {
         name_in(key) == CAPABILITIES
             && self.context.open.file(key.ino()).is_some_and(|file| {
                 let staged = file.staged.lock();
-                staged.drops_capabilities() && !transaction.has_lapsed_since(staged.life)
+                staged.drops_capabilities()
+                    && staged.lost_privileges.includes_capabilities(value)
+                    && !transaction.has_lapsed_since(staged.life)
             })
     }
 
@@ -129,12 +132,14 @@ impl Xattrs {
             return self.context.change(store).await;
         };
         let _turn = file.turn.lock().await;
-        if file.staged.lock().goes_with_attributes(author) {
+        if self.commits.goes_with_attributes(&file, author) {
             return Box::pin(self.commits.commit_with(&file, &store)).await;
         }
         self.context.change(store).await?;
-        // The staged writes came first, so their commit must not remove it.
-        file.staged.lock().lost_privileges.capabilities &= name != CAPABILITIES;
+        if name == CAPABILITIES {
+            // The staged writes came first, so their commit must not remove it.
+            file.staged.lock().lost_privileges.note_capabilities_set(value);
+        }
         Ok(())
     }
 }

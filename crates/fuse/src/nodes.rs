@@ -103,6 +103,8 @@ struct Open {
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
     last_writer: Option<Thread>,
+    /// The leader of that thread's process, if the write was part of a rewrite.
+    last_rewriter: Option<Thread>,
     /// Kept while one of the handles could be mapped for writing.
     twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -309,15 +311,28 @@ impl Nodes {
     }
 
     /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.
-    pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>) {
-        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.last_writer = thread));
+    pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>, is_rewrite: bool) {
+        let known = self.with(ino, |node| {
+            node.open.as_ref().filter(|open| open.last_writer == thread)?.last_rewriter
+        });
+        // It is looked up now, since the thread may end long before its process closes the file.
+        let process = known.or_else(|| Some(thread.filter(|_| is_rewrite)?.process()?.leader));
+        self.with(ino, |node| {
+            if let Some(open) = &mut node.open {
+                (open.last_writer, open.last_rewriter) = (thread, process);
+            }
+        });
     }
 
     /// Whether `thread` may belong to the process that last wrote to `ino`.
     pub(crate) fn author(&self, ino: Ino, thread: Thread) -> Author {
-        let writer = self.with(ino, |node| node.open.as_ref()?.last_writer);
-        let is_apart = |writer: Thread| Some(writer.process()?.leader != thread.process()?.leader);
-        match writer.filter(|writer| *writer != thread).and_then(is_apart) {
+        let writer = self.with(ino, |node| {
+            node.open.as_ref().and_then(|open| Some((open.last_writer?, open.last_rewriter)))
+        });
+        let is_apart = |(writer, leader): (Thread, Option<Thread>)| {
+            Some(leader.or_else(|| Some(writer.process()?.leader))? != thread.process()?.leader)
+        };
+        match writer.filter(|(writer, _)| *writer != thread).and_then(is_apart) {
             Some(true) => Author::Bystander,
             _ => Author::Writer,
         }

@@ -83,7 +83,7 @@ pub(super) fn write_record(
     transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
 
     if staged.drops_capabilities() {
-        privileges::drop_capabilities(transaction, ino)?;
+        privileges::drop_capabilities(transaction, ino, &staged.lost_privileges)?;
     }
     let allocated = attributes.allocated.saturating_sub(cleared) + added;
     staged.show_in(&mut attributes, now);

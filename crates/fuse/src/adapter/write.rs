@@ -70,7 +70,8 @@ impl Writes {
             // Sequential writes all look like one call, which would leave no moment for a commit.
             file.write_calls.cut();
         }
-        self.nodes.note_writer(file.ino, (!write.is_from_mapping).then_some(write.caller.thread));
+        let writer = (!write.is_from_mapping).then_some(write.caller.thread);
+        self.nodes.note_writer(file.ino, writer, self.filesystem.writes.is_emptied(handle));
         if write.is_from_mapping {
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;

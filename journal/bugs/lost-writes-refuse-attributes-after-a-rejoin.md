@@ -1,0 +1,11 @@
+# After a rejoin, lost writes failed other programs' `chmod` and `setxattr`
+
+**How it showed.** A mount lapsed while a file had staged writes, and rejoined. Until their descriptor was closed, every change of that file's attributes on that mount failed with `EIO`.
+
+**Cause.** Such a change is [part of the file's commit](attributes-overtake-their-bytes.md), and writes from an earlier life can never be committed.
+
+**Fix.** Another program's change is then stored by itself. The writer's own still fails, since it would describe the old bytes.
+
+**Cost.** None. A caller that cannot be told from the writer still gets `EIO`: if the daemon cannot see it, or if the last write came from a mapping or from a thread that has ended.
+
+**Test.** `lost-writes-refuse-attributes-after-a-rejoin`.
