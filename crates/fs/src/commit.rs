@@ -2,7 +2,6 @@
 
 mod record;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,9 +17,9 @@ use crate::losses::Loss;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
-use crate::quota::{Due, PutOff, Quotas, RESERVATION_DELAY};
+use crate::quota::Quotas;
 use crate::spill::Spiller;
-use crate::staged::Staged;
+use crate::staged::{Author, Staged};
 use crate::uses::ClockTimes;
 use crate::{Errno, Handle, Result, inode};
 
@@ -42,16 +41,6 @@ enum Attempt {
     Conflict,
     /// The writes were meant for the file as their program saw it, and it has since lost a change.
     Unfounded,
-}
-
-/// What has become of the room that a truncation or a hole frees.
-pub enum Room {
-    /// The file has been committed for its sake.
-    Freed,
-    /// Call [`Commits::free_room_put_off`] once [`PutOff::until_wanted`] says so.
-    PutOff(PutOff),
-    /// There is nothing to do about it.
-    Unaffected,
 }
 
 /// Publishes staged writes.
@@ -141,34 +130,6 @@ impl Commits {
         let _ = self.context.mount.await_alerts(ino).await;
     }
 
-    /// Call this after staging a truncation or a hole that removes `range`, whose room a quota may need.
-    /// The caller sees to it that no `write()` call is half-way through.
-    pub async fn free_room(&self, handle: Handle, range: Range<u64>) -> Room {
-        let Ok(open) = self.context.open.handle(handle) else { return Room::Unaffected };
-        match self.quotas.note_removal(&open.file, range).await {
-            Some(Due::Now) if self.commit_removals(&open.file).await => Room::Freed,
-            Some(Due::WhenWanted(put_off)) => Room::PutOff(put_off),
-            _ => Room::Unaffected,
-        }
-    }
-
-    /// Commits the file, unless it has been filled again. The caller sees to it that no `write()` call is
-    /// half-way through.
-    pub async fn free_room_put_off(&self, put_off: PutOff) {
-        if let Some(file) = put_off.file() {
-            self.commit_removals(&file).await;
-        }
-    }
-
-    /// After a failure the change is still staged, and its close or fsync reports it.
-    async fn commit_removals(&self, file: &OpenFile) -> bool {
-        let is_freed = Box::pin(self.commit_file(file)).await.is_ok();
-        if is_freed {
-            self.context.mount.hurry(RESERVATION_DELAY);
-        }
-        is_freed
-    }
-
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
     /// cutting programs off: one that has emptied a file could not fill it again.
     pub fn abandon_rewrites(&self) {
@@ -208,6 +169,14 @@ impl Commits {
             return Ok(());
         }
         self.commit_with(file, &|_, _| Ok(())).await
+    }
+
+    /// Whether a change of attributes must be part of the file's commit. Writes that a lapse has lost
+    /// fail their writer's change, which would describe the old bytes, but nobody else's.
+    pub(crate) fn goes_with_attributes(&self, file: &OpenFile, author: Author) -> bool {
+        let life = file.staged.lock().life;
+        (author == Author::Writer || self.context.mount.check_life(life).is_ok())
+            && file.staged.lock().goes_with_attributes(author)
     }
 
     /// Commits the file's staged writes, of which there must be some, and takes `step` after them in the
