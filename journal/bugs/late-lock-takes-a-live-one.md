@@ -12,3 +12,5 @@ lock has been noted, and a thread that is granted one meanwhile takes it again. 
 **Cost.** None.
 
 **Test.** `late-lock-takes-a-live-one`.
+
+**Attacked.** Two mounts raised a counter 1,081 times under `fcntl` and open-file locks, while other programs closed descriptors under their waiting threads. No update was lost, and no lock stayed behind.

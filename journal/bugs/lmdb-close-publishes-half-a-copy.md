@@ -11,3 +11,5 @@ That is so at every ordinary `mdb_env_close`, which closes the data first.
 **Cost.** None. A copy that is written in place, or after an `ftruncate`, can still be committed early in this way.
 
 **Test.** `lmdb-close-publishes-half-a-copy`.
+
+**Attacked.** A copy after `ftruncate` stays whole if it was opened with `O_WRONLY`. With `O_RDWR` it does not (`lmdb-close-publishes-half-a-copy-in-place`, open).

@@ -10,3 +10,5 @@
 so nothing is lost, and its fsync tells the truth. What a vanished machine held is freed one session later.
 
 **Test.** `newcomer-lapses-a-briefly-stalled-mount`.
+
+**Attacked.** The stall was made 13 s longer, and the newcomer was replaced by another during it. The writes were saved both times.

@@ -11,3 +11,5 @@ The second attempt was checked too, and the kernel starts again only once.
 **Cost.** After that once, a redo that comes between the lookup and the open of that name is not caught.
 
 **Test.** `open-gives-estale-during-a-redo`.
+
+**Attacked.** Six programs opened files at once during the redo, three of them the same file under two names. None got `ESTALE` in six runs.

@@ -12,3 +12,5 @@ without the other.
 **Cost.** None.
 
 **Test.** `reopened-nameless-file-deadlocks`.
+
+**Attacked.** The same race was run with `ftruncate`, `fsync`, `O_TRUNC` and `statvfs`, under a small quota and with closes that wait. It held.

@@ -18,3 +18,6 @@ the next page cannot be had. A daemon that is refused `process_vm_readv` takes n
 daemon's own mount is one more way for a thread to be stuck when the daemon is killed, which its sentinel then ends.
 
 **Test.** `short-write-is-taken-back`, `lone-writer-loses-write-at-exec` and `failed-buffer-takes-its-write-back`. `many-failed-buffers-take-a-write-back` shows what is left.
+
+**Attacked.** Large writes were made from cold mappings of another file, of another mount and of the same file, beside threads that mapped, dropped pages, synced and closed. None of 35
+variants stalled. But once 16 looks are stuck, every piece of that user's other large writes waits 2 s (`stuck-buffers-slow-other-writes`, open).
