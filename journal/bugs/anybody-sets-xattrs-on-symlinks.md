@@ -10,3 +10,6 @@ which a link always has, and leaves it to the filesystem to refuse the name. Tar
 **Cost.** None. Attributes that were stored under other names can still be listed, read and removed.
 
 **Test.** `anybody-sets-xattrs-on-symlinks`.
+
+**Attacked.** Somebody who did not write the fix set sixteen names, and removed guarded ones, on root's link, pipe, file and sticky directory, from
+two mounts, as a user and as the root of a user namespace. Nothing changed.

@@ -12,3 +12,7 @@ kernel cuts it. A call that could not be measured at its first piece is not meas
 **Cost.** Two more looks in `/proc` for a call of several pieces.
 
 **Test.** `core-file-is-taken-back` and `limited-write-is-taken-back`.
+
+**Attacked.** Somebody who did not write the fix dumped the core of a second thread that was stuck in `writev`, with and without a limit on its size.
+Appending, direct and vectored writes were stopped by a limit, which in one run was then lifted, and their program was killed. Another mount read as
+much as a local disk had.

@@ -10,3 +10,6 @@ without the file. After the resumption the file was there under that same time, 
 **Cost.** None.
 
 **Test.** `directory-time-reused-after-resume`.
+
+**Attacked.** Somebody who did not write the fix stalled the mount in `rm`, `mkdir`, `ln`, and `mv` within and into the directory, after the new time
+had been shown. Each got another time on resuming.

@@ -13,3 +13,6 @@ compared only the volume id. The command fails with `it has changed since this c
 **Cost.** None.
 
 **Test.** `export-mixes-two-volumes`.
+
+**Attacked.** Somebody who did not write the fix replaced a fork by another fork of the same parent during its export, and did so with a snapshot that
+was taken again under its name. No copy was mixed.

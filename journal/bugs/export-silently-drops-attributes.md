@@ -15,3 +15,7 @@ that flag.
 
 **Test.** `export-silently-drops-attributes`, and in `crates/volume`, `an_export_reports_a_file_whose_close_fails` and
 `an_export_replaces_no_file_that_has_one_of_its_names`.
+
+**Attacked.** Somebody who did not write the fix exported large, trusted and capability attributes, those of links and directories, and set-id bits,
+to ramfs, as a user, and in a user namespace. Every lost attribute was reported. A set-id bit still goes unreported with an owner that a user cannot
+give, and when root lacks `CAP_FSETID` (`export-drops-set-group-id`, open).

@@ -14,3 +14,7 @@ times, which the kernel allows to the owner that it has cached.
 That was already so for a `chmod`.
 
 **Test.** `former-owner-cannot-bind` and `harmless-chmod-gives-estale`.
+
+**Attacked.** Somebody who did not write the fix compared eight calls with a local disk, for members and others, in plain and sticky directories.
+Nobody got in who should not, though some refusals have another error number. A member's first `futimens` with no times gets `EACCES`, where it
+succeeded before the daemon checked rights itself (`former-owner-cannot-touch`, open).

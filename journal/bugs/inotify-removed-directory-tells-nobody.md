@@ -11,3 +11,6 @@ parent has gone too or its name has been taken again. Only a regular file's vers
 **Cost.** None.
 
 **Test.** `inotify-removed-directory-tells-nobody`, and `a_directory_that_is_watched_by_itself_hears_of_its_removal` in `watchers/events.rs`.
+
+**Attacked.** Somebody who did not write the fix removed the directory with its parent, after moving either, by a rename over it, and with its name
+taken again or looked up at once. Each raised `DELETE_SELF`. Setting only the modification time raises `ATTRIB`, where a local disk raises `MODIFY`.

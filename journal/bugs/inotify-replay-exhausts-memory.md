@@ -14,3 +14,6 @@ watches yet to be found are bounded too (`fuse/src/replay/recent.rs`). An inode 
 During it, the daemon stayed under 60 MB, and the events of another directory came 2 to 7 s late.
 
 **Test.** `inotify-replay-exhausts-memory`, and `an_inode_with_no_name_is_not_remembered` in `fs/src/watch/entries.rs`.
+
+**Attacked.** Somebody who did not write the fix wrote, altered and synced ten files with 900 names of 255 bytes each, in twenty watched directories
+of which one kept moving, for 40 s as a user. The watching daemon's whole resident size peaked at 172 MiB.

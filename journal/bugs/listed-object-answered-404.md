@@ -13,3 +13,6 @@ A snapshot's name points at nothing only if it reads the same again, and a listi
 **Cost.** One more listing when a pin is deleted just as the steward reads it.
 
 **Test.** `listed-object-answered-404`.
+
+**Attacked.** Somebody who did not write the fix answered 404 for a crashed mount's lane while another mounted, for a snapshot's and a fork's objects
+during `tarn gc`, and for those and the pins during `tarn destroy`. The mount and `destroy` refused, and nothing was lost.

@@ -11,3 +11,7 @@ A file that is named like a ring is no longer taken for one.
 **Cost.** None.
 
 **Test.** `long-mappings-exhaust-memory`.
+
+**Attacked.** Somebody who did not write the fix mapped the ring itself 60,000 times, and wrote, locked and removed files from a namespace with 1,000
+mounts on very long paths. The daemon stayed small. It still reads a caller's `mountinfo` whole if it cannot reach an inode from the root, but none of
+those calls led there.

@@ -12,3 +12,6 @@ background. Duplicates of a descriptor are read once. A cap on the rest alone wo
 **Cost.** A user who makes searches costly can keep more than 1% of a processor busy with them.
 
 **Test.** `one-user-turns-inotify-off`, and `costly-watcher-delays-other-users`, whose user stays and has many processes.
+
+**Attacked.** Somebody who did not write the fix had a user keep 150 processes with 20,000 watches each, which were undumpable or ran a set-user-id
+program, so that `/proc` showed them as root's. Root's new watch heard of a change in 0.3 s.

@@ -12,3 +12,6 @@ call that opened it, or a write at its end, could not in fact be read.
 **Cost.** A look in `/proc` for each open for writing.
 
 **Test.** `unseen-truncation-is-refused`.
+
+**Attacked.** Somebody who did not write the fix mixed truncations, writes, `fallocate` and `fsync` at random as a user, on files that were made by
+`open` or `mknod`, linked, or open for appending, under both kinds of daemon. No call failed.
