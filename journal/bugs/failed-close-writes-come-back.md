@@ -11,3 +11,6 @@ bytes, and its next fsync or append stored them over what another mount had conf
 **Cost.** A `truncate` by name of a file with staged writes makes two commits.
 
 **Test.** `failed-close-writes-come-back` and `failed-changes-stay-staged`.
+
+**Attacked.** Closes failed after a write, an append, a punched hole and mapped stores, beside a reader, an idle writer and an idle mapping. None came
+back over another mount's later bytes. But a mapping that was already there still showed the discarded bytes 4 s after the outage.

@@ -12,3 +12,6 @@ the size, Linux 7.3 discards the reply and shows its own size in both.
 old size for as long as the `fallocate` is held up.
 
 **Test.** `fallocate-hides-new-size`.
+
+**Attacked.** A punched hole, a zeroed range, truncations and a write waited behind a slow upload while another mount extended the file. `stat` was
+right meanwhile, and `sendfile` after an `fsync`.

@@ -13,3 +13,6 @@ covers write-backs, and also releases and forgets: the end of a write-back can r
 **Cost.** None.
 
 **Test.** `inotify-replay-destroys-mapped-stores`.
+
+**Attacked.** With watches on the file and its directory, also under a daemon in another pid namespace, another mount changed the mode and an
+attribute, renamed, linked, appended and truncated. No store was lost.

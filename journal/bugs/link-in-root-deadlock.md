@@ -12,3 +12,6 @@ without root still makes the lookup, and still stalls.
 **Cost.** None.
 
 **Test.** `link-in-root-deadlock`.
+
+**Attacked.** Links by name, by descriptor and by another user, and renames into the root, followed another mount's change of size, mode or owner,
+also under a daemon in another pid namespace. None stalled.

@@ -12,3 +12,7 @@ close or release of any of them commits the pages, and a batch answers for them.
 say whose they are.
 
 **Test.** `mapped-close-other-descriptor`.
+
+**Attacked.** `fsync`, `msync`, the last `munmap`, a close while still mapped and four racing mappers all held. But the fix lets the close of a
+program that has written nothing publish half of a rewrite that is made through a mapping, which it did not before
+(`idle-close-publishes-half-a-mapped-rewrite`).

@@ -11,3 +11,6 @@ its own SETATTR, but carried out the REMOVEXATTR.
 **Cost.** None.
 
 **Test.** `own-calls-strip-file-capabilities`.
+
+**Attacked.** Large and set-user-id files, another thread's `fsync` and lock, and replayed events kept the capabilities, also under a daemon in
+another pid namespace. A real write, truncation, `chown` or `fallocate` still removed them.

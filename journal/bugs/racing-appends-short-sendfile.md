@@ -12,3 +12,6 @@ date if they differ.
 **Cost.** A look at the attributes in each such call, if the file is also open for reading on that mount.
 
 **Test.** `racing-appends-short-sendfile`.
+
+**Attacked.** A close, `O_SYNC`, `RWF_APPEND` and `fdatasync` held, with a separate reader. An append that is committed by an unlock still leaves
+`sendfile` short, in about 2.5% of rounds, which is more often than before (`unlocked-append-short-sendfile`).

@@ -11,3 +11,6 @@ the file without them.
 **Cost.** A copy that is made meanwhile may be less sparse than the file.
 
 **Test.** `seek-data-skips-mapped-stores`.
+
+**Attacked.** `cp` in four ways, `tar -S`, `stat` and `SEEK_DATA` saw the stores, also after the descriptor was closed, after an `msync` and after
+another mount's `touch`. The holes are reported again once the file is closed.

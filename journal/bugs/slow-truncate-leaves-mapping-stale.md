@@ -11,3 +11,5 @@ few seconds.
 **Cost.** None.
 
 **Test.** `slow-truncate-leaves-mapping-stale`.
+
+**Attacked.** The mapping was fresh beside a `truncate` by name, `fallocate`, `fchmod`, `futimens` and a write, and when it had a dirty page.

@@ -14,3 +14,6 @@ the kernel takes it by itself when the call ends.
 **Cost.** More calls for a copy that somebody is watching.
 
 **Test.** `stat-during-copy-stalls`, `stat-beside-slow-sync-write`.
+
+**Attacked.** Beside `copy_file_range` of 100 MiB, a read, `sendfile`, a listing, `access` and a `stat` after another mount's `touch` each took under
+40 ms. The copies were exact.
