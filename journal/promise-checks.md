@@ -33,6 +33,9 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | 1d336bd | `overlaps` | 839027 | 43, 71, 75 |
 | 1d336bd | `flags` | 413790 | 43, 48, 67 |
 | 1d336bd | `last-calls` | 692015 | 64 |
+| 87efaca | `short` | 316407 | 43, 64; 13 until extended attributes counted as commits |
+| 87efaca | `--self-test` | 316408 | 43, 64. Of 55 doctored histories 54 are caught, and one had no place in this history. |
+| 0eb4483 | `last-calls` | 540217 | 64 |
 
 | Root | Reproducer |
 | --- | --- |
@@ -45,11 +48,32 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | 71 | `steward-change-lapses-without-conflict`. |
 | 75 | `close-eio-after-only-reading`. |
 
-The judge excuses that 64 while a fault is under way, since the documents allow it and the alternative was lost data. It showed when a guest that was the steward unmounted.
+## The checker's longer scenarios
+
+All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| 87efaca | `slow-logs`, `containers`, `races`, `powerless`, `lost-logs`, `watched`, `watched-crowds`, `quotas`, `async-close`, `crashes`, `lost-batches`, `rejoins` | `contained-logs` |
+| 341ab63 | `forks`, `long-outage`, `lapses`, `linkers`, `batch-blackouts`, `crowds`, `interruptions`, `moved-names`, `fast-log-changes`, `long-handovers` | `long-stalls` |
+| 0eb4483 | `stalls`, `brief-cuts`, `read-only`, `read-only-keys`, `long-pauses`, `long-cuts`, `store-cuts`, `slow-store`, `throttled`, `partial-cuts`, `one-way-cuts`, `majorities`, `fast-log-lapses` | |
+
+- **`contained-logs`.** Two mounts in containers wrote one range at the end of a file, and the later fsync gave `EIO` (25, 50, 64). That is the price of
+  [keeping unseen appends](bugs/rwf-append-overwrites.md): `unseen-writes-at-the-end-fail`.
+- **`long-stalls`.** Three of twelve mounts lapsed with no conflict after a pause of all (66, 71). Each had just moved a directory, and the steward changed. That is the price of
+  [keeping what is written below a moved directory](bugs/resumed-removal-takes-a-later-file.md): `directory-move-lapses-after-steward-change`. ae38934 passes with this seed.
+
+Both cases hold at ae38934. Both failures are reported to the program, and lose nothing that was confirmed.
 
 ## Rules that changed
 
+Each was reviewed by somebody who had not written it.
+
 - **13.** `fchmod` now commits a file's writes ([why](bugs/attributes-overtake-their-bytes.md)), so the file can be found as it was at that call. The rule
-  forbade that state. It now allows it, and requires that commit as it does `link`'s. Every such violation was at an `fchmod`.
-- **79.** After a daemon's death, the kernel reports a failed write-back as `EIO`. That was excused for `msync`, and now is for the
-  new mapping program's `read`, `fsync` and `close`.
+  forbade that state. It now allows it, and requires that commit as it does `link`'s. *As strict:* any state between commits is still a violation, and the requirement
+  decided 18 checks in two runs. The reviewer gave `fsetxattr`, which now commits too, the same rule.
+- **79.** After a daemon's death, the kernel reports a failed write-back as `EIO`. That was excused for `msync`, and then for the
+  new mapping program's `read`, `fsync` and `close`. *Too wide:* it covered calls with no page left to write, and no longer does. What remains is the kernel's doing,
+  but is not the errno that 79 names.
+- **64.** A close whose bytes met another mount's appends was excused during a fault or an export, and always after preallocating. *Not as strict:* that hid
+  `handover-fails-a-write-beside-appends`, and would have hidden a refusal with no fault at all. The excuse is gone, and the verdict says which of the three it was.
