@@ -36,6 +36,7 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | 87efaca | `short` | 316407 | 43, 64; 13 until extended attributes counted as commits |
 | 87efaca | `--self-test` | 316408 | 43, 64. Of 55 doctored histories 54 are caught, and one had no place in this history. |
 | 0eb4483 | `last-calls` | 540217 | 64 |
+| 0eb4483 | `flags` | 270913 | 43, 48, 64, 67 |
 
 | Root | Reproducer |
 | --- | --- |
