@@ -10,3 +10,6 @@ set-user-id root. The user's close then stored the new bytes with that bit. Capa
 **Cost.** If another mount changes the mode or the owner in that interval, the commit also clears set-id bits that were set after the write.
 
 **Test.** `chmod-lets-a-rewrite-keep-later-privileges`.
+
+**Attacked.** An unprivileged user staged a rewrite and set a set-id bit. Root on another mount then granted set-user-id root, set-group-id root or a capability,
+and the user tried `chmod`, `chown`, `utime` or an extended attribute before the close. In none of 24 runs did the new bytes have what root had granted.

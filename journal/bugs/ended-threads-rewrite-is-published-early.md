@@ -9,3 +9,6 @@
 **Cost.** One read in `/proc` for a rewrite's first write, and for each one that comes from another thread than the last.
 
 **Test.** `ended-threads-rewrite-is-published-early`.
+
+**Attacked.** Three threads wrote in turn and ended, with 3 bytes or 2 MiB each, after `O_TRUNC` or after an ended thread's `ftruncate`. Another program's `chmod`, `chown` and `setxattr`
+published nothing, and a `utime` by a new thread of the writer committed it all. With nothing written yet, that time went to the old bytes, which is the open `attributes-overtake-an-unfinished-rewrite`.

@@ -11,3 +11,5 @@ file's registered replies have been sent, so each waited for the other until the
 **Cost.** None.
 
 **Test.** `link-waits-for-its-own-reply`.
+
+**Attacked.** Three mounts wrote and linked one file at once, 20 times: plainly, beside a thread that went on writing, and followed by writes, a `rename` and an `unlink`. None took over 1.5 s.

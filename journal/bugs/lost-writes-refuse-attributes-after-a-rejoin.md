@@ -9,3 +9,6 @@
 **Cost.** None. A caller that cannot be told from the writer still gets `EIO`: if the daemon cannot see it, or if the last write came from a mapping or from a thread that has ended.
 
 **Test.** `lost-writes-refuse-attributes-after-a-rejoin`.
+
+**Attacked.** The lost writes were a rewrite with `O_TRUNC`, by a thread that had ended. Another program's `chmod`, `chown`, `utime`, `setxattr` and `removexattr` all worked, and the
+old bytes stayed. Under a daemon in another pid namespace its `chmod` does get `EIO` (`unseen-lost-writes-refuse-attributes`, expected to fail).

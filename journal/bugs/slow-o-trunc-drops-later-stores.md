@@ -11,3 +11,6 @@ for write-backs that undid such an open](write-back-undoes-o-trunc.md).
 **Cost.** If the file is extended during such an open, stores from before the truncation may reach the new part, as they could before either fix.
 
 **Test.** `slow-o-trunc-drops-later-stores`.
+
+**Attacked.** During the held-up open, stores went to a page that the file only partly covered, and to a hole below a later write, beside a page that was dirty
+from before the truncation. A new mount read just the later bytes.
