@@ -262,9 +262,9 @@ mod tests {
             1 1 8:1 / / rw - ext4 disk rw\n\
             40 1 0:51 / /host/volume rw - fuse.tarn s3://b/v rw,user_id=0\n\
             41 1 0:60 / /host rw - tmpfs mask rw\n\
-            42 1 0:51 /team /work rw - fuse.tarn s3://b/v rw,user_id=0\n\
-            43 42 0:61 / /work/secret rw - tmpfs mask rw\n";
-        let view = MountEntry::find(table, Path::new("/work")).unwrap().view_in(table);
+            42 1 0:51 /team /project rw - fuse.tarn s3://b/v rw,user_id=0\n\
+            43 42 0:61 / /project/secret rw - tmpfs mask rw\n";
+        let view = MountEntry::find(table, Path::new("/project")).unwrap().view_in(table);
         assert_eq!(
             view,
             View { roots: vec!["/team".into()], covered: vec!["/team/secret".into()] }
