@@ -37,16 +37,21 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | 87efaca | `--self-test` | 316408 | 43, 64. Of 55 doctored histories 54 are caught, and one had no place in this history. |
 | 0eb4483 | `last-calls` | 540217 | 64 |
 | 0eb4483 | `flags` | 270913 | 43, 48, 64, 67 |
+| b67f669 | `last-calls` | 336898 | 42, 64 |
+| b67f669 | `overlaps` | 660736 | 43, 64, 66, 71, 75 |
+| b67f669 | `load` | 393760 | 43, 64 |
+| b67f669 | `mixed` | 386254 | 43, 64, 67 |
 
 | Root | Reproducer |
 | --- | --- |
 | 42 and 46, up to ec17307 | `fallocate-hides-new-size`, since fixed. |
 | 43, and 42 at d10ad40 | `stale-pages-after-stall`. In that 42, a flaky store kept a mount suspended for 4 s after its cut. |
+| 42 at b67f669 | None yet. Once, a healthy mount's `sendfile` had the old size 7 ms after an fsync that had waited out an outage. The commit came as the read leases ran out, so probably the wait for the other kernels expired while they could not ask. Two attempts at a case both held. |
 | 48 | `own-unlinked-file-gives-estale`, found here. ae38934 has it too. |
-| 64 | `handover-fails-a-write-beside-appends`, found here. Before appends were protected, that close succeeded and destroyed them. |
+| 64, and 66 at b67f669 | `handover-fails-a-write-beside-appends`, found here. Before appends were protected, that close succeeded and destroyed them. |
 | 67 | `calls-wait-beyond-40-s`; for unlocks, the loop behind `locked-close-outwaits-deadline`. |
 | 68 | `cold-read-gives-up-after-30-s`, found here. ae38934 has it too. |
-| 71 | `steward-change-lapses-without-conflict`. |
+| 71 | `steward-change-lapses-without-conflict`, or its kin `directory-move-lapses-after-steward-change`. |
 | 75 | `close-eio-after-only-reading`. |
 
 ## The checker's longer scenarios
@@ -57,14 +62,19 @@ All with seed 754291, once each, on a machine with three to fifteen times as muc
 | --- | --- | --- |
 | 87efaca | `slow-logs`, `containers`, `races`, `powerless`, `lost-logs`, `watched`, `watched-crowds`, `quotas`, `async-close`, `crashes`, `lost-batches`, `rejoins` | `contained-logs` |
 | 341ab63 | `forks`, `long-outage`, `lapses`, `linkers`, `batch-blackouts`, `crowds`, `interruptions`, `moved-names`, `fast-log-changes`, `long-handovers` | `long-stalls` |
-| 0eb4483 | `stalls`, `brief-cuts`, `read-only`, `read-only-keys`, `long-pauses`, `long-cuts`, `store-cuts`, `slow-store`, `throttled`, `partial-cuts`, `one-way-cuts`, `majorities`, `fast-log-lapses` | |
+| 0eb4483 | `stalls`, `brief-cuts`, `read-only`, `read-only-keys`, `long-pauses`, `long-cuts`, `store-cuts`, `slow-store`, `throttled`, `partial-cuts`, `one-way-cuts`, `majorities`, `fast-log-lapses`, `soak` | `full-load` |
 
 - **`contained-logs`.** Two mounts in containers wrote one range at the end of a file, and the later fsync gave `EIO` (25, 50, 64). That is the price of
   [keeping unseen appends](bugs/rwf-append-overwrites.md): `unseen-writes-at-the-end-fail`.
 - **`long-stalls`.** Three of twelve mounts lapsed with no conflict after a pause of all (66, 71). Each had just moved a directory, and the steward changed. That is the price of
   [keeping what is written below a moved directory](bugs/resumed-removal-takes-a-later-file.md): `directory-move-lapses-after-steward-change`. ae38934 passes with this seed.
+- **`full-load`.** The steward lost the store while another mount was cut off from all but the steward. That mount took over, with the old steward as its one supporter, and suspended
+  23 healthy mounts, of which six lapsed over their locks (64, 71). With five mounts and the same two faults, ae38934 does that too.
 
-Both cases hold at ae38934. Both failures are reported to the program, and lose nothing that was confirmed.
+The first two cases hold at ae38934. All three failures are reported to the program, and lose nothing that was confirmed.
+
+Run by others: `lost-batches` passes at 1d336bd with seed 864008. At 2a89353 the simulator passes 4,000 seeds with a fast log from 732900000, and all but one of 20,000 from 732000000.
+That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, which is expected to fail.
 
 ## Rules that changed
 
