@@ -69,12 +69,13 @@ All with seed 754291, once each, on a machine with three to fifteen times as muc
 - **`long-stalls`.** Three of twelve mounts lapsed with no conflict after a pause of all (66, 71). Each had just moved a directory, and the steward changed. That is the price of
   [keeping what is written below a moved directory](bugs/resumed-removal-takes-a-later-file.md): `directory-move-lapses-after-steward-change`. ae38934 passes with this seed.
 - **`full-load`.** The steward lost the store while another mount was cut off from all but the steward. That mount took over, with the old steward as its one supporter, and suspended
-  23 healthy mounts, of which six lapsed over their locks (64, 71). With five mounts and the same two faults, ae38934 does that too.
+  23 healthy mounts, of which six lapsed over their locks (64, 71). With five mounts and the same two faults, ae38934 does that too: `cut-off-successor-suspends-the-rest`.
 
 The first two cases hold at ae38934. All three failures are reported to the program, and lose nothing that was confirmed.
 
-Run by others: `lost-batches` passes at 1d336bd with seed 864008. At 2a89353 the simulator passes 4,000 seeds with a fast log from 732900000, and all but one of 20,000 from 732000000.
+`lost-batches` passes at 1d336bd with seed 864008. At 2a89353 the simulator passes 4,000 seeds with a fast log from 732900000, and all but one of 20,000 from 732000000.
 That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, which is expected to fail.
+At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from 815900000.
 
 ## Rules that changed
 
@@ -82,7 +83,7 @@ Each was reviewed by somebody who had not written it.
 
 - **13.** `fchmod` now commits a file's writes ([why](bugs/attributes-overtake-their-bytes.md)), so the file can be found as it was at that call. The rule
   forbade that state. It now allows it, and requires that commit as it does `link`'s. *As strict:* any state between commits is still a violation, and the requirement
-  decided 18 checks in two runs. The reviewer gave `fsetxattr`, which now commits too, the same rule.
+  decided 18 checks in two runs. The reviewer gave `fsetxattr`, which now commits too, the same rule, and a third person found that as strict.
 - **79.** After a daemon's death, the kernel reports a failed write-back as `EIO`. That was excused for `msync`, and then for the
   new mapping program's `read`, `fsync` and `close`. *Too wide:* it covered calls with no page left to write, and no longer does. What remains is the kernel's doing,
   but is not the errno that 79 names.
