@@ -10,7 +10,7 @@ those. Otherwise the change is stored by itself, and the later commit does not u
 
 **Cost.** Such a change describes the old bytes until the commit (`attributes-overtake-an-unfinished-rewrite`, open). That cannot be helped: other mounts must see it at once, and may see neither an
 empty file nor half of one, which leaves only the old bytes. The writer's own call after some bytes cannot be told from that of `cp -p`, and so still commits them
-(`writers-chmod-publishes-half-a-rewrite`, open). So does anybody's, if the daemon cannot see its callers. A change by another thread than the last writer reads a file in `/proc`.
+([unless it only takes permissions away](writers-chmod-publishes-half-a-rewrite.md)). So does anybody's, if the daemon cannot see its callers. A change by another thread than the last writer reads a file in `/proc`.
 
 **Test.** `attributes-publish-half-a-rewrite` and `xattr-overtakes-its-bytes`.
 

@@ -12,4 +12,4 @@ That is so at every ordinary `mdb_env_close`, which closes the data first.
 
 **Test.** `lmdb-close-publishes-half-a-copy`.
 
-**Attacked.** A copy after `ftruncate` stays whole if it was opened with `O_WRONLY`. With `O_RDWR` it does not (`lmdb-close-publishes-half-a-copy-in-place`, open).
+**Attacked.** A copy after `ftruncate` stays whole if it was opened with `O_WRONLY`. With `O_RDWR` it did not, [until a later fix](lmdb-close-publishes-half-a-copy-in-place.md).

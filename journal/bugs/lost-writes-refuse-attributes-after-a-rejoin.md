@@ -11,4 +11,4 @@
 **Test.** `lost-writes-refuse-attributes-after-a-rejoin`.
 
 **Attacked.** The lost writes were a rewrite with `O_TRUNC`, by a thread that had ended. Another program's `chmod`, `chown`, `utime`, `setxattr` and `removexattr` all worked, and the
-old bytes stayed. Under a daemon in another pid namespace its `chmod` does get `EIO` (`unseen-lost-writes-refuse-attributes`, expected to fail).
+old bytes stayed. Under a daemon in another pid namespace its `chmod` does get `EIO`, [unless it only takes permissions away](writers-chmod-publishes-half-a-rewrite.md).

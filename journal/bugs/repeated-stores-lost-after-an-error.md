@@ -8,8 +8,8 @@ stores](mapping-overwrites-other-mounts-bytes.md). Also, the fsync whose commit 
 next page was refused, and after a refused page the kernel sends no FSYNC that could report it.
 
 **Fix.** An fsync that fails drops the pages of a file that may be mapped for writing. If its own commit has thrown the writes away, it is
-the one that reports them. If the descriptor that was mapped last has lost writes too, a program that stores before every fsync still gets
-`EIO` from each, until an fsync through that descriptor (`stores-refused-until-each-mapper-syncs`, which is expected to fail).
+the one that reports them. If the descriptor that was mapped last has lost writes too, a program that stores before every fsync still got
+`EIO` from each, [until a later fix](stores-refused-until-each-mapper-syncs.md).
 
 **Cost.** One notification for each such fsync.
 

@@ -11,6 +11,7 @@ use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::handles::Handles;
+use crate::open::OpenFile;
 use crate::staged::Author;
 use crate::write::Writes;
 use crate::{Errno, Handle, OpenMode, Permissions, Result, Stat, inode};
@@ -37,6 +38,12 @@ impl AttributeChanges {
             && uid.or(*gid).is_none()
             && size.is_none()
             && accessed.or(*modified).is_none()
+    }
+
+    /// Whether all that it does to a file with `old` attributes is to take permissions away.
+    fn only_restricts(&self, old: &Attributes) -> bool {
+        self.mode.is_some_and(|mode| mode & 0o7777 & !old.mode == 0)
+            && Self { mode: None, ..*self }.is_empty()
     }
 }
 
@@ -122,7 +129,7 @@ impl Inodes {
         };
         if let Some(file) = self.context.open.file(ino).filter(|_| !sets_nothing) {
             let _turn = file.turn.lock().await;
-            if self.commits.goes_with_attributes(&file, author) {
+            if self.must_commit(&file, author, &changes).await? {
                 let step =
                     |transaction: &mut Transaction<'_>, now| store(transaction, now).map(drop);
                 Box::pin(self.commits.commit_with(&file, &step)).await?;
@@ -148,6 +155,22 @@ impl Inodes {
                 self.context.stat_in(transaction, ino)
             })
             .await
+    }
+
+    /// Whether `changes` must be part of the file's commit. One that only takes permissions away is as true of
+    /// the old bytes as of the new, so even the writer's is no reason to publish what may be unfinished.
+    async fn must_commit(
+        &self,
+        file: &OpenFile,
+        author: Author,
+        changes: &AttributeChanges,
+    ) -> Result<bool> {
+        let goes_with = |author| self.commits.goes_with_attributes(file, author);
+        if !goes_with(author) || goes_with(Author::Bystander) {
+            return Ok(goes_with(author));
+        }
+        let old = self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
+        Ok(!changes.only_restricts(&old))
     }
 
     async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<()> {

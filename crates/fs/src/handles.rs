@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join;
-use tarn_coordination::Use;
+use tarn_coordination::{Unavailable, Use};
 use tarn_format::{Ino, Key, Kind, Part};
 
 use crate::batches::Batches;
@@ -111,9 +111,18 @@ impl Handles {
         }
     }
 
-    /// Whether `handle` was opened with `O_TRUNC`.
-    pub fn is_rewriter(&self, handle: Handle) -> bool {
-        self.context.open.handle(handle).is_ok_and(|open| open.is_rewriter.load(Ordering::Relaxed))
+    /// Notes that `handle`, which has just been opened, can be mapped for writing.
+    pub fn note_mappable(&self, handle: Handle) {
+        if let Ok(open) = self.context.open.writable(handle) {
+            open.mappable_after.get_or_init(|| open.file.page_fills.load(Ordering::Relaxed));
+        }
+    }
+
+    /// Notes that the kernel is filling pages of `ino`, to which the handles that are open may then store.
+    pub fn note_page_fill(&self, ino: Ino) {
+        if let Some(file) = self.context.open.file(ino) {
+            file.page_fills.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Begins the close of a handle that is open for writing. That close answers for other mounts'
@@ -144,10 +153,14 @@ impl Handles {
     /// mount's options or a rebuildable directory say otherwise.
     pub async fn settle(&self, handle: Handle) -> Result<()> {
         let open = self.context.open.handle(handle)?;
-        match open.is_writable() {
-            true => self.unless_deferred(open.file.ino, self.await_saved(&open)).await?,
-            false => self.settle_inode(open.file.ino).await?,
-        }
+        let ino = open.file.ino;
+        let saving = async {
+            match open.is_writable() {
+                true => self.await_saved(&open).await,
+                false => Ok(self.context.mount.settle_own(ino).await?),
+            }
+        };
+        self.unless_deferred(ino, saving).await?;
         open.losses.lock().check_close()?;
         // Last, since a revival at any moment before now may have hidden a loss.
         Ok(self.context.mount.check_life(open.life)?)
@@ -161,7 +174,13 @@ impl Handles {
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;
-        Ok(try_join(mount.settle_as_shown(open.opening()), mount.settle_paths()).await.map(drop)?)
+        let settle = || try_join(mount.settle_as_shown(open.opening()), mount.settle_paths());
+        let settled = match settle().await {
+            // A lapse ends every wait, whatever it has taken. Another look shows whether this file has lost anything.
+            Err(Unavailable::Lapsed) if !open.may_have_written() => Box::pin(settle()).await,
+            settled => settled,
+        };
+        Ok(settled.map(drop)?)
     }
 
     /// Waits for `saving`, unless closes of `ino` are deferred.

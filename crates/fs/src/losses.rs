@@ -71,6 +71,10 @@ impl Losses {
         self.counts[ino.0 as usize % COUNTS].load(Ordering::Relaxed)
     }
 
+    pub(crate) fn is_unreported(&self, ino: Ino) -> bool {
+        self.unreported.lock().contains(&ino.0)
+    }
+
     /// Forgets the losses of `ino`, and returns whether any had not been reported.
     pub(crate) fn take(&self, ino: Ino) -> bool {
         let mut unreported = self.unreported.lock();

@@ -1,8 +1,8 @@
 //! Open files and their handles.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
@@ -31,8 +31,10 @@ pub(crate) struct OpenFile {
     pub(crate) round: AtomicU64,
     /// The last round in which anything was written, and the oldest handle that wrote in it.
     first_writer: Mutex<Option<(u64, Opening)>>,
-    /// The round in which pages of a mapping were last staged; 0 if none ever were.
-    pub(crate) written_back_in: AtomicU64,
+    /// How often the kernel has filled pages of the file.
+    pub(crate) page_fills: AtomicU64,
+    /// The round in which pages of a mapping were last staged, and the number of fills by then.
+    written_back: Mutex<Option<(u64, u64)>>,
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
@@ -54,6 +56,8 @@ pub(crate) struct OpenHandle {
     pub(crate) is_rewriter: AtomicBool,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
+    /// If it can be mapped for writing, the number of fills that came before it was opened.
+    pub(crate) mappable_after: OnceLock<u64>,
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
     pub(crate) read_unsaved: Mutex<Option<u64>>,
     pub(crate) losses: Mutex<HandleLosses>,
@@ -81,7 +85,8 @@ struct Tables {
 
 impl OpenFile {
     pub(crate) fn note_write_back(&self) {
-        self.written_back_in.store(self.round.load(Ordering::Relaxed), Ordering::Relaxed);
+        let round = self.round.load(Ordering::Relaxed);
+        *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
     }
 
     /// The oldest handle through which any of the staged writes came.
@@ -107,12 +112,28 @@ impl OpenHandle {
         self.stake.is_some()
     }
 
-    /// Whether any of the file's staged writes may be this handle's. The pages of a mapping may be
-    /// any writer's, whichever handle they came through.
+    /// Whether any of the file's staged writes may be this handle's. The pages of a mapping count
+    /// for every handle that can have stored to them, whichever they came through.
     pub(crate) fn has_staged(&self) -> bool {
         let round = self.file.round.load(Ordering::Relaxed);
+        let may_have_stored = |(then, fills)| then == round && self.may_have_stored_by(fills);
         self.wrote_in.load(Ordering::Relaxed) == round
-            || self.stake.is_some() && self.file.written_back_in.load(Ordering::Relaxed) == round
+            || self.file.written_back.lock().is_some_and(may_have_stored)
+    }
+
+    /// Whether it has ever written, or can have stored through a mapping.
+    pub(crate) fn may_have_written(&self) -> bool {
+        self.wrote_in.load(Ordering::Relaxed) != 0 || self.may_have_stored()
+    }
+
+    fn may_have_stored(&self) -> bool {
+        self.may_have_stored_by(self.file.page_fills.load(Ordering::Relaxed))
+    }
+
+    /// Whether a mapping of this handle can have been stored to by the time of that many `fills`.
+    /// The kernel announces no `mmap`, but drops the file's pages at each, so a store needs a later fill.
+    fn may_have_stored_by(&self, fills: u64) -> bool {
+        self.mappable_after.get().is_some_and(|earlier| *earlier < fills)
     }
 }
 
@@ -152,7 +173,8 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 first_writer: Mutex::default(),
-                written_back_in: AtomicU64::new(0),
+                page_fills: AtomicU64::new(0),
+                written_back: Mutex::default(),
                 largest_size: AtomicU64::new(0),
                 rewriter: Mutex::default(),
                 charge: Mutex::default(),
@@ -172,6 +194,7 @@ impl OpenFiles {
             is_rewriter: AtomicBool::new(false),
             life,
             wrote_in: AtomicU64::new(0),
+            mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
             losses: Mutex::default(),
             stream: Mutex::default(),
@@ -207,8 +230,7 @@ impl OpenFiles {
         for open in self.handles_of(ino) {
             let is_own = match loss {
                 Loss::Discarded => open.has_staged(),
-                // The kernel writes pages back through any handle, whoever stored to them.
-                Loss::Refused(_) => open.stake.is_some(),
+                Loss::Refused(_) => open.may_have_stored(),
             };
             open.losses.lock().note(loss, is_own);
         }

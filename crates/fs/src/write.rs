@@ -142,6 +142,7 @@ impl Writes {
     async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
+        open.losses.lock().check_write()?;
         self.edit_in_turn(&open, edit, is_in_doubt).await
     }
 
@@ -153,7 +154,6 @@ impl Writes {
     ) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
-        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;

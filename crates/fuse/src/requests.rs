@@ -155,10 +155,14 @@ impl Dispatcher {
                 self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
-                let fuse_read_in { fh, offset, size, read_flags, .. } = request.take()?;
+                let fuse_read_in { fh, offset, size, read_flags, lock_owner, .. } =
+                    request.take()?;
                 // Only a direct read names its caller. One that fills the page cache does not.
                 let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
-                self.answer(
+                if caller.is_some() && offset == 0 {
+                    adapter.reads.note_start_read(Handle(fh), lock_owner);
+                }
+                self.answer_for_open_file(
                     id,
                     Operation::Read,
                     adapter.reads.read(Handle(fh), Read { offset, length: size, caller }),
@@ -175,7 +179,7 @@ impl Dispatcher {
                     drops_privileges: write_flags & FUSE_WRITE_KILL_SUIDGID != 0,
                     open_flags: flags as i32,
                 };
-                self.answer(
+                self.answer_for_open_file(
                     id,
                     Operation::Write,
                     adapter.writes.write(Handle(fh), write).map_ok(Reply::of_written),
@@ -183,7 +187,7 @@ impl Dispatcher {
             }
             FUSE_FALLOCATE => {
                 let fuse_fallocate_in { fh, offset, length, mode, .. } = request.take()?;
-                self.answer(
+                self.answer_for_open_file(
                     id,
                     Operation::Write,
                     adapter.writes.allocate(caller, Handle(fh), offset, length, mode as i32),
@@ -195,22 +199,26 @@ impl Dispatcher {
                 let (source, target) = ((Handle(fh_in), off_in), (Handle(fh_out), off_out));
                 let work =
                     adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX));
-                self.answer(id, Operation::Write, work.map_ok(Reply::of_written))
+                self.answer_for_open_file(id, Operation::Write, work.map_ok(Reply::of_written))
             }
             FUSE_LSEEK => {
                 let fuse_lseek_in { fh, offset, whence, .. } = request.take()?;
                 let work = adapter.reads.seek(Handle(fh), offset, whence as i32 == libc::SEEK_HOLE);
-                self.answer(id, Operation::Read, work.map_ok(|offset| Reply::of(&offset)))
+                self.answer_for_open_file(
+                    id,
+                    Operation::Read,
+                    work.map_ok(|offset| Reply::of(&offset)),
+                )
             }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
-                self.answer(
+                self.answer_for_open_file(
                     id,
                     Operation::Close,
                     adapter.handles.close(Handle(fh), thread, lock_owner),
                 )
             }
-            FUSE_FSYNC => self.answer(
+            FUSE_FSYNC => self.answer_for_open_file(
                 id,
                 Operation::Fsync,
                 adapter.writes.sync(Handle(request.take()?), thread),

@@ -118,6 +118,16 @@ impl Mount {
         .await
     }
 
+    /// Like [`Self::settle`], for a caller that answers only for this mount's own changes to `ino`. A lapse
+    /// fails it only if it has taken one. A revival hides that, so the caller must check its life afterwards.
+    pub async fn settle_own(&self, ino: Ino) -> Result<(), Unavailable> {
+        let has_lost_any = || self.shared.with_state(|state| state.lost_own.contains(&ino));
+        match self.settle(ino).await {
+            Err(Unavailable::Lapsed) if !has_lost_any() => Ok(()),
+            settled => settled,
+        }
+    }
+
     /// Waits until other mounts' kernels have been told of the bytes that this mount has committed
     /// to `ino`, but not until those are durable. Free if the file is private.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {

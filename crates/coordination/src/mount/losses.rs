@@ -89,6 +89,7 @@ impl Shared {
         state.lapse = Some(reason.into());
         self.in_use.forfeit_stakes();
         state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
+        state.lost_own.extend(state.writer.iter().flat_map(|writer| writer.outbox.redo.inodes()));
         self.start_afresh(state);
     }
 

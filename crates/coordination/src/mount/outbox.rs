@@ -214,11 +214,12 @@ impl Outbox {
         changes.filter(|(key, _)| matches!(key.part(), Some(Part::Attributes | Part::Entry(_))))
     }
 
-    /// The inodes that have changes here.
+    /// The inodes that have changes here, other than to their locks.
     pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
         let closed =
             self.closed.iter().flat_map(|pending| &pending.loose.batch.changes).map(|(key, _)| key);
-        self.open.changes.keys().chain(closed).map(Key::ino).chain(self.redo.inodes())
+        let keys = self.open.changes.keys().chain(closed);
+        keys.filter(|key| key.part() != Some(Part::Locks)).map(Key::ino).chain(self.redo.inodes())
     }
 }
 

@@ -118,9 +118,10 @@ impl Redo {
         self.changes().any(|change| change.lock_change().is_none())
     }
 
-    /// The inodes that those changes concern.
+    /// The inodes that those changes concern, other than by their locks.
     pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
-        self.changes().flat_map(|change| change.record.changes.keys()).map(Key::ino)
+        let keys = self.changes().flat_map(|change| change.record.changes.keys());
+        keys.filter(|key| key.part() != Some(Part::Locks)).map(Key::ino)
     }
 
     fn changes(&self) -> impl Iterator<Item = &Change> {

@@ -37,6 +37,7 @@ impl State {
             tracing::warn!("this mount writes again, but not through files opened before now");
             self.life.0 += 1;
             self.lost_earlier.append(&mut self.lost);
+            self.lost_own.clear();
         }
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct State {
     pub(super) lapse: Option<String>,
     /// The inodes whose changes were lost to the lapse.
     pub(super) lost: BTreeSet<Ino>,
+    /// Those that this mount had changed itself. It was only carrying the changes to the others.
+    pub(super) lost_own: BTreeSet<Ino>,
     pub(super) may_revive: bool,
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
@@ -101,6 +103,7 @@ impl State {
             changed_at: None,
             lapse: None,
             lost: BTreeSet::new(),
+            lost_own: BTreeSet::new(),
             may_revive: false,
             life: Life::default(),
             lost_earlier: BTreeSet::new(),

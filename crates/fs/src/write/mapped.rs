@@ -15,7 +15,7 @@ const SEPARATE_STORES_MAX: usize = 256;
 
 impl Writes {
     /// Stages those bytes of `pages` for which `is_stored` is true. The close of any handle that can
-    /// write commits them.
+    /// have made the stores commits them.
     pub async fn write_back(
         &self,
         handle: Handle,
@@ -27,6 +27,10 @@ impl Writes {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
         self.context.require_writer(open.life)?;
+        // The stores may be those of a program that has been told of the loss, though not through this handle.
+        if self.context.open.losses.is_unreported(open.file.ino) {
+            open.losses.lock().check_write()?;
+        }
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
         if staged.is_ok() {
             let stores =

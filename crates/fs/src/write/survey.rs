@@ -48,11 +48,12 @@ impl Writes {
             && !matches!(edit, Edit::Truncate(0))
             && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
         {
-            match merge.is_conflict {
-                true => self.commits.refuse(file),
-                false => Box::pin(self.commits.commit_in_turn(file)).await?,
+            if merge.is_conflict {
+                self.commits.refuse(file);
+                open.losses.lock().check_write()?;
+            } else {
+                Box::pin(self.commits.commit_in_turn(file)).await?;
             }
-            open.losses.lock().check_write()?;
             survey = self.look(file, &edit, is_in_doubt).await?;
         }
         let staged = &mut *file.staged.lock();

@@ -187,10 +187,14 @@ impl Handles {
         let opened = self.open_handle(ino, open, (&write_calls, &bypass), proof).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
-        let (lock_owners, is_commit_due) = Default::default();
+        if access.reads {
+            self.filesystem.handles.note_mappable(handle);
+        }
+        let (lock_owners, first_reader, is_commit_due) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
+            first_reader,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),

@@ -87,9 +87,9 @@ impl Lmdb {
         if let Some(file) = self.data_beside(ino).await {
             return commit(&file).await;
         }
-        // A link has hidden which database this is, so it may be any.
+        // A link may have hidden which database this is. But the process read its header on opening it.
         let mut committed = Ok(());
-        for (handle, file) in self.files.readers_that_write() {
+        for (handle, file) in self.files.read_by(unlock.owner) {
             if self.is_unsaved_data(handle).await {
                 committed = committed.and(commit(&file).await);
             }
@@ -108,9 +108,9 @@ impl Lmdb {
 
     async fn is_unsaved_data(&self, handle: Handle) -> bool {
         let filesystem = &self.cache.filesystem;
-        // LMDB never opens with `O_TRUNC`. That is a copy, of which others must not see a part.
+        // LMDB never empties its data. That is a copy, of which others must not see a part.
         filesystem.commits.has_staged(handle)
-            && !filesystem.handles.is_rewriter(handle)
+            && !filesystem.writes.is_emptied(handle)
             && filesystem
                 .reads
                 .read(handle, 0, DATA_HEADER_BYTES)

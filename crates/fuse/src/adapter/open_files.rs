@@ -1,8 +1,8 @@
 //! The table of the files that the kernel has open.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -19,6 +19,8 @@ pub(super) struct OpenFile {
     pub(super) ino: Ino,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
+    /// The process, by its name as an owner of locks, that first read the file's start through this handle.
+    pub(super) first_reader: OnceLock<u64>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
@@ -63,11 +65,11 @@ impl OpenFiles {
         self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
     }
 
-    /// The handles that are open for both reading and writing.
-    pub(super) fn readers_that_write(&self) -> Vec<(Handle, Arc<OpenFile>)> {
+    /// The handles whose first reader is `owner`.
+    pub(super) fn read_by(&self, owner: u64) -> Vec<(Handle, Arc<OpenFile>)> {
         let files = self.files.lock();
-        let both = files.iter().filter(|(_, file)| file.access.reads && file.access.writes);
-        both.map(|(handle, file)| (*handle, file.clone())).collect()
+        let read = files.iter().filter(|(_, file)| file.first_reader.get() == Some(&owner));
+        read.map(|(handle, file)| (*handle, file.clone())).collect()
     }
 
     /// One of the handles through which `ino` could be mapped for writing.

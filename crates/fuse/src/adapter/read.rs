@@ -74,6 +74,7 @@ impl Reads {
         }
         let _holding = self.notifier.holding(ino);
         self.nodes.note_pages_made(ino);
+        self.filesystem.handles.note_page_fill(ino);
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
         loop {
@@ -103,6 +104,13 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// Notes that the process which locks as `owner` is reading the start of the file.
+    pub(crate) fn note_start_read(&self, handle: Handle, owner: u64) {
+        if let Ok(file) = self.files.get(handle) {
+            file.first_reader.get_or_init(|| owner);
         }
     }
 

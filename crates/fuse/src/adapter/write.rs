@@ -95,6 +95,7 @@ impl Writes {
         let Write { caller, offset, mut data, drops_privileges, .. } = write;
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
+            self.filesystem.handles.note_page_fill(ino);
         }
         let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
         data.truncate((end - offset) as usize);

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
+use futures::TryFutureExt;
 use rustix::event::{EventfdFlags, eventfd};
 use tarn_fs::{Errno, Result};
 use tokio::runtime::{EnterGuard, Handle};
@@ -95,6 +96,18 @@ impl Dispatcher {
                 .expect("the count is far from full");
         });
         Ok(None)
+    }
+
+    /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a
+    /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
+    pub(super) fn answer_for_open_file<T: Into<Reply>>(
+        &'static self,
+        id: u64,
+        operation: Operation,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<Option<Reply>> {
+        let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
+        self.answer(id, operation, work.map_err(lost))
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.

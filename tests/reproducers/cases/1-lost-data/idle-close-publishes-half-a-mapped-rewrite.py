@@ -1,8 +1,6 @@
-"""Another mount sees half of a rewrite, and a crash leaves it so, if the rewriter stores through a mapping and another program on its mount
-opens the file for writing and closes it without writing. A rewrite by `write` is the control.
+"""A rewrite through a mapping stays uncommitted if another program on its mount opens the file for writing and closes it without writing.
 
-That close has the kernel write the dirty pages back. They count as the writes of every handle that can write, so the close commits them, and the
-staged truncation with them. A fix might let such pages count only for handles that were open when the file's pages were last read.
+That close has the kernel write the dirty pages back, but cannot have stored to them. A rewrite by `write` is the control.
 """
 import ctypes
 import os

@@ -1,7 +1,5 @@
-"""A program is copying an LMDB database over a backup, which it has opened with O_RDWR and emptied with `ftruncate`. When another program on that
-mount closes some other database, half the copy is committed. (Needs liblmdb-dev.)
-
-An unlock commits every file that looks like LMDB's data, and only O_TRUNC marks one as a copy (journal/bugs/lmdb-close-publishes-half-a-copy.md).
+"""Closing an LMDB database commits no part of another program's copy of one, though that was opened with O_RDWR and emptied with `ftruncate`.
+(Needs liblmdb-dev.)
 """
 import os
 import subprocess

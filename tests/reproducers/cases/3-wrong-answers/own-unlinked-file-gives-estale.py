@@ -1,9 +1,6 @@
-"""A program unlinks its own open file, and its mount is away for over 30 s. A read then fails with ESTALE, where a lapsed mount's errors are EIO.
+"""A program unlinks its own open file, and its mount is away for over 30 s. A read may then fail, but not with ESTALE.
 
-semantics.md allows the file to be reclaimed by then. But operations.md says that ESTALE means that another mount removed
-the file, and advises trying again by name.
-Cause: a missing inode gives ESTALE, whatever became of it.
-Fix: give EIO through a descriptor whose file was reclaimed while its mount was away.
+That would mean that another mount had removed the file, and that its name is worth another try.
 """
 import errno
 import subprocess

@@ -1,7 +1,6 @@
-"""After a file has lost writes, a program that stores before every fsync gets EIO from each, for as long as another has the file mapped and makes none.
+"""Once an fsync has reported that a file lost writes, stores to it are saved again, even while another program has it mapped and makes no fsync.
 
-The kernel writes pages back through whichever descriptor was mapped last. If that one has lost writes too, it refuses all until an fsync through it has
-reported so, and each refusal is a new loss. A fix would let write-backs through once any fsync has reported the loss.
+The kernel writes pages back through whichever descriptor was mapped last, which may be that other program's.
 """
 import contextlib
 import mmap

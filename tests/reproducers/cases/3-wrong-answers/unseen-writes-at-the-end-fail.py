@@ -2,9 +2,8 @@
 
 Two mounts make a plain write at the offset where the file ends, and close. The later commit should win, as it does if the daemons can see their
 callers, which is the control. Instead it is refused, and its bytes are lost.
-Cause: the kernel sends a write with RWF_APPEND as a plain write at the file's size, so an unseen write there is staged in doubt, and may neither
-replace another mount's bytes nor be replaced. Taking it for a plain write loses appends (rwf-append-overwrites).
-Fix: none is known while the kernel passes no flag on, and the daemon cannot inspect the call.
+Cause: the daemons get the very same requests as in unseen-appends-at-the-end-overwrite, where the later commit must not win.
+No fix is possible: see journal/bugs/unseen-writes-at-the-end-fail.md.
 """
 import os
 import subprocess

@@ -1,6 +1,4 @@
-"""A program that changes a file's mode between two writes of a rewrite shows other mounts the first part alone.
-
-Cause: the call cannot be told from that of `cp -p`, which comes after the last write and must not describe the old bytes. So it commits.
+"""A program that takes permissions away from a file between two writes of a rewrite does not show other mounts the first part alone.
 """
 import os
 

@@ -1,8 +1,6 @@
-"""Under a daemon in another pid namespace, another program gets EIO from changing the attributes of a file whose uncommitted writes a lapse has lost.
-That lasts after the rejoin, until the writer has closed the file.
+"""Under a daemon in another pid namespace, a program can take permissions away from a file whose uncommitted writes a lapse has lost.
 
-The writer's own change must fail, since it would describe the old bytes, and the daemon cannot tell the two callers apart.
-It could let a change through that says nothing about the bytes, such as one that only takes permissions away.
+The daemon cannot tell that program from the writer, but such a change says nothing about the bytes.
 """
 import contextlib
 import fcntl

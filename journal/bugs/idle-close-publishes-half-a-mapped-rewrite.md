@@ -1,0 +1,18 @@
+# A close answered for mapped pages that its descriptor could not have stored to
+
+**How it showed.** A program was rewriting a file through a mapping. Another, such as `touch`, opened the file for writing and closed it, and that committed half
+of the rewrite. And if pages were refused, as beyond a quota, the close of every writable descriptor failed.
+
+**Cause.** Written-back pages [counted for every handle that could write](mapped-close-other-descriptor.md).
+
+**Fix.** They count for the handles that can have stored to them: those that are open for both reading and writing, and were so when the kernel last filled a page. Every such handle
+bypasses the page cache, and for those `fuse_file_mmap` drops all the file's pages. So a store through a new mapping needs a fill after the open.
+
+**Cost.** A counter, raised by each request that fills pages.
+
+**Test.** `idle-close-publishes-half-a-mapped-rewrite`, `touch-publishes-half-a-mapped-rewrite` and `unmappable-close-fails-for-refused-page`. `close-skips-stores-to-cached-pages` guards the other side.
+
+**Why no fix is possible** for an unused `O_RDWR` descriptor that was open during a fill (`close-beside-page-faults-publishes-half-a-rewrite`, `unused-writable-close-fails-for-refused-page`).
+Suppose that it was mapped first, the other descriptor was mapped second and read the page in, and the store went through the first mapping. `fuse_file_mmap` sends no request, nor does a fault on a cached page,
+and `fuse_link_write_file` has the page written back through the second. So the daemon gets the same requests as if the first had never been mapped, and after a `munmap` `/proc` shows nothing either.
+To spare that close would let it succeed without saving its stores.

@@ -1,0 +1,13 @@
+# Closing an LMDB database committed other programs' files
+
+**How it showed.** A program was copying a database over a backup that it had opened with `O_RDWR` and emptied with `ftruncate`. Another closed an unrelated database, and half the copy was committed.
+
+**Cause.** An unlock that finds no open data beside its lock file [committed every file that looked like LMDB's data](lmdb-data-outlasts-its-lock.md), unless it had been
+[opened with `O_TRUNC`](lmdb-close-publishes-half-a-copy.md).
+
+**Fix.** It commits only the unlocking process's own files, and none that has been emptied. LMDB reads the header of its data on opening it, and a READ names its process as a lock does, even
+to a daemon in another pid namespace.
+
+**Cost.** One lookup in a table for each read at offset 0.
+
+**Test.** `lmdb-close-publishes-half-a-copy-in-place`.

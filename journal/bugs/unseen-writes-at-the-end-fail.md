@@ -1,0 +1,14 @@
+# Under daemons in containers, the later of two plain writes at the end of a file fails (open)
+
+**How it showed.** Two mounts wrote the same range at the end of a file, and the later close gave `EIO`. The checker's `contained-logs` can meet this when several mounts first write an empty file.
+
+**Cause.** Such a write is [in doubt](rwf-append-overwrites.md), and replaces none of another mount's bytes.
+
+**Why no fix is possible.** `unseen-appends-at-the-end-overwrite` makes the same calls with `RWF_APPEND`, and there the later commit must not replace the earlier. For that flag `generic_write_checks` only puts the kernel's size
+in place of the offset, and `fuse_write_flags` passes on no flag of the call but `O_SYNC` and `O_DSYNC`. Both kinds of call extend the file, and so take the same lock. The caller's pid is 0. So the daemons get
+the same requests in both cases, and must give one answer. An error that loses nothing confirmed wins over the silent loss of a closed record.
+
+**Considered.** Keeping both sides gives the plain writes a longer file than either wrote. Keeping the kernel's size false, so that the two calls differ in their offsets, falsifies `lseek`, `sendfile` and the file position, and any `stat` undoes it.
+Failing each such write once with `EINTR`, to see where it comes the second time, would break every program that extends a file and does not retry.
+
+**Test.** `unseen-writes-at-the-end-fail`, which is expected to fail.

@@ -1,0 +1,37 @@
+"""On a mount that lapses, the close of a file that it has only read succeeds, even if another mount had just changed that file.
+
+So does the close of a descriptor with O_RDWR that has only locked and read. That of a file whose change the lapse has taken fails.
+"""
+import contextlib
+import fcntl
+import os
+import threading
+import time
+
+
+def closes(file):
+    with contextlib.suppress(OSError):
+        os.close(os.dup(file))
+        return True
+
+
+def run(rig):
+    rig.start(latency="40")
+    a, b = rig.mount("a"), rig.mount("b")
+    for name in "changed", "writable", "contested":
+        (a / name).write_text("text")
+    changed, writable, contested = os.open(b / "changed", os.O_RDONLY), os.open(b / "writable", os.O_RDWR), os.open(b / "contested", os.O_RDONLY)
+    os.chmod(a / "changed", 0o600), os.fstat(changed)
+    fcntl.flock(writable, fcntl.LOCK_SH), fcntl.flock(writable, fcntl.LOCK_UN)
+    os.fchmod(contested, 0o600)
+    rig.pause("b")
+    os.chmod(a / "contested", 0o640)
+    os.fsync(os.open(a / "contested", os.O_RDONLY))
+    closer = threading.Thread(target=lambda: rig.expect(closes(writable), "the close of an unused O_RDWR descriptor failed during the lapse"))
+    closer.start()
+    rig.resume("b")
+    time.sleep(4)
+    closer.join()
+    rig.expect(closes(changed), "close failed for a file that only another mount had changed")
+    rig.expect(closes(writable), "the close of an unused O_RDWR descriptor failed after the lapse")
+    rig.expect(not closes(contested), "close succeeded for a file whose change was lost")
