@@ -11,5 +11,5 @@ container has another path outside. So in a namespace that shows the volume only
 
 **Test.** `umount-of-a-bind-in-a-copied-namespace`.
 
-**Attacked.** It held for a moved mount, one that had propagated from the daemon's namespace, and one bound over itself. The exception above does lose
-unsaved work, as it did before, and has a case that is expected to fail: `umount-of-a-namespaces-only-bind`.
+**Attacked.** It held for a moved mount, one that had propagated from the daemon's namespace, and one bound over itself. The exception above still lost
+unsaved work, and [has since been closed](umount-of-a-namespaces-only-bind.md).

@@ -48,5 +48,5 @@ mod write_calls;
 pub use bulk_stat::{Stamp, bulk_stat};
 pub use ioctls::{Batch, set_rebuildable};
 pub use meter::Timings;
-pub use mount::{Mount, MountOptions, Serving};
+pub use mount::{Mount, MountOptions, Place, Serving};
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};

@@ -1,6 +1,7 @@
 //! A mount's life: attached to a directory, serving a filesystem, stopped.
 
 mod connection;
+mod place;
 mod sentinel;
 
 use std::fs::File;
@@ -13,6 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tarn_fs::Filesystem;
 
+pub use self::place::Place;
 use crate::adapter::Adapter;
 use crate::meter::Timings;
 use crate::mount_table::{MountEntry, Unmount};
@@ -74,6 +76,12 @@ impl Mount {
     /// How the kernel lists this mount.
     pub fn entry(&self) -> &MountEntry {
         &self.attachment.entry
+    }
+
+    /// Where it is.
+    pub fn place(&self) -> Place {
+        let Attachment { entry, notifier } = &self.attachment;
+        Place { entry: entry.clone(), notifier: notifier.clone() }
     }
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.

@@ -13,6 +13,9 @@ pub(crate) use server::Control;
 /// Asks to be told how the daemon ends: [`SAVED`], or a failure.
 const AWAIT_EXIT: &str = "await-exit";
 const SAVED: &str = "saved";
+/// Followed by the directory that the client has unmounted, as JSON. It asks the daemon to leave its own
+/// directory too. The answer is empty unless that has failed.
+const VACATE: &str = "vacate ";
 
 /// It depends on no variable, since the daemon and the command may not share an environment.
 fn socket_folder(user: u32) -> PathBuf {

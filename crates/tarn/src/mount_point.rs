@@ -1,6 +1,7 @@
 //! The directory that a command names, and whatever is mounted there.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::mpsc;
@@ -8,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use tarn_fuse::{MountEntry, Unmount};
+use tarn_fuse::{MountEntry, Place, Unmount};
 
 use crate::control::Daemon;
 use crate::failure::Failure;
@@ -16,6 +17,8 @@ use crate::failure::Failure;
 /// A daemon answers `statfs` from memory, so one that takes this long is paused or worse.
 const PATIENCE: Duration = Duration::from_secs(2);
 const LINKS_MAX: u32 = 8;
+const BUSY_RETRIES: usize = 200;
+const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Resolves a directory to mount on, and clears away what killed mounts left there.
 pub(crate) fn prepare(directory: &Path) -> Result<PathBuf, Failure> {
@@ -48,6 +51,41 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
     found.transpose()?.ok_or_else(|| {
         Failure::new(format!("no volume is mounted at {}", directory.display()))
             .hint("`findmnt -t fuse.tarn` lists the mounts.")
+    })
+}
+
+/// The kernel can keep a mount busy for a moment after a program with several threads has exited.
+pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
+    for _ in 0..=BUSY_RETRIES {
+        match entry.unmount(Unmount::IfIdle) {
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                thread::sleep(BUSY_RETRY_INTERVAL)
+            }
+            outcome => return outcome.map_err(|error| Failure::at(&entry.directory, error)),
+        }
+    }
+    Err(Failure::new(format!("{} is in use", entry.directory.display()))
+        .hint("Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM."))
+}
+
+/// The daemon's part in `tarn umount`, which has removed a mount from `unmounted` in its own namespace.
+///
+/// If the daemon's mount has not gone with that one, it follows only if it is idle, and is on the
+/// directory that was named.
+pub(crate) fn vacate(place: &Place, unmounted: &str) -> Result<(), Failure> {
+    if !place.is_occupied()? {
+        return Ok(());
+    }
+    let (entry, own) = (place.entry(), place.entry().directory.to_string_lossy());
+    let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {
+        unmount_when_idle(entry)
+    } else {
+        Err(Failure::new(format!("the volume is still mounted at {own}")))
+    };
+    vacated.map_err(|failure| {
+        failure
+            .during(format!("{unmounted} has gone from here, but in the daemon's mount namespace"))
+            .hint("To stop the daemon, run `tarn umount` in that namespace.")
     })
 }
 

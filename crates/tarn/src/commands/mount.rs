@@ -210,7 +210,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",
         )
     })?;
-    let control = Control::listen(mount.entry())?;
+    let control = Control::listen(mount.place())?;
     let mut setup = volume.setup(&args.network, disk_cache).await?;
     let mut hold = None;
     if is_snapshot {

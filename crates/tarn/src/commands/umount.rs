@@ -1,18 +1,12 @@
 //! `tarn umount`
 
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
-use std::time::Duration;
 
-use tarn_fuse::{MountEntry, Unmount};
+use tarn_fuse::Unmount;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
 use crate::mount_point;
-
-const BUSY_RETRIES: usize = 200;
-const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -53,23 +47,9 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
             .hint(remove_it)
             .hint("To stop the daemon, name the directory that it was started on."));
     }
-    let daemon = daemon?.watch_for_exit()?;
-    unmount_when_idle(&entry).map_err(|error| match error.kind() {
-        ErrorKind::ResourceBusy => Failure::new(format!("{} is in use", directory.display())).hint(
-            "Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM.",
-        ),
-        _ => Failure::at(directory, error),
-    })?;
+    let (daemon, to_ask) = (daemon?.watch_for_exit()?, Daemon::connect(&entry)?);
+    mount_point::unmount_when_idle(&entry)?;
+    // In another mount namespace, that may have been only a copy or a bind mount.
+    to_ask.vacate(&entry.directory)?;
     Ok(Some(daemon))
-}
-
-/// The kernel can keep a mount busy for a moment after a program with several threads has exited.
-fn unmount_when_idle(entry: &MountEntry) -> io::Result<()> {
-    for _ in 0..BUSY_RETRIES {
-        match entry.unmount(Unmount::IfIdle) {
-            Err(error) if error.kind() == ErrorKind::ResourceBusy => sleep(BUSY_RETRY_INTERVAL),
-            outcome => return outcome,
-        }
-    }
-    entry.unmount(Unmount::IfIdle)
 }

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -12,7 +13,7 @@ use rustix::process::Pid;
 use serde::de::DeserializeOwned;
 use tarn_fuse::MountEntry;
 
-use super::{AWAIT_EXIT, SAVED, socket_folder};
+use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
 use crate::failure::Failure;
 use crate::observer::Question;
 
@@ -77,6 +78,15 @@ impl Daemon {
         let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:\t"))?;
         let is_doomed = u64::from_str_radix(pending, 16).ok()? >> (libc::SIGKILL - 1) & 1 == 1;
         Some(is_doomed || status.contains("\nState:\tZ"))
+    }
+
+    /// Fails unless the daemon's own mount has gone with the one on `unmounted`, or can follow it now.
+    pub(crate) fn vacate(mut self, unmounted: &Path) -> Result<(), Failure> {
+        // A daemon that hangs up is exiting already.
+        let _ = writeln!(self.stream, "{VACATE}{}", serde_json::json!(unmounted.to_string_lossy()));
+        let mut refusal = String::new();
+        let _ = self.stream.read_to_string(&mut refusal);
+        if refusal.is_empty() { Ok(()) } else { Err(Failure::relayed(&refusal)) }
     }
 
     /// To be called before whatever makes it exit.

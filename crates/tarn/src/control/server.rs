@@ -5,17 +5,20 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::time::Duration;
 
 use rustix::process::geteuid;
-use tarn_fuse::MountEntry;
+use tarn_fuse::Place;
+use tarn_host::blocking::Thread;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{AWAIT_EXIT, SAVED, socket_folder};
+use super::{AWAIT_EXIT, SAVED, VACATE, socket_folder};
 use crate::failure::Failure;
+use crate::mount_point;
 use crate::observer::Observer;
 
-const REQUEST_BYTES_MAX: u64 = 1024;
+/// Enough for any path, however it is escaped.
+const REQUEST_BYTES_MAX: u64 = 32 << 10;
 /// For descriptors to become free.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How long a client that does not listen may delay the daemon's exit.
@@ -35,7 +38,8 @@ struct News {
 }
 
 impl Control {
-    pub(crate) fn listen(mount: &MountEntry) -> Result<Self, Failure> {
+    pub(crate) fn listen(place: Place) -> Result<Self, Failure> {
+        let mount = place.entry();
         let folder = socket_folder(mount.owner);
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
         let metadata = created.and_then(|()| fs::symlink_metadata(&folder));
@@ -47,7 +51,7 @@ impl Control {
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(&path).map_err(|error| Failure::at(&path, error))?;
         let (news, announced) = watch::channel(News::default());
-        Ok(Self { news, listening: tokio::spawn(accept_clients(listener, announced)) })
+        Ok(Self { news, listening: tokio::spawn(accept_clients(listener, place, announced)) })
     }
 
     /// Starts answering questions.
@@ -62,14 +66,16 @@ impl Control {
     }
 }
 
-async fn accept_clients(listener: UnixListener, mut news: watch::Receiver<News>) {
+async fn accept_clients(listener: UnixListener, place: Place, mut news: watch::Receiver<News>) {
     let mut clients = JoinSet::new();
     let for_clients = news.clone();
     loop {
         tokio::select! {
             biased;
             accepted = listener.accept() => match accepted {
-                Ok((client, _)) => _ = clients.spawn(answer(client, for_clients.clone())),
+                Ok((client, _)) => {
+                    clients.spawn(answer(client, place.clone(), for_clients.clone()));
+                }
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
             },
             Some(_) = clients.join_next() => {}
@@ -79,7 +85,11 @@ async fn accept_clients(listener: UnixListener, mut news: watch::Receiver<News>)
     clients.join_all().await;
 }
 
-async fn answer(mut client: UnixStream, mut news: watch::Receiver<News>) -> Option<()> {
+async fn answer(
+    mut client: UnixStream,
+    place: Place,
+    mut news: watch::Receiver<News>,
+) -> Option<()> {
     // Answers hold names from all over the volume, so do not rely on the folder's mode alone.
     if ![0, geteuid().as_raw()].contains(&client.peer_cred().ok()?.uid()) {
         return None;
@@ -90,6 +100,15 @@ async fn answer(mut client: UnixStream, mut news: watch::Receiver<News>) -> Opti
     if request == AWAIT_EXIT {
         let verdict = wait_for(&mut news, |news| news.verdict.clone()).await?;
         return to_client.write_all(verdict.as_bytes()).await.ok();
+    }
+    if let Some(unmounted) = request.strip_prefix(VACATE) {
+        let unmounted: String = serde_json::from_str(unmounted).ok()?;
+        let vacate = move || mount_point::vacate(&place, &unmounted);
+        let refusal = match Thread::take().await {
+            Some(thread) => thread.run(vacate).await,
+            None => vacate(),
+        };
+        return to_client.write_all(refusal.err()?.to_string().as_bytes()).await.ok();
     }
     let question = serde_json::from_str(&request).ok()?;
     let observer = wait_for(&mut news, |news| news.observer.clone()).await?;

@@ -1,8 +1,5 @@
-"""A mount namespace shows a whole volume only at a path that the daemon's namespace lacks, as a container's does. `tarn umount` there takes that
-bind mount for the daemon's own, and stops the daemon. A program on the daemon's own mount gets an error, and loses the rewrite that it had not closed.
-
-Cause: `MountEntry::is_bind_mount` cannot tell this from a mount that has propagated out of the daemon's container, which also has another path.
-Possible fix: stop the daemon only if its own mount has gone with the one that was named, or is a copy of it on the same directory.
+"""A mount namespace shows a whole volume only at a path that the daemon's namespace lacks, as a container's does. `tarn umount` there leaves
+the daemon's own mount working, and a file that was being rewritten there is saved.
 """
 import os
 
