@@ -13,5 +13,4 @@ are read, whether from a variable or a profile (`s3/src/config.rs`).
 **Test.** `a_password_in_an_endpoint_is_neither_logged_nor_quoted` in `crates/tarn/tests/operating/secrets.rs`.
 
 **Attacked.** Somebody who did not write the fix tried passwords with `#`, `?` and `/`, in a profile, in the S3 endpoint's own variable and in a
-proxy's. One is still quoted if it begins with digits and a slash, or stands in the URL of a container's credentials (`odd-password-is-quoted`, open),
-or holds `://` in an endpoint with no scheme.
+proxy's. Three kinds [were still shown](odd-password-is-quoted.md).

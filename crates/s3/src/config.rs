@@ -33,6 +33,11 @@ pub enum ConfigError {
     /// Plain HTTP needs an explicit choice.
     #[error("the endpoint {0} is not encrypted; set AWS_ALLOW_HTTP=true to use it anyway")]
     Unencrypted(String),
+    /// The URL in the named variable may hold a password, so it is neither used nor quoted.
+    #[error(
+        "the URL in {0} has an @ after a slash; leave out any password, or write the @ of a path as %40"
+    )]
+    Ambiguous(String),
     /// `AWS_CA_BUNDLE` does not name a file of certificates.
     #[error("cannot use the CA bundle {0}: {1}")]
     Bundle(String, String),
@@ -105,21 +110,32 @@ impl S3Config {
         // A store that is reached by plain HTTP, with keys at hand, needs no bundle.
         let is_needed = !(completed.has_keys() && completed.endpoint().starts_with("http://"));
         completed.roots = Some(if is_needed { completed.read_roots()? } else { None });
-        Ok(completed.without_passwords())
+        let completed = completed.without_passwords();
+        // `http://user:12/secret@host` is also a URL of the host `user`.
+        let is_ambiguous = |(name, url): &(&String, &String)| {
+            name.starts_with("AWS_") && is_url(name) && url.contains('@')
+        };
+        match completed.variables.iter().find(is_ambiguous) {
+            Some((name, _)) => Err(ConfigError::Ambiguous(name.clone())),
+            None => Ok(completed),
+        }
     }
 
     /// A user's name and password in an endpoint are never sent, since a request is signed instead.
     /// But libraries and errors would quote them.
     fn without_passwords(mut self) -> Self {
-        for (_, url) in self.variables.iter_mut().filter(|(name, _)| name.contains("_ENDPOINT")) {
-            let start = url.find("://").map_or(0, |scheme| scheme + "://".len());
+        for (_, url) in self.variables.iter_mut().filter(|(name, _)| is_url(name)) {
+            let start = ["http://", "https://"]
+                .iter()
+                .find(|it| url.starts_with(**it))
+                .map_or(0, |it| it.len());
             // A password may hold a slash, so an @ is part of the path only after a proper host.
             let authority = url[start..].split('/').next().unwrap_or_default();
             let is_host = authority.parse::<Authority>().is_ok_and(|it| match it.port() {
                 Some(port) => format!("{}:{port}", it.host()) == authority,
                 None => it.host() == authority,
             });
-            if let Some(at) = url.rfind('@').filter(|at| !is_host && *at >= start) {
+            if let Some(at) = url.rfind('@').filter(|_| !is_host) {
                 url.replace_range(start..=at, "");
             }
         }
@@ -223,6 +239,11 @@ impl S3Config {
     }
 }
 
+/// Whether the variable `name` gives a URL to which requests are sent.
+fn is_url(name: &str) -> bool {
+    name.contains("_ENDPOINT") || name.ends_with("_FULL_URI")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -238,6 +259,22 @@ mod tests {
         ] {
             let config = S3Config::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
             assert_eq!(config.for_fast_log().endpoint(), kept);
+        }
+    }
+
+    #[test]
+    fn no_part_of_a_password_gets_as_far_as_a_client() {
+        for name in ["AWS_ENDPOINT_URL", "AWS_CONTAINER_CREDENTIALS_FULL_URI"] {
+            for scheme in ["", "http://", "https://", "HTTP://"] {
+                for password in ["12/secret", "12#secret", "12?secret", "/secret", "secret://x"] {
+                    let url = format!("{scheme}user:{password}@host");
+                    let said = match S3Config::from_variables([(name, &url)]).with_files_read() {
+                        Ok(config) => config.variables[name].clone(),
+                        Err(error) => error.to_string(),
+                    };
+                    assert!(!said.contains("secret") && !said.contains("12"), "{url}: {said}");
+                }
+            }
         }
     }
 

@@ -1,11 +1,4 @@
-"""A password in a URL is still shown if it begins with digits and a slash, or if the URL is that of a container's credentials.
-
-The first is quoted by the error about an endpoint that is not encrypted, and the second is logged under `RUST_LOG=trace`.
-
-Cause: `http://user:12/secret@host` is also a proper URL of the host `user`, with an @ in its path, so nothing is dropped from it. And only
-the variables with `_ENDPOINT` in their names lose their passwords (`s3/src/config.rs`).
-
-Fix: quote no endpoint's path, and treat `AWS_CONTAINER_CREDENTIALS_FULL_URI` as an endpoint.
+"""A password in a URL is neither quoted nor logged, even if it begins with digits and a slash, or if the URL is that of a container's credentials.
 """
 SETTINGS = {
     "an endpoint": {"AWS_ENDPOINT_URL": "http://user:12/hunter2@127.0.0.1:1", "AWS_ALLOW_HTTP": ""},
