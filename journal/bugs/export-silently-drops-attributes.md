@@ -18,4 +18,4 @@ that flag.
 
 **Attacked.** Somebody who did not write the fix exported large, trusted and capability attributes, those of links and directories, and set-id bits,
 to ramfs, as a user, and in a user namespace. Every lost attribute was reported. A set-id bit still goes unreported with an owner that a user cannot
-give, and when root lacks `CAP_FSETID` (`export-drops-set-group-id`, open).
+give. It [also did](export-drops-set-group-id.md) when root lacked `CAP_FSETID`.

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use rustix::fs::{
     AtFlags, CWD, FileType, Gid, Mode, RenameFlags, Timespec, Timestamps, Uid, chmod, chownat,
-    mkdirat, mknodat, renameat, renameat_with, statat, symlinkat, utimensat,
+    mkdirat, mknodat, renameat, renameat_with, stat, statat, symlinkat, utimensat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -59,7 +59,7 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
         refused = refused.or(refusal(xattr::set_deref(&path, OsStr::from_bytes(name), value))?);
     }
     if attributes.kind != Kind::Symlink {
-        refused = refused.or(refusal(chmod(&path, Mode::from_raw_mode(mode.into())))?);
+        refused = refused.or(refusal(set_mode(&path, Mode::from_raw_mode(mode.into())))?);
     }
     let modified =
         Tally::modified_time(&inode.tallies, attributes.version).unwrap_or(attributes.modified);
@@ -68,6 +68,13 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
         last_modification: timespec(modified),
     };
     refused.or(refusal(utimensat(CWD, &path, &times, AtFlags::empty()))?).map_or(Ok(()), Err)
+}
+
+/// A `chmod` can succeed and set less: without `CAP_FSETID`, it drops the set-group-id bit of another
+/// group's file.
+fn set_mode(path: &Path, mode: Mode) -> rustix::io::Result<()> {
+    chmod(path, mode)?;
+    if Mode::from_raw_mode(stat(path)?.st_mode) == mode { Ok(()) } else { Err(Errno::PERM) }
 }
 
 /// Renames, but never over another file. Two of a volume's names are one where case is ignored.

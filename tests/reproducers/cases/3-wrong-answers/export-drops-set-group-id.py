@@ -1,8 +1,4 @@
-"""`tarn export` by a root without CAP_FSETID succeeds, and says nothing, although a file of another group has lost its set-group-id bit.
-
-Cause: Linux drops that bit from such a caller's `chmod` without an error, and the export reports only the calls that fail.
-
-Fix: read the mode back, and report a difference (`volume/src/export/local.rs`).
+"""`tarn export` by a root without CAP_FSETID does not succeed if a file of another group has lost its set-group-id bit.
 """
 import os
 import stat
