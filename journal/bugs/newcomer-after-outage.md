@@ -10,4 +10,4 @@
 
 **Test.** `newcomer-after-outage`.
 
-**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([still open](newcomer-revives-a-zombie.md)).
+**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([since mended](newcomer-revives-a-zombie.md)).

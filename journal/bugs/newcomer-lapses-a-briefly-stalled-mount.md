@@ -4,10 +4,9 @@
 
 **Cause.** [An earlier fix](newcomer-revives-a-zombie.md) had a newcomer that finds an old head give up every writer that does not answer in 1.5 s.
 
-**Fix.** That now holds only for writers that the head lists as suspended. Any other is suspended as usual, and has 30 s to resume.
+**Fix.** That now holds only for writers whose [machine cannot be reached](newcomer-revives-a-zombie.md). Any other is suspended as usual, and has 30 s to resume.
 
-**Cost.** A writer that really was cut off for over 30 s can resume under such a newcomer. That is the lesser bug: its changes are checked for conflicts and then stored,
-so nothing is lost, and its fsync tells the truth. What a vanished machine held is freed one session later.
+**Cost.** None beyond that entry's.
 
 **Test.** `newcomer-lapses-a-briefly-stalled-mount`.
 

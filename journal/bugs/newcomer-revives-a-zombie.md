@@ -1,18 +1,18 @@
-# A newcomer gives a writer whose lease has run out another 30 s
+# A newcomer gave a writer whose lease had run out another 30 s
 
 **How it showed.** The only mount of a volume was cut off for 40 s, and another mounted after 35 s. The first came back, and its fsync succeeded.
-And if its machine had vanished, `tarn gc` freed none of the files that it had removed, nor did any other mount that stayed for under 30 s.
+And if its machine had vanished, `tarn gc` freed none of the files that it had removed. The opposite happened too: a mount that was suspended
+before a long outage, and stalled as that ended, was given up after 1.5 s.
 
-**Cause.** A newcomer counted each listed writer's silence from its own arrival, since an old head may only mean that the store was down.
+**Cause.** An old head may mean that its writers were away, or that the store was down. The newcomer chose by whether the head listed a writer as
+suspended, which says nothing about that. Giving up all that do not answer was tried, and [undone](newcomer-lapses-a-briefly-stalled-mount.md).
 
-**Fix.** In part. A newcomer that finds the head older than a lease summons every writer that it lists as suspended, and gives up those that do not answer
-in 1.5 s (`Peer::is_long_silent`). So the second short session frees what a vanished machine held.
+**Fix.** The newcomer asks the writer's machine instead of its process (`Network::knock`). A kernel takes a connection for a process that is stopped, and
+such a process knows by its own clock whether that lasted for over 30 s. So a writer whose machine answers gets a whole lease. One whose machine
+is out of reach for 1.5 s is cut off, so the head's age counts against it, and it is given up (`Peer::is_long_silent`).
 
-**Still open.** A writer in good standing gets a whole lease. Giving it up as well was tried, and [undone](newcomer-lapses-a-briefly-stalled-mount.md). No rule can serve both:
-the store, the newcomer and the writer see the same whether it was cut off for 40 s, or the store was down for 35 s and it was cut off for 5 s more.
+**Cost.** One more connection to each listed writer, when a head is over 30 s old. No rule can tell a cut of 40 s from an outage of 35 s that is followed
+by a cut of 5 s, or by a freeze of the whole machine. Such a writer now lapses, if a newcomer is the first to reach the store. Behind a proxy that takes
+connections for a machine that has gone, a writer still gets the further 30 s.
 
-**Cost.** A writer that was suspended before an outage of over 30 s lapses, if it does not answer a newcomer that is the first to reach the store (`newcomer-lapses-a-suspended-mount`).
-
-**Test.** `newcomer-revives-a-zombie`, which is expected to fail.
-
-**Attacked.** With a mount that stalled for 5 s as an outage of 33 s ended. It lost its unsaved writes, which is why half of the fix was undone.
+**Test.** `newcomer-revives-a-zombie`, `newcomer-lapses-a-suspended-mount`, and both with a real outage in `tools/simulator/src/tests/newcomers.rs`.

@@ -13,4 +13,4 @@ steward has waited 1.5 s for its answer or has found its port closed.
 
 **Test.** `outage-lapses-suspended-mount`.
 
-**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([mended in part](newcomer-revives-a-zombie.md)).
+**Attacked.** With a writer that really had been cut off for 40 s, and with one whose machine had vanished. The newcomer kept both ([since mended](newcomer-revives-a-zombie.md)).

@@ -63,6 +63,12 @@ pub trait Network: Send + Sync + 'static {
     /// Connects to a peer. It may never return, so callers set a deadline.
     async fn dial(&self, address: &str, channel: Channel) -> Result<Link, DialError>;
 
+    /// Finds out whether the peer's machine takes a connection for it, as it does even while the peer's
+    /// process is stopped. It may never return.
+    async fn knock(&self, address: &str) -> Result<(), DialError> {
+        self.dial(address, Channel::Control).await.map(drop)
+    }
+
     /// Waits for the next peer that dials `channel`. Cancelling it loses no connection.
     async fn accept(&self, channel: Channel) -> Link;
 }

@@ -56,7 +56,7 @@ impl TlsNetwork {
 
     async fn connect(&self, address: &str, channel: Channel) -> io::Result<Link> {
         let connector = wait_for_identity(self.identity.subscribe()).await.connector;
-        let socket = TcpStream::connect(&*tarn_host::blocking::resolve(address).await?).await?;
+        let socket = open_socket(address).await?;
         framing::tune(&socket)?;
         let connector = connector.with_alpn(vec![protocol(channel).to_vec()]);
         Ok(framing::link(connector.connect(server_name(), socket).await?))
@@ -75,6 +75,17 @@ async fn wait_for_identity(mut trusted: watch::Receiver<Option<Identity>>) -> Id
         Some(identity) => identity,
         // The network is being dropped, and this task with it.
         None => std::future::pending().await,
+    }
+}
+
+async fn open_socket(address: &str) -> io::Result<TcpStream> {
+    TcpStream::connect(&*tarn_host::blocking::resolve(address).await?).await
+}
+
+fn dial_error(error: io::Error) -> DialError {
+    match proves_absence(&error) {
+        true => DialError::Refused,
+        false => DialError::Unreachable(error.to_string()),
     }
 }
 
@@ -102,10 +113,11 @@ impl Network for TlsNetwork {
     }
 
     async fn dial(&self, address: &str, channel: Channel) -> Result<Link, DialError> {
-        self.connect(address, channel).await.map_err(|error| match proves_absence(&error) {
-            true => DialError::Refused,
-            false => DialError::Unreachable(error.to_string()),
-        })
+        self.connect(address, channel).await.map_err(dial_error)
+    }
+
+    async fn knock(&self, address: &str) -> Result<(), DialError> {
+        open_socket(address).await.map(drop).map_err(dial_error)
     }
 
     async fn accept(&self, channel: Channel) -> Link {

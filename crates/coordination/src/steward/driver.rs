@@ -119,6 +119,17 @@ impl Driver {
                 }
                 Event::Heard { writer, link, message: None }
             }
+            Job::Knock { writer, address } => loop {
+                let outcome = match timeout(timing::RESPITE, setup.network.knock(&address)).await {
+                    Ok(Ok(())) => Summoned::Reachable,
+                    Ok(Err(DialError::Refused)) => Summoned::Refused,
+                    Ok(Err(DialError::Unreachable(_))) | Err(_) => {
+                        sleep(timing::TRIP).await;
+                        continue;
+                    }
+                };
+                break Event::Summoned { writer, outcome };
+            },
             Job::Summon { writer, address } => loop {
                 if let Ok(Some(outcome)) =
                     timeout(timing::RESPITE, self.summon(writer, &address)).await

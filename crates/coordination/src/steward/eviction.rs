@@ -21,7 +21,11 @@ impl Steward {
     /// Tells an absent writer where to join, and finds out whether it is there at all.
     pub(super) fn summon(&mut self, writer: WriterId, delay: Duration) {
         let address = self.peers[writer].record.address.clone();
-        let job = self.actions.start_after(delay, Job::Summon { writer, address });
+        let job = match self.peers[writer].is_long_silent {
+            true => Job::Knock { writer, address },
+            false => Job::Summon { writer, address },
+        };
+        let job = self.actions.start_after(delay, job);
         let now = self.now;
         self.peers[writer].job = Some(job);
         self.peers[writer].demand(Demand::Join, now);
@@ -29,12 +33,12 @@ impl Steward {
 
     pub(super) fn handle_summoned(&mut self, writer: WriterId, outcome: Summoned) {
         let Some(peer) = self.peers.get_mut(writer) else { return };
+        if matches!(outcome, Summoned::Reachable) {
+            // If its process has been stopped for longer than a lease, it finds that out by itself.
+            return (peer.is_long_silent, peer.job) = (false, None);
+        }
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
-        if !is_gone && std::mem::take(&mut peer.is_long_silent) && peer.holds_nothing() {
-            // It may have to be summoned again, if it is ever in the way.
-            peer.job = None;
-        }
         match (peer.standing, outcome) {
             (Standing::Suspended, _) => peer.is_gone = is_gone,
             // The summons may have reached the mount before it noticed that its old link had ended,

@@ -60,6 +60,8 @@ pub(crate) struct Applicant {
 /// What came of a summons.
 pub(crate) enum Summoned {
     Coming,
+    /// Its machine has answered a knock.
+    Reachable,
     /// Another mount now listens at the writer's address.
     Gone,
     Refused,
@@ -83,6 +85,11 @@ pub(super) enum Job {
         writer: WriterId,
         link: u64,
         receiver: Receiver,
+    },
+    /// Find out whether a writer's machine is there, whether or not its process runs.
+    Knock {
+        writer: WriterId,
+        address: String,
     },
     /// Tell a writer where to join, until it answers or its port is found closed.
     Summon {

@@ -29,8 +29,7 @@ impl Steward {
                     succession,
                     Succession::Crash | Succession::Desertion | Succession::Abandonment
                 );
-            // One that was in good standing may have stalled only as an outage ended, so it gets a whole lease.
-            peer.is_long_silent = succession == Succession::Abandonment && end.is_some();
+            peer.is_long_silent = succession == Succession::Abandonment;
             self.peers.insert(peer);
             if let Some(end) = end {
                 self.peers[writer].standing =
@@ -134,6 +133,7 @@ impl Steward {
             accounted_for: true,
             last_join: peer.last_join,
             is_gone: peer.is_gone,
+            is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),
             backlog: std::mem::take(&mut peer.backlog),
             missed: peer

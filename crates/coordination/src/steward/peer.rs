@@ -47,8 +47,8 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended, so that nothing need be kept for it.
     pub(super) is_gone: bool,
-    /// Whether this steward found it suspended in a head that had stood for longer than a lease, and it has
-    /// not answered since. Only an answer shows that the store was down, and its lease has not run out.
+    /// Whether this steward found it in a head that had stood for longer than a lease, and has not reached
+    /// its machine since. If that is cut off now, the silence was its own and not an outage of the store.
     pub(super) is_long_silent: bool,
     /// Why the mount has lapsed, if it has.
     pub(super) lapse: Option<String>,

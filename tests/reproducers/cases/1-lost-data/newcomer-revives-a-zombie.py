@@ -1,8 +1,6 @@
-"""A writer that has been cut off for 40 s resumes, and its fsync succeeds, if the steward is a newcomer that came late in that time.
+"""A writer that has been cut off for 40 s lapses, also if the steward is a newcomer that came late in that time.
 
-On another volume, the machine of the only writer has vanished for good, and the first `tarn gc` does not free the file that it had removed.
-A newcomer gives each writer in good standing a whole lease, since an old head may only mean that the store was down. Giving up those that
-do not answer was tried, and cost a healthy mount its unsaved writes (`newcomer-lapses-a-briefly-stalled-mount`).
+On another volume, the machine of the only writer has vanished for good, and the first `tarn gc` frees the file that it had removed.
 """
 import os
 import subprocess

@@ -1,8 +1,6 @@
-"""A mount lapses after a stall of some seconds, if it was suspended before a long outage of the store and a new mount is the first to see that end.
+"""A mount that was suspended before a long outage of the store keeps its unsaved writes, also if it is stalled when a new mount sees that end.
 
-The new mount finds an old head that lists a suspended writer, and gives it 1.5 s to answer. The outage is not waited for: the new mount
-is told that the head is a minute old. Possible fix: record in the head for how long each writer has been suspended under a working
-steward, and add each steward's share to that. A mount would then not need the head's age to give up a machine that has vanished.
+The outage is not waited for: the new mount is told that the head is a minute old.
 """
 import email.utils
 import os

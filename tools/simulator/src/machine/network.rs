@@ -197,6 +197,27 @@ impl Switch {
 }
 
 impl Port {
+    /// Makes a round trip to the port at `address`, which answers once it `is_ready`.
+    async fn reach(
+        &self,
+        address: &str,
+        is_ready: fn(&Self) -> bool,
+    ) -> Result<Arc<Self>, DialError> {
+        let switch = &self.switch;
+        let callee = switch.state.lock().ports[address].clone();
+        let ends = [self.process.id, callee.process.id];
+        if switch.has_cut(CutKind::Refusing, ends) || switch.has_cut(CutKind::HalfOpen, ends) {
+            sleep(switch.dice.millis(0, switch.delay_max_ms)).await;
+            return Err(DialError::Refused);
+        }
+        switch.travel(ends[0], ends[1]).await;
+        while !is_ready(&callee) && !callee.process.is_dead() {
+            sleep(HANDSHAKE_POLL).await;
+        }
+        switch.travel(ends[1], ends[0]).await;
+        if callee.process.is_dead() { Err(DialError::Refused) } else { Ok(callee) }
+    }
+
     fn backlog(&self, channel: Channel) -> &Backlog {
         match channel {
             Channel::Control => &self.control,
@@ -220,24 +241,14 @@ impl Network for Port {
     }
 
     async fn dial(&self, address: &str, channel: Channel) -> Result<Link, DialError> {
-        let switch = &self.switch;
-        let callee = switch.state.lock().ports[address].clone();
-        let ends = [self.process.id, callee.process.id];
-        if switch.has_cut(CutKind::Refusing, ends) || switch.has_cut(CutKind::HalfOpen, ends) {
-            sleep(switch.dice.millis(0, switch.delay_max_ms)).await;
-            return Err(DialError::Refused);
-        }
-        switch.travel(ends[0], ends[1]).await;
-        while !callee.can_shake_hands() && !callee.process.is_dead() {
-            sleep(HANDSHAKE_POLL).await;
-        }
-        switch.travel(ends[1], ends[0]).await;
-        if callee.process.is_dead() {
-            return Err(DialError::Refused);
-        }
+        let (switch, callee) = (&self.switch, self.reach(address, Port::can_shake_hands).await?);
         let (ours, theirs) = switch.connect(&self.process, &callee.process);
         let _ = callee.backlog(channel).0.send(theirs);
         Ok(ours)
+    }
+
+    async fn knock(&self, address: &str) -> Result<(), DialError> {
+        self.reach(address, |_| true).await.map(drop)
     }
 
     async fn accept(&self, channel: Channel) -> Link {

@@ -75,6 +75,39 @@ fn a_steward_that_has_just_come_back_gets_the_time_that_a_call_takes() {
     assert_eq!(outcome.lines_of(2, "joined the volume epoch=1"), 1);
 }
 
+/// Either way the newcomer finds an old head, and a writer that does not answer for some seconds.
+#[test]
+fn a_newcomer_refuses_a_writer_that_was_cut_off_but_not_one_that_stalls_as_an_outage_ends() {
+    for is_cut_off in [true, false] {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let writer = mount(world).await;
+            make_file(&writer, "file").await;
+            chronicle::record(writer.process.id, Fact::Harmed);
+            let cut = Cut { process: writer.process.id, kind: CutKind::Both };
+            let victim = is_cut_off.then_some(writer.process.id);
+            world.bucket.outages.lock().push((victim, Outage::Silent));
+            if is_cut_off {
+                world.switch.cut(cut);
+            }
+            sleep(Duration::from_secs(35)).await;
+            if !is_cut_off {
+                writer.process.pause();
+                world.bucket.outages.lock().clear();
+            }
+            make_file(&mount(world).await, "other").await;
+            sleep(Duration::from_secs(5)).await;
+            world.bucket.outages.lock().clear();
+            match is_cut_off {
+                true => world.switch.mend(cut),
+                false => writer.process.resume(),
+            }
+            assert_eq!(workload::sync(&writer).await.is_err(), is_cut_off);
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
 #[test]
 fn a_mount_that_has_queued_for_the_store_outlasts_a_read_that_times_out() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {
