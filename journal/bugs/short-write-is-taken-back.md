@@ -9,15 +9,13 @@ But a bad address just where a piece would begin breaks none off, and the kernel
 **Fix.** Before it answers a piece that should have a sequel, the daemon tries to read the next page's worth of the caller's buffers. If that fails,
 however late, the call is kept whatever becomes of its thread. And in a program with one thread, an `exec` shows that the call has returned.
 
-**What is left.** The address may go bad in the microseconds between that look and the kernel's own, or 16 other looks for the same user may be stuck. In a program with threads, the call
-can then still be taken back, if its thread and its program both end, or the program calls `exec`, before anything else has closed, synced or written to the file.
-To keep every call whose thread is gone would cure that, but would tear the killed calls of most programs with threads.
+**What was left.** A call was still taken back if that look could not be made. It now [takes a look that has succeeded](many-failed-buffers-take-a-write-back.md).
 
 **Cost.** One look for each piece but a call's last: 160 MiB in calls of 4 MiB took 0.11 to 0.19 s, against 0.11 s before any call was inspected. A piece waits up to 2 s longer if
 the next page cannot be had. A daemon that is refused `process_vm_readv` takes no killed call back. A look at a buffer that is mapped from the
 daemon's own mount is one more way for a thread to be stuck when the daemon is killed, which its sentinel then ends.
 
-**Test.** `short-write-is-taken-back`, `lone-writer-loses-write-at-exec` and `failed-buffer-takes-its-write-back`. `many-failed-buffers-take-a-write-back` shows what is left.
+**Test.** `short-write-is-taken-back`, `lone-writer-loses-write-at-exec` and `failed-buffer-takes-its-write-back`.
 
 **Attacked.** Large writes were made from cold mappings of another file, of another mount and of the same file, beside threads that mapped, dropped pages, synced and closed. None of 35
-variants stalled. But once 16 looks are stuck, every piece of that user's other large writes waits 2 s (`stuck-buffers-slow-other-writes`, open).
+variants stalled. But once 16 looks were stuck, every piece of that user's other large writes waited 2 s (`stuck-buffers-slow-other-writes`, since mended).

@@ -20,7 +20,7 @@ use rustix::thread::{CapabilitySets, capabilities};
 use tarn_format::Ino;
 use tokio::time::sleep;
 
-pub(crate) use self::buffers::{Mapping, Reading};
+pub(crate) use self::buffers::{Buffers, Mapping, Reading};
 pub(crate) use self::shares::Shares;
 use crate::mount_table::MountEntry;
 

@@ -28,6 +28,7 @@ pub(crate) use self::intent::{Intent, Placement, Sought};
 pub(crate) use self::piece::Piece;
 use self::piece::Sequel;
 use self::returns::Returns;
+use self::unfinished::Unfinished;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::own_calls::{FileLock, OwnCalls};
@@ -132,15 +133,18 @@ impl WriteCalls {
         self.progress.lock().await.keep_call();
     }
 
-    /// Keeps what the call of `piece` has written, if it is about to return a short count. Its caller
+    /// Notes whether the call of `piece` can go on, or is about to return a short count. Its caller
     /// must still be waiting for our reply.
-    pub(crate) async fn keep_if_short(&self, piece: Piece) {
+    pub(crate) async fn look_ahead(&self, piece: Piece) {
         if let Sequel::More(call) = piece.sequel
-            && call.keep_if_short(piece.writer.thread).await
+            && let Some(can_go_on) = call.can_go_on(piece.writer.thread).await
             && let Progress::After(last) | Progress::CutAfter(last) =
                 &mut *self.progress.lock().await
         {
-            last.sequel = Sequel::Unknown;
+            last.sequel = match can_go_on {
+                true => Sequel::More(Unfinished { could_go_on: true, ..call }),
+                false => Sequel::Unknown,
+            };
         }
     }
 

@@ -145,7 +145,7 @@ impl Writes {
             }
         } else if piece.may_have_sequel() {
             // This comes last, since an address can go bad while the piece waits to be staged.
-            Box::pin(file.write_calls.keep_if_short(piece)).await;
+            Box::pin(file.write_calls.look_ahead(piece)).await;
         }
         Ok(length)
     }

@@ -3,7 +3,9 @@
 //! Everything here can block for as long as another thread of that process is in `mmap` or `munmap`,
 //! which may be waiting for this daemon. Call it only within [`Thread::look_apart`].
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use tarn_format::Ino;
 
@@ -11,6 +13,39 @@ use super::{LOOK_INTERVAL, SystemCall, Thread, field};
 
 /// How often to look at a thread that has sent its request, and not yet gone to sleep.
 const LOOKS_MAX: usize = 2_000;
+
+/// The bit of an entry in `pagemap` that says that its page is in memory.
+const PAGE_IS_PRESENT: u64 = 1 << 63;
+
+/// How a call describes its buffers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Buffers {
+    One {
+        address: u64,
+        length: u64,
+    },
+    /// An array of `struct iovec`.
+    Vector {
+        address: u64,
+        count: u64,
+    },
+    /// The same in a 32-bit program.
+    NarrowVector {
+        address: u64,
+        count: u64,
+    },
+}
+
+impl Buffers {
+    pub(crate) fn count(self) -> usize {
+        match self {
+            Self::One { .. } => 1,
+            Self::Vector { count, .. } | Self::NarrowVector { count, .. } => {
+                count.min(libc::UIO_MAXIOV as u64) as usize
+            }
+        }
+    }
+}
 
 /// A shared mapping of a file.
 pub(crate) struct Mapping {
@@ -62,12 +97,13 @@ impl Thread {
             return None;
         };
         let buffers = match number {
-            libc::SYS_read | libc::SYS_pread64 => Vec::from_iter([stretch(address, count)]),
+            libc::SYS_read | libc::SYS_pread64 => Buffers::One { address, length: count },
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
-                self.vectors(address, count)?
+                Buffers::Vector { address, count }
             }
             _ => return None,
         };
+        let buffers = self.addresses(buffers)?;
         // A filesystem that is stacked on this one reads in its caller's name, but into buffers of its own.
         let info = self.descriptor_info(descriptor as u32)?;
         field(&info, "ino:")?.parse().ok().filter(|read| Ino(*read) == ino)?;
@@ -80,39 +116,68 @@ impl Thread {
         Some(Reading { offset, buffers })
     }
 
-    /// Whether `bytes` of what `call` writes are seen to be at good addresses.
-    pub(crate) fn can_supply(self, call: SystemCall, bytes: Range<u64>) -> bool {
-        let [_, address, count, ..] = call.arguments;
-        let buffers = match call.number {
-            libc::SYS_write | libc::SYS_pwrite64 => Vec::from_iter([stretch(address, count)]),
-            _ => self.vectors(address, count).unwrap_or_default(),
-        };
+    /// The addresses of each of `buffers`.
+    pub(crate) fn addresses(self, buffers: Buffers) -> Option<Vec<Range<u64>>> {
+        Some(match buffers {
+            Buffers::One { address, length } => Vec::from_iter([stretch(address, length)]),
+            Buffers::Vector { address, .. } => {
+                let words = self.read_words(address, 2 * buffers.count())?;
+                let pairs = words.as_chunks().0.iter();
+                pairs.map(|&[address, length]| stretch(address, length)).collect()
+            }
+            Buffers::NarrowVector { address, .. } => {
+                let words = self.read_words(address, buffers.count())?.into_iter();
+                let pairs = words.map(|word| -> [u32; 2] { zerocopy::transmute!(word) });
+                pairs.map(|[address, length]| stretch(address.into(), length.into())).collect()
+            }
+        })
+    }
+
+    /// The addresses of `bytes`, which are counted from the start of `buffers`.
+    pub(crate) fn addresses_of(
+        self,
+        buffers: Buffers,
+        bytes: Range<u64>,
+    ) -> Option<Vec<Range<u64>>> {
         let (mut skipped, mut wanted) = (bytes.start, bytes.end - bytes.start);
-        let mut copy = vec![0_u8; wanted as usize];
-        let ours = libc::iovec { iov_base: copy.as_mut_ptr().cast(), iov_len: copy.len() };
-        let mut theirs = Vec::new();
-        for buffer in buffers {
+        let mut parts = Vec::new();
+        for buffer in self.addresses(buffers)? {
             let start = buffer.start.saturating_add(skipped).min(buffer.end);
             let length = wanted.min(buffer.end - start);
             (skipped, wanted) = (skipped - (start - buffer.start), wanted - length);
             if length > 0 {
-                theirs.push(libc::iovec { iov_base: start as _, iov_len: length as usize });
+                parts.push(start..start + length);
             }
         }
-        // A read of `mem` in `/proc` would succeed on pages that the program itself may not read.
+        (wanted == 0).then_some(parts)
+    }
+
+    /// Whether all of `parts` are seen to be in memory, so that reading them waits for no file.
+    pub(crate) fn has_in_memory(self, parts: &[Range<u64>]) -> bool {
+        let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
+        let size = rustix::param::page_size() as u64;
+        parts.iter().flat_map(|part| part.start / size..part.end.div_ceil(size)).all(|page| {
+            let mut entry = [0; size_of::<u64>()];
+            table.read_exact_at(&mut entry, page * size_of::<u64>() as u64).is_ok()
+                && u64::from_ne_bytes(entry) & PAGE_IS_PRESENT != 0
+        })
+    }
+
+    /// The bytes in `parts`, if the program itself could read them all. A read of `mem` in `/proc` would
+    /// succeed even on pages that it may not.
+    pub(crate) fn read_memory(self, parts: &[Range<u64>]) -> Option<Vec<u8>> {
+        let vector = |it: &Range<u64>| libc::iovec {
+            iov_base: it.start as _,
+            iov_len: (it.end - it.start) as usize,
+        };
+        let theirs: Vec<_> = parts.iter().map(vector).collect();
+        let mut copy = vec![0_u8; theirs.iter().map(|it| it.iov_len).sum()];
+        let ours = libc::iovec { iov_base: copy.as_mut_ptr().cast(), iov_len: copy.len() };
         // SAFETY: it writes only to `copy`, and takes the other addresses for the other process's.
         let copied = unsafe {
             libc::process_vm_readv(self.0 as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
         };
-        usize::try_from(copied) == Ok(copy.len())
-    }
-
-    /// The buffers that `count` of `struct iovec` describe.
-    fn vectors(self, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
-        let words = self.read_words(address, 2 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
-        Some(
-            words.as_chunks().0.iter().map(|&[address, length]| stretch(address, length)).collect(),
-        )
+        (usize::try_from(copied) == Ok(copy.len())).then_some(copy)
     }
 }
 

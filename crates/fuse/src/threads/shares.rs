@@ -24,6 +24,11 @@ impl Shares {
         self.take_for(thread.process().map(|process| process.user)).await
     }
 
+    /// The same, if there is one now.
+    pub(crate) fn try_take(&self, thread: Thread) -> Option<OwnedSemaphorePermit> {
+        self.share_of(thread.process().map(|process| process.user)).try_acquire_owned().ok()
+    }
+
     pub(crate) async fn take_for(&self, user: Option<u32>) -> OwnedSemaphorePermit {
         self.share_of(user).acquire_owned().await.expect("a share is never closed")
     }

@@ -10,10 +10,17 @@ use tarn_format::Ino;
 
 use super::queued::find_queued;
 use super::unfinished::Status;
-use crate::threads::{SystemCall, Thread};
+use crate::threads::{Buffers, SystemCall, Thread};
 
 /// The kernel shortens any longer call to this.
 const CALL_BYTES_MAX: u64 = 0x7fff_f000;
+
+/// The calls of a 32-bit program, on x86 or Arm. No 64-bit call that has one of these numbers writes to a file.
+const NARROW_WRITE: c_long = 4;
+const NARROW_WRITEV: c_long = 146;
+const NARROW_PWRITE64: c_long = 181;
+const NARROW_PWRITEV: c_long = if cfg!(target_arch = "x86_64") { 334 } else { 362 };
+const NARROW_PWRITEV2: c_long = if cfg!(target_arch = "x86_64") { 379 } else { 393 };
 
 /// Where a call has asked for its bytes to go.
 #[derive(Clone, Copy, PartialEq, Eq, Default)]
@@ -32,6 +39,14 @@ pub(crate) struct Intent {
     pub(crate) buffers: Option<usize>,
     /// The call itself, if it is one of `write`, `writev` and their like.
     pub(super) call: Option<SystemCall>,
+    pub(super) source: Option<Source>,
+}
+
+/// Where all of a call's bytes are, and the system call that its thread is in until they are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Source {
+    pub(super) buffers: Buffers,
+    pub(super) call: SystemCall,
 }
 
 /// A piece whose call is to be found.
@@ -49,32 +64,39 @@ pub(crate) struct Sought {
 impl Intent {
     /// The intent of a call that cannot append.
     pub(crate) const PLAIN: Self =
-        Self { placement: Placement::AtOffset, buffers: None, call: None };
+        Self { placement: Placement::AtOffset, buffers: None, call: None, source: None };
 
     /// Inspects the caller of a piece. To find a call in a queue costs much more than any other,
     /// so that is done only if `searches_queues`.
     pub(crate) async fn of(piece: Sought, searches_queues: bool) -> Self {
         let Some(call) = piece.thread.waiting_call().await else { return Self::default() };
-        let seen = |buffers: u64, flags: u64| Self {
+        let [_, address, count, _, _, flags] = call.arguments;
+        let seen = |buffers: Buffers, flags: u64| Self {
             placement: Placement::of(flags),
-            buffers: Some(buffers as usize),
+            buffers: Some(buffers.count()),
             call: Some(call),
+            source: Some(Source { buffers, call }),
         };
+        let (one, vector) =
+            (Buffers::One { address, length: count }, Buffers::Vector { address, count });
+        let narrow_vector = Buffers::NarrowVector { address, count };
         #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
         match call.number {
             _ if call.is_queued_io() && searches_queues => {
                 piece.thread.look_apart(move || find_queued(&piece, call)).await.unwrap_or_default()
             }
             _ if call.is_queued_io() => Self::default(),
-            SYS_write | SYS_pwrite64 => seen(1, 0),
-            SYS_writev | SYS_pwritev => seen(call.arguments[2], 0),
-            SYS_pwritev2
-                if Placement::of(call.arguments[5]) == Placement::AtEnd
+            SYS_write | SYS_pwrite64 | NARROW_WRITE | NARROW_PWRITE64 => seen(one, 0),
+            SYS_writev | SYS_pwritev => seen(vector, 0),
+            NARROW_WRITEV | NARROW_PWRITEV => seen(narrow_vector, 0),
+            SYS_pwritev2 | NARROW_PWRITEV2
+                if Placement::of(flags) == Placement::AtEnd
                     && Status::of(piece.thread).is_some_and(|it| it.is_dumping_core()) =>
             {
                 Self::PLAIN
             }
-            SYS_pwritev2 => seen(call.arguments[2], call.arguments[5]),
+            SYS_pwritev2 => seen(vector, flags),
+            NARROW_PWRITEV2 => seen(narrow_vector, flags),
             // These write one pipeful at a time, and each counts as a call of its own.
             SYS_sendfile | SYS_splice | SYS_copy_file_range => {
                 Self { buffers: Some(1), ..Self::PLAIN }
@@ -90,16 +112,17 @@ impl Intent {
 
     /// How many bytes the call is to write, if that can be learnt without reading its memory.
     pub(super) fn plain_length(&self) -> Option<u64> {
-        let call = self.call.filter(|call| [SYS_write, SYS_pwrite64].contains(&call.number))?;
-        Some(call.arguments[2].min(CALL_BYTES_MAX))
+        match self.source?.buffers {
+            Buffers::One { length, .. } => Some(length.min(CALL_BYTES_MAX)),
+            Buffers::Vector { .. } | Buffers::NarrowVector { .. } => None,
+        }
     }
 
     /// How many bytes the call is to write, if it has a vector of buffers.
     pub(super) async fn vector_length(&self, thread: Thread) -> Option<u64> {
-        let [_, address, buffers, ..] = self.call?.arguments;
-        let buffers = buffers.min(UIO_MAXIOV as u64) as usize;
-        let vector = thread.look_apart(move || thread.read_words(address, 2 * buffers)).await?;
-        let lengths = vector.into_iter().skip(1).step_by(2);
+        let buffers = self.source?.buffers;
+        let addresses = thread.look_apart(move || thread.addresses(buffers)).await?;
+        let lengths = addresses.into_iter().map(|it| it.end - it.start);
         Some(lengths.fold(0, u64::saturating_add).min(CALL_BYTES_MAX))
     }
 }

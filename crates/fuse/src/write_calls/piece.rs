@@ -64,11 +64,11 @@ impl Piece {
         if let Some(Sequel::More(call)) = earlier.map(|it| it.sequel) {
             self.sequel = match call.rest.saturating_sub(length) {
                 0 => Sequel::Nothing,
-                rest => Sequel::More(Unfinished { rest, ..call }),
+                rest => Sequel::More(Unfinished { rest, could_go_on: false, ..call }),
             };
             return None;
         }
-        let call = self.intent.call?;
+        let source = self.intent.source?;
         // If the call could not be measured at its first piece, it is not known how much it has written.
         if earlier.is_some_and(|it| it.intent.call.is_some() && it.may_have_sequel()) {
             return None;
@@ -88,7 +88,16 @@ impl Piece {
             _ => {
                 let leader = self.writer.thread.process()?.leader;
                 let program = Status::of(leader)?.program;
-                Sequel::More(Unfinished { cache, ino, leader, program, call, total, rest })
+                Sequel::More(Unfinished {
+                    cache,
+                    ino,
+                    leader,
+                    program,
+                    source,
+                    total,
+                    rest,
+                    could_go_on: false,
+                })
             }
         };
         (rest > 0).then_some(total)
@@ -138,7 +147,7 @@ impl Piece {
     }
 
     /// Like [`Self::is_surely_last`], but a call that cannot be seen is assumed to have one buffer.
-    pub(super) fn looks_last(&self) -> bool {
+    pub(crate) fn looks_last(&self) -> bool {
         self.is_short(self.intent.buffers.unwrap_or(1))
     }
 

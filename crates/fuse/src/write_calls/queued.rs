@@ -3,11 +3,14 @@
 //! Such a call is described in the program's memory, and not in its thread's registers. Nothing says
 //! which description a piece belongs to, and a ring keeps old ones until their places are reused. So
 //! every description that could be the piece's is consulted, and they are believed only if they agree.
+//!
+//! Only AIO's are believed about a call's length. A program may reuse a ring's entry as soon as it has
+//! been submitted, and a wrong length could have a finished call taken back.
 
 use std::collections::HashMap;
 
-use super::intent::{Intent, Placement, Sought};
-use crate::threads::{SystemCall, Thread, field};
+use super::intent::{Intent, Placement, Sought, Source};
+use crate::threads::{Buffers, SystemCall, Thread, field};
 
 /// Both kinds of description are this many 64-bit words long.
 const WORDS: usize = 8;
@@ -29,14 +32,8 @@ struct Description {
     descriptor: Option<u32>,
     /// `None` for the descriptor's own position.
     offset: Option<u64>,
-    extent: Extent,
+    buffers: Buffers,
     flags: u64,
-}
-
-#[derive(Clone, Copy)]
-enum Extent {
-    Bytes(u64),
-    Buffers(u64),
 }
 
 /// What `/proc` shows of a descriptor.
@@ -49,7 +46,8 @@ struct Opened {
 
 /// The intent of the call that `piece` is part of. Its thread is in `call`. This can block.
 pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
-    let descriptions = match call.is_made && call.number == libc::SYS_io_submit {
+    let is_aio = call.is_made && call.number == libc::SYS_io_submit;
+    let descriptions = match is_aio {
         true => being_submitted(piece.thread, call)?,
         false => in_rings(piece.thread)?,
     };
@@ -58,24 +56,34 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
         let opened = description.descriptor.and_then(|number| {
             *descriptors.entry(number).or_insert_with(|| Opened::by(piece.thread, number))
         });
-        let buffers = match description.extent {
-            Extent::Bytes(_) => 1,
-            Extent::Buffers(count) => count as usize,
+        let (placement, buffers) = (description.placement_of(piece, opened)?, description.buffers);
+        let is_first = match placement {
+            Placement::AtOffset => description.offset == Some(piece.bytes.start),
+            Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
-        Some((description.placement_of(piece, opened)?, buffers))
+        let source = (is_aio && is_first).then_some(Source { buffers, call });
+        Some(Intent { placement, buffers: Some(buffers.count()), call: None, source })
     });
-    let (placement, buffers) = candidates.reduce(|one, other| {
-        (if one.0 == other.0 { one.0 } else { Placement::Unknown }, one.1.max(other.1))
-    })?;
-    Some(Intent { placement, buffers: Some(buffers), call: None })
+    candidates.reduce(|one, other| Intent {
+        placement: if one.placement == other.placement {
+            one.placement
+        } else {
+            Placement::Unknown
+        },
+        buffers: one.buffers.max(other.buffers),
+        call: None,
+        source: one.source.filter(|_| one.source == other.source),
+    })
 }
 
 impl Description {
     /// Where it would have `piece` go, or `None` if it cannot be that piece's call.
     fn placement_of(&self, piece: &Sought, opened: Option<Opened>) -> Option<Placement> {
-        let room = match self.extent {
-            Extent::Bytes(length) => length.checked_sub(piece.bytes.end - piece.bytes.start)?,
-            Extent::Buffers(_) => u64::MAX,
+        let room = match self.buffers {
+            Buffers::One { length, .. } => {
+                length.checked_sub(piece.bytes.end - piece.bytes.start)?
+            }
+            Buffers::Vector { .. } | Buffers::NarrowVector { .. } => u64::MAX,
         };
         if opened.is_some_and(|opened| opened.ino != Some(piece.ino.0)) {
             return None;
@@ -98,9 +106,13 @@ impl Description {
         Some(Self {
             descriptor: (entry_flags & IOSQE_FIXED_FILE == 0).then_some(descriptor),
             offset: (words[1] != u64::MAX).then_some(words[1]),
-            extent: match operation {
-                _ if RING_WRITES.contains(&operation) => Extent::Bytes(length.into()),
-                _ if RING_VECTOR_WRITES.contains(&operation) => Extent::Buffers(length.into()),
+            buffers: match operation {
+                _ if RING_WRITES.contains(&operation) => {
+                    Buffers::One { address: words[2], length: length.into() }
+                }
+                _ if RING_VECTOR_WRITES.contains(&operation) => {
+                    Buffers::Vector { address: words[2], count: length.into() }
+                }
                 _ => return None,
             },
             flags: flags.into(),
@@ -113,9 +125,9 @@ impl Description {
         Some(Self {
             descriptor: Some(halves(words[2])[1]),
             offset: Some(words[5]),
-            extent: match u16::from_ne_bytes([first, second]) {
-                IOCB_CMD_PWRITE => Extent::Bytes(words[4]),
-                IOCB_CMD_PWRITEV => Extent::Buffers(words[4]),
+            buffers: match u16::from_ne_bytes([first, second]) {
+                IOCB_CMD_PWRITE => Buffers::One { address: words[3], length: words[4] },
+                IOCB_CMD_PWRITEV => Buffers::Vector { address: words[3], count: words[4] },
                 _ => return None,
             },
             // The kernel's header orders the halves of this word so that the flags are its upper one.

@@ -2,13 +2,16 @@
 //!
 //! If its program was killed, the pieces that have arrived are taken back, since committing them
 //! would tear the call. But a call can also stop at a bad address. It then returns a short count, and
-//! those pieces must be kept.
+//! those pieces must be kept. So a call is kept unless it is seen not to have done that.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 use std::time::Duration;
 
 use tarn_format::Ino;
 
+use super::intent::Source;
 use crate::kernel_cache::KernelCache;
 use crate::threads::{SystemCall, Thread};
 
@@ -29,11 +32,13 @@ pub(crate) struct Unfinished {
     pub(super) leader: Thread,
     /// What that thread showed as the call began.
     pub(super) program: Program,
-    pub(super) call: SystemCall,
+    pub(super) source: Source,
     /// How many bytes it is to write in all.
     pub(super) total: u64,
     /// How many bytes are still to come.
     pub(super) rest: u64,
+    /// The first of those were seen to be at a good address, as the last piece was answered.
+    pub(super) could_go_on: bool,
 }
 
 /// What has become of a thread.
@@ -65,24 +70,34 @@ impl Unfinished {
         self.cache.filesystem.writes.release_savepoint(self.ino);
     }
 
-    /// Keeps the call, and says so, if the bytes that come next cannot be read. `writer` must be waiting for
-    /// our reply: once its thread or its program has ended, nothing tells such a call from a killed one.
-    pub(super) async fn keep_if_short(self, writer: Thread) -> bool {
+    /// Whether the bytes that come next can be read, if that can be seen. If they cannot, the call is kept.
+    /// `writer` must be waiting for our reply.
+    pub(super) async fn can_go_on(self, writer: Thread) -> Option<bool> {
         // The kernel gives up a whole page's worth if it copies them through its cache.
         let start = self.total - self.rest;
         let next = start..self.total.min(start + rustix::param::page_size() as u64);
         // A look that waits for a page keeps the call even if we have given up on it by then.
         let runtime = tokio::runtime::Handle::current();
-        let look = move || {
+        let read = move |parts: &[Range<u64>]| {
             let _entered = runtime.enter();
-            (!writer.can_supply(self.call, next)).then(|| self.keep())
+            writer.read_memory(parts).ok_or_else(|| self.keep()).is_ok()
         };
-        writer.look_apart(look).await.is_some()
+        let look = move || {
+            let parts = writer.addresses_of(self.source.buffers, next)?;
+            Some(match writer.has_in_memory(&parts) {
+                true => Break(read(&parts)),
+                false => Continue(move || Some(read(&parts))),
+            })
+        };
+        match writer.look_apart(look).await? {
+            Break(is_good) => Some(is_good),
+            Continue(look) => writer.look_paging_in(look).await,
+        }
     }
 
     async fn was_killed(self, writer: Thread, is_broken_off: bool) -> bool {
         let look = move || match self.fate_of(writer) {
-            Fate::Killed => Some(Some(!has_left(writer, self.call))),
+            Fate::Killed => Some(was_killed_in(writer, self.source.call)),
             Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
@@ -90,8 +105,9 @@ impl Unfinished {
             return is_killed;
         }
         // The thread can no longer tell. But no thread is killed without the rest of its program,
-        // and no bad address was seen to come next. A look blocks if the process is in `exec`.
-        !is_broken_off
+        // and nothing else stops a call that could go on. A look blocks if the process is in `exec`.
+        self.could_go_on
+            && !is_broken_off
             && self.leader.look_apart(move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
     }
@@ -162,13 +178,11 @@ impl Status {
     }
 }
 
-/// Whether a thread that has been killed had returned from `call` by then. Its registers stay as they
-/// were until it has closed its files.
-fn has_left(thread: Thread, call: SystemCall) -> bool {
-    call_of(thread).is_some_and(|line| {
-        let has_registers = !line.trim_end().ends_with(" 0x0");
-        has_registers && SystemCall::parse(&line) != Some(call)
-    })
+/// Whether a thread that has been killed was still in `call`, if its registers can be seen. They stay as
+/// they were until it has closed its files.
+fn was_killed_in(thread: Thread, call: SystemCall) -> Option<bool> {
+    let line = call_of(thread).filter(|line| !line.trim_end().ends_with(" 0x0"))?;
+    Some(SystemCall::parse(&line) == Some(call))
 }
 
 /// What `/proc` shows of a thread's call, unless the thread keeps running.

@@ -1,7 +1,7 @@
 """Under a daemon in another pid namespace, a program that is killed inside one large `write` leaves the file half new and half old.
 
 Its exit closes the file, which commits the pieces that had arrived. A local disk tears such a write too, but semantics.md promises
-that no `write` call is torn. The same goes for a killed write that was queued with io_uring or Linux's AIO, or made by a 32-bit program.
+that no `write` call is torn. The same goes for a killed write that was queued with io_uring.
 Cause: only the calling thread shows how long a call is. Without it, a call of 8 MiB that is killed after two sends just the requests of
 a call of 2 MiB that returns, and whose program is then killed. The second must be kept (journal/bugs/killed-write-is-torn.md).
 """

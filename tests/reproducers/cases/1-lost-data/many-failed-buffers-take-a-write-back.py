@@ -1,7 +1,7 @@
-"""A `write` that returned a short count is taken back, if the daemon could not look at its buffer, and its program then calls `exec`.
+"""A `write` that returned a short count is kept when its program calls `exec`, even if the daemon could not look at its buffer.
 
 The buffers of one user's programs are mapped from a mount that stalls just where a piece would begin, and then dies. They are more than that user's share of the threads
-that look. Once a writer is gone, nothing else tells its call from a killed one. A fix needs the kernel to say how a call has ended.
+that look, and each writer is a second thread, which has ended by the time of the `exec`.
 """
 import subprocess
 import time

@@ -1,7 +1,4 @@
-"""While 16 programs of one user are writing from mappings of a mount that has stalled, that user's other large writes take 2 s for each MiB.
-
-The daemon looks at the next page of a call's buffer before it answers a piece. Those looks fill the user's share of threads, and every other
-piece waits its 2 s for a place. To skip the look instead could take back a write that has returned (journal/bugs/short-write-is-taken-back.md).
+"""While 16 programs of one user are writing from mappings of a mount that has stalled, that user's other large writes do not wait.
 """
 import os
 import subprocess

@@ -42,9 +42,11 @@ impl Writes {
         piece.may_append = earlier.is_some_and(|earlier| earlier.may_append)
             || self.nodes.copy(ino, |copy| copy.may_have_ended_at(offset, file.opened_after));
         let sought = Sought { thread, ino, bytes, appends, may_continue: earlier.is_some() };
+        let may_begin_several = earlier.is_none() && !piece.looks_last();
+        let searches_queues = needs_sync || piece.may_append && !appends || may_begin_several;
         piece.intent = match write.is_copied {
             true => Intent::PLAIN,
-            false => Intent::of(sought, needs_sync || piece.may_append && !appends).await,
+            false => Intent::of(sought, searches_queues).await,
         };
         if piece.may_append && !appends && piece.intent.placement == Placement::Unknown {
             self.nodes.note_unseen_writer(ino);
