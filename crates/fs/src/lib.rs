@@ -75,7 +75,7 @@ pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
-pub use read::{Excerpt, Reads};
+pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
 pub use staged::{Author, Position};

@@ -2,7 +2,9 @@
 //!
 //! One transaction decides where every byte comes from. The bytes are then fetched with no lease
 //! held, which is safe because chunks never change. A read that meets more than a page of fragments
-//! takes a transaction for each page.
+//! takes a transaction for each page, and begins again from a [`Layout`] if a commit falls between two.
+
+mod layout;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
@@ -12,11 +14,14 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tarn_chunks::ReadError;
-use tarn_coordination::{ChunkSource, Transaction, Use};
+use tarn_coordination::{ChunkSource, Generation, Transaction, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
+use tokio::sync::Semaphore;
 use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
 
+use self::layout::LAYOUTS_BYTES_MAX;
+pub use self::layout::Layout;
 use crate::context::Context;
 use crate::errno::require;
 use crate::extents::{self, Located};
@@ -41,10 +46,13 @@ pub struct Excerpt {
     /// Some are appends that have yet to get their final offset, by a commit of this mount's. Whoever had seen them
     /// would then meet them again further on, so [anchor](crate::Commits::anchor_appends) them first.
     pub is_floating: bool,
+    /// The committed file's version, which each commit changes.
+    pub version: u64,
 }
 
 /// Where the bytes of one read come from. Later fills overwrite earlier ones.
 struct Plan {
+    ino: Ino,
     range: Range<u64>,
     fills: Vec<(u64, Fill)>,
     /// Whether the read meets an extent that is not the whole file.
@@ -52,6 +60,9 @@ struct Plan {
     /// Whether `range` ends early because the page of fragments is full.
     has_more: bool,
     is_floating: bool,
+    version: u64,
+    /// That of the index in which the chunks were found.
+    generation: Generation,
 }
 
 enum Fill {
@@ -65,11 +76,13 @@ pub struct Reads {
     context: Arc<Context>,
     locks: Arc<FileLocks>,
     streams: Streams,
+    layouts_room: Arc<Semaphore>,
 }
 
 impl Reads {
     pub(crate) fn new(context: Arc<Context>, locks: Arc<FileLocks>) -> Self {
-        Self { context, locks, streams: Streams::default() }
+        let layouts_room = Arc::new(Semaphore::new(LAYOUTS_BYTES_MAX));
+        Self { context, locks, streams: Streams::default(), layouts_room }
     }
 
     /// Up to `length` bytes from `offset`.
@@ -96,10 +109,13 @@ impl Reads {
             yield_now().await;
             let rest = range.start + bytes.len() as u64..range.end;
             let (page, is_cut) = Box::pin(self.read_page(open, rest, None)).await?;
+            if page.version != first.version {
+                return Box::pin(self.read_afresh(open, range)).await;
+            }
             bytes.extend_from_slice(&page.bytes);
             (has_more, is_floating) = (is_cut, is_floating || page.is_floating);
         }
-        Ok(Excerpt { bytes: bytes.into(), is_floating })
+        Ok(Excerpt { bytes: bytes.into(), is_floating, version: first.version })
     }
 
     /// Whether the file's first byte, as committed, is one that this mount wrote.
@@ -119,6 +135,22 @@ impl Reads {
         mut ahead: Option<Range<u64>>,
     ) -> Result<(Excerpt, bool)> {
         loop {
+            let plan = self.plan_page(open, range.clone(), ahead.take()).await?;
+            let Plan { is_floating, has_more, version, .. } = plan;
+            if let Some(bytes) = self.carry_out(plan).await? {
+                return Ok((Excerpt { bytes, is_floating, version }, has_more));
+            }
+        }
+    }
+
+    /// Plans one page, and begins to fetch `ahead`.
+    async fn plan_page(
+        &self,
+        open: &OpenHandle,
+        range: Range<u64>,
+        mut ahead: Option<Range<u64>>,
+    ) -> Result<Plan> {
+        loop {
             let planned = self.context.inspect(|transaction| {
                 let plan = self.plan(transaction, open, range.clone())?;
                 transaction.note_use(open.file.ino, Use::Read);
@@ -126,30 +158,35 @@ impl Reads {
                     .clone()
                     .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))
                     .transpose()?;
-                Ok((plan, upcoming, transaction.generation()))
+                Ok((plan, upcoming))
             });
-            let (plan, upcoming, generation) = planned.await?;
+            let (plan, upcoming) = planned.await?;
             upcoming
                 .into_iter()
                 .flatten()
                 .for_each(|(chunk, place)| self.context.mount.reader().prefetch(chunk, place));
             ahead = None;
-            let Some(plan) = plan else {
-                let generation =
-                    Box::pin(orphans::require_not_reclaimed(&self.context, open.file.ino)).await?;
-                *open.whole_in.lock() = Some(generation);
-                continue;
-            };
-            let Plan { is_floating, has_more, .. } = plan;
-            match self.assemble(plan).await {
-                Ok(bytes) => return Ok((Excerpt { bytes, is_floating }, has_more)),
-                Err(Failure::Read(error)) => {
-                    self.context.mount.recover_from(&error, generation).await?
-                }
-                Err(Failure::Chunk(chunk, damage)) => {
-                    tracing::error!("{chunk:?} of inode {} is damaged: {damage}", open.file.ino);
-                    return Err(Errno(libc::EIO));
-                }
+            if let Some(plan) = plan {
+                return Ok(plan);
+            }
+            let generation =
+                Box::pin(orphans::require_not_reclaimed(&self.context, open.file.ino)).await?;
+            *open.whole_in.lock() = Some(generation);
+        }
+    }
+
+    /// `None` if a compaction has moved or deleted a chunk since `plan` was made.
+    async fn carry_out(&self, plan: Plan) -> Result<Option<Bytes>> {
+        let Plan { ino, generation, .. } = plan;
+        match self.assemble(plan).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(Failure::Read(error)) => {
+                self.context.mount.recover_from(&error, generation).await?;
+                Ok(None)
+            }
+            Err(Failure::Chunk(chunk, damage)) => {
+                tracing::error!("{chunk:?} of inode {ino} is damaged: {damage}");
+                Err(Errno(libc::EIO))
             }
         }
     }
@@ -245,7 +282,16 @@ impl Reads {
         let is_floating = merge.is_unsettled(&range)
             || staged.has_floating_appends()
                 && range.end > range.start.max(staged.appends_start(committed_size));
-        Ok(Some(Plan { range, fills, is_fragmented, has_more: !beyond.is_empty(), is_floating }))
+        Ok(Some(Plan {
+            ino,
+            range,
+            fills,
+            is_fragmented,
+            has_more: !beyond.is_empty(),
+            is_floating,
+            version: attributes.version,
+            generation: transaction.generation(),
+        }))
     }
 
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {

@@ -36,6 +36,7 @@ mod nodes;
 mod notifier;
 mod own_calls;
 mod permissions;
+mod read_calls;
 mod readers;
 mod references;
 mod rename_race;

@@ -25,8 +25,8 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 pub(crate) use self::intent::{Intent, Placement, Sought};
-pub(crate) use self::piece::Piece;
 use self::piece::Sequel;
+pub(crate) use self::piece::{Piece, is_short_piece};
 use self::returns::Returns;
 use self::unfinished::Unfinished;
 use crate::caller::Caller;

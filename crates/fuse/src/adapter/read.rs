@@ -1,11 +1,13 @@
 //! Reading.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::param::page_size;
-use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Result};
+use tarn_format::Ino;
+use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Layout, Result};
 use tokio::time::timeout;
 
 use super::mapped_buffers::{MappedBuffers, Store};
@@ -14,6 +16,7 @@ use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
+use crate::read_calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
 use crate::threads::Thread;
 use crate::write_calls::Proof;
 
@@ -31,6 +34,12 @@ pub(crate) struct Read {
     pub(crate) caller: Option<Thread>,
 }
 
+impl Read {
+    fn bytes(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length.into())
+    }
+}
+
 /// Answers READ and LSEEK.
 pub(crate) struct Reads {
     cache: &'static KernelCache,
@@ -40,6 +49,7 @@ pub(crate) struct Reads {
     own_calls: &'static OwnCalls,
     files: &'static OpenFiles,
     buffers: MappedBuffers,
+    calls: ReadCalls,
 }
 
 impl Reads {
@@ -53,6 +63,7 @@ impl Reads {
             own_calls,
             files,
             buffers: MappedBuffers::new(cache),
+            calls: ReadCalls::default(),
         }
     }
 
@@ -60,12 +71,13 @@ impl Reads {
         let Read { offset, length, caller } = read;
         let ino = self.files.get(handle)?.ino;
         if let Some(caller) = caller {
+            let earlier = self.calls.take(caller);
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
             // old ones.
             if self.nodes.may_be_mapped(ino) {
                 self.cache.drop_old_pages(&self.filesystem.inodes.stat(ino).await?).await;
             }
-            let bytes = self.read_bytes(handle, read).await?;
+            let bytes = self.read_piece((handle, ino), read, caller, earlier).await?;
             for store in self.buffers.stores(caller, ino, offset..offset + bytes.len() as u64).await
             {
                 Box::pin(self.stage_store(store, &bytes)).await?;
@@ -78,7 +90,7 @@ impl Reads {
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
         loop {
             let mark = self.nodes.mark();
-            let bytes = self.read_bytes(handle, read).await?;
+            let bytes = self.excerpt(handle, read).await?.bytes;
             let end = offset + bytes.len() as u64;
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end, mark);
@@ -103,6 +115,50 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// Reads a piece of `caller`'s call, from the same commit as the others. `earlier` is the call that
+    /// its last piece left unfinished.
+    async fn read_piece(
+        &'static self,
+        (handle, ino): (Handle, Ino),
+        read: Read,
+        caller: Thread,
+        earlier: Option<ReadCall>,
+    ) -> Result<Bytes> {
+        let (piece, length) = (read.bytes(), read.length as usize);
+        let excerpt = self.excerpt(handle, read).await?;
+        if earlier.is_none() && (excerpt.bytes.len() < length || !may_have_sequel(length)) {
+            return Ok(excerpt.bytes);
+        }
+        let call = match (bytes_asked(caller, ino, length, earlier.is_some()).await, earlier) {
+            (Some(bytes), _) if bytes.start == piece.start && bytes.end > piece.end => {
+                self.calls.forget_ended();
+                let layout = Box::pin(self.lay_out(handle, bytes.clone(), Some(caller))).await?;
+                ReadCall { bytes, layout }
+            }
+            (Some(bytes), Some(call)) if bytes.start < piece.start && bytes == call.bytes => call,
+            _ => return Ok(excerpt.bytes),
+        };
+        // After an error the call returns what its earlier pieces have read.
+        let bytes = self.as_laid_out(&call.layout, read, excerpt).await?;
+        if bytes.len() == length && piece.end < call.bytes.end {
+            self.calls.keep(caller, call);
+        }
+        Ok(bytes)
+    }
+
+    /// The bytes of `read` in the version that `layout` is of, given that `excerpt` has the latest.
+    pub(super) async fn as_laid_out(
+        &self,
+        layout: &Layout,
+        read: Read,
+        excerpt: Excerpt,
+    ) -> Result<Bytes> {
+        match layout.is_of(excerpt.version) {
+            true => Ok(excerpt.bytes),
+            false => Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await,
         }
     }
 
@@ -154,25 +210,51 @@ impl Reads {
 
     /// Reads from a file. If the range includes staged appends, which another mount's commit could
     /// move, they are committed first.
-    pub(super) async fn read_bytes(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
-        match self.filesystem.reads.read(handle, read.offset, read.length).await? {
-            // Boxed, or every read's future would be as large as a commit's.
-            Excerpt { is_floating: true, .. } => Box::pin(self.read_anchored(handle, read)).await,
-            Excerpt { bytes, .. } => Ok(bytes),
+    pub(super) async fn excerpt(&'static self, handle: Handle, read: Read) -> Result<Excerpt> {
+        let attempt = || self.filesystem.reads.read(handle, read.offset, read.length);
+        match attempt().await? {
+            Excerpt { is_floating: true, .. } => {
+                // Boxed, or every read's future would be as large as a commit's.
+                Box::pin(self.anchored(handle, read.caller, attempt(), |it| it.is_floating)).await
+            }
+            excerpt => Ok(excerpt),
         }
     }
 
-    async fn read_anchored(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+    /// Notes where `bytes` are, and commits staged appends among them as [`Self::excerpt`] does.
+    pub(super) async fn lay_out(
+        &'static self,
+        handle: Handle,
+        bytes: Range<u64>,
+        caller: Option<Thread>,
+    ) -> Result<Layout> {
+        let attempt = || self.filesystem.reads.lay_out(handle, bytes.clone());
+        match attempt().await? {
+            layout if layout.is_floating() => {
+                self.anchored(handle, caller, attempt(), Layout::is_floating).await
+            }
+            layout => Ok(layout),
+        }
+    }
+
+    /// Commits the file's staged appends, and runs `read` before any more can come.
+    async fn anchored<T>(
+        &'static self,
+        handle: Handle,
+        caller: Option<Thread>,
+        read: impl Future<Output = Result<T>>,
+        is_floating: fn(&T) -> bool,
+    ) -> Result<T> {
         let file = self.files.get(handle)?;
         let lock = |writer| self.own_calls.lock(file.ino.into(), writer);
-        let proof = read.caller.map_or(Proof::InTheWay, Proof::Thread);
+        let proof = caller.map_or(Proof::InTheWay, Proof::Thread);
         let _turn = file.write_calls.between_calls(proof, lock).await;
         let anchored = self.filesystem.commits.anchor_appends(handle).await;
-        match self.filesystem.reads.read(handle, read.offset, read.length).await? {
-            Excerpt { is_floating: true, .. } => Err(anchored.err().unwrap_or(Errno(libc::EIO))),
+        match read.await? {
+            found if is_floating(&found) => Err(anchored.err().unwrap_or(Errno(libc::EIO))),
             // The commit may have failed because a lapse has lost the appends. Their writer is told
             // of that, and this reader need not be.
-            Excerpt { bytes, .. } => Ok(bytes),
+            found => Ok(found),
         }
     }
 }

@@ -47,6 +47,21 @@ impl Buffers {
     }
 }
 
+impl SystemCall {
+    /// Its buffers, if it is a `read` or its like.
+    pub(crate) fn read_buffers(&self) -> Option<Buffers> {
+        let [_, address, count, ..] = self.arguments;
+        match self.number {
+            _ if !self.is_made => None,
+            libc::SYS_read | libc::SYS_pread64 => Some(Buffers::One { address, length: count }),
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                Some(Buffers::Vector { address, count })
+            }
+            _ => None,
+        }
+    }
+}
+
 /// A shared mapping of a file.
 pub(crate) struct Mapping {
     pub(crate) addresses: Range<u64>,
@@ -88,22 +103,9 @@ impl Thread {
             is_running.then(|| std::thread::sleep(LOOK_INTERVAL));
             !is_running
         })?;
-        let SystemCall {
-            number,
-            arguments: [descriptor, address, count, offset, ..],
-            is_made: true,
-        } = SystemCall::parse(&line)?
-        else {
-            return None;
-        };
-        let buffers = match number {
-            libc::SYS_read | libc::SYS_pread64 => Buffers::One { address, length: count },
-            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
-                Buffers::Vector { address, count }
-            }
-            _ => return None,
-        };
-        let buffers = self.addresses(buffers)?;
+        let call = SystemCall::parse(&line)?;
+        let buffers = self.addresses(call.read_buffers()?)?;
+        let SystemCall { number, arguments: [descriptor, _, _, offset, ..], .. } = call;
         // A filesystem that is stacked on this one reads in its caller's name, but into buffers of its own.
         let info = self.descriptor_info(descriptor as u32)?;
         field(&info, "ino:")?.parse().ok().filter(|read| Ino(*read) == ino)?;

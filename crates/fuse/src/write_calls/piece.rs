@@ -152,8 +152,7 @@ impl Piece {
     }
 
     fn is_short(&self, buffers: usize) -> bool {
-        let length = (self.end - self.start) as usize;
-        self.is_direct && (length < PIECE_PAGES_MAX || length <= surely_one_piece(buffers))
+        self.is_direct && is_short_piece((self.end - self.start) as usize, buffers)
     }
 
     pub(super) fn is_last_given(&self, proof: Proof) -> bool {
@@ -172,6 +171,11 @@ impl Piece {
             Box::pin(call.end(self.writer.thread, self.is_surely_last())).await;
         }
     }
+}
+
+/// Whether a direct piece is too short to be followed by another, in a call with this many `buffers`.
+pub(crate) fn is_short_piece(length: usize, buffers: usize) -> bool {
+    length < PIECE_PAGES_MAX || length <= surely_one_piece(buffers)
 }
 
 /// In a call with this many `buffers`, a direct piece that is no longer than the result must be the

@@ -26,6 +26,11 @@ impl Writes {
         }
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
         let mut copied = 0;
+        // All the pieces come from one commit, as those of a `read` do.
+        let layout = match length > PIECE_BYTES {
+            true => Some(self.reads.lay_out(source, from..from + u64::from(length), None).await?),
+            false => None,
+        };
         // The kernel takes none of the target's attributes until we reply. So if somebody is waiting
         // for it to, the copy ends with a short count.
         let _holding = self.notifier.holding(file.ino);
@@ -34,7 +39,11 @@ impl Writes {
             let piece = async {
                 let (done, wanted) = (u64::from(copied), PIECE_BYTES.min(length - copied));
                 let read = Read { offset: from + done, length: wanted, caller: None };
-                let data = self.reads.read_bytes(source, read).await?;
+                let excerpt = self.reads.excerpt(source, read).await?;
+                let data = match &layout {
+                    Some(layout) => self.reads.as_laid_out(layout, read, excerpt).await?,
+                    None => excerpt.bytes,
+                };
                 if data.is_empty() {
                     return Ok(0);
                 }
