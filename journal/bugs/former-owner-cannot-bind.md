@@ -17,4 +17,4 @@ That was already so for a `chmod`.
 
 **Attacked.** Somebody who did not write the fix compared eight calls with a local disk, for members and others, in plain and sticky directories.
 Nobody got in who should not, though some refusals have another error number. A member's first `futimens` with no times gets `EACCES`, where it
-succeeded before the daemon checked rights itself (`former-owner-cannot-touch`, open).
+succeeded before the daemon checked rights itself (`former-owner-cannot-touch`, [since fixed](unseen-root-is-taken-to-have-capabilities.md)).

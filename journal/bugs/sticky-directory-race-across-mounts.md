@@ -15,8 +15,8 @@ as on a local disk, it goes by a mode that was read during the call.
 
 **Cost.** A few reads of `/proc` after another mount's change, and for a removal from a sticky directory of somebody else's file. A caller whose
 right is hidden from the daemon then pays for the call twice. The kernel does not repeat a call on a descriptor, so such a caller's first `fchmod`,
-`fchown` or `futimens` can fail if another mount has changed the owner since the open. That has no cure, since its request is the same as that of a
-namespace's root whose power covers only the old owner (`unseen-capability-refused-after-chown`, which is expected to fail). No format or protocol changed.
+`fchown` or `futimens` can fail if another mount has changed the owner since the open. Its request is the same as that of a
+namespace's root whose power covers only the old owner (`unseen-capability-refused-after-chown`, [since fixed](unseen-root-is-taken-to-have-capabilities.md)). No format or protocol changed.
 
 **Test.** `sticky-directory-race-across-mounts`, `former-owner-makes-set-uid-root-file`, `set-gid-for-a-foreign-group` and
 `closed-directory-still-changes`. `posix/access.rs` and `posix/permissions.rs` have the callers that the daemon cannot see.
@@ -24,5 +24,5 @@ namespace's root whose power covers only the old owner (`unseen-capability-refus
 **Attacked.** Some 12,000 random calls were compared with a local disk, each after another mount's change of owners and modes: six kinds of caller, by path,
 by descriptor, through io_uring and as 32-bit calls, with the daemon in and out of a container. So were `tar`, `rsync`, `cp -a`, `su`, set-user-id programs and
 overlayfs, and pjdfstest passed. That found [a hole in referrals](sticky-directory-yields-to-repeated-calls.md), [one for times](unseen-namespace-root-touches-a-lost-file.md)
-and [needless refusals](former-owner-cannot-bind.md). One hole is open: a hidden user 0 without capabilities sends the same request as the real root, so
-to refuse it would refuse root's `fchmod` after every `chown` on another mount (`unseen-root-is-taken-to-have-capabilities`, which is expected to fail).
+and [needless refusals](former-owner-cannot-bind.md). One hole was left open: a hidden user 0 without capabilities sends the same request as the real root, so
+to refuse it would refuse root's `fchmod` after every `chown` on another mount (`unseen-root-is-taken-to-have-capabilities`, [since fixed](unseen-root-is-taken-to-have-capabilities.md)).

@@ -16,4 +16,4 @@ waits until the kernel's cached name has expired, so that no later call can do w
 **Test.** `sticky-directory-yields-to-repeated-calls` and `sticky-removal-gives-estale`.
 
 **Attacked.** A hundred referred removals and moves, beside lookups of their names and other moves, all succeeded within 20 ms. But a referral ends with any change
-of the inode's change time, so removing a file that is being written gives `ESTALE` (`unseen-capability-cannot-remove-a-busy-file`, open).
+of the inode's change time, so removing a file that is being written gives `ESTALE` (`unseen-capability-cannot-remove-a-busy-file`, [since fixed](unseen-capability-cannot-remove-a-busy-file.md)).

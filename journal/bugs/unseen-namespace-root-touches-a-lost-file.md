@@ -13,4 +13,4 @@ Such a root can still win a race against another thread's `stat`, since its requ
 
 **Test.** `unseen-namespace-root-touches-a-lost-file`.
 
-**Attacked.** The race against `stat` can be won (`unseen-namespace-root-races-to-touch-a-file`, open).
+**Attacked.** The race against `stat` can be won (`unseen-namespace-root-races-to-touch-a-file`, [since fixed](unseen-root-is-taken-to-have-capabilities.md)).

@@ -34,7 +34,7 @@ use crate::lease::{Claim, Lease, Surrender, Turn};
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
-const PROTOCOL_VERSION: u32 = 12;
+const PROTOCOL_VERSION: u32 = 13;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]

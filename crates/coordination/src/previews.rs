@@ -21,6 +21,8 @@ pub(crate) struct News {
     /// The files whose bytes have changed, and that other mounts may have open (see
     /// `mount/alerts.rs`).
     pub(crate) files: Vec<Ino>,
+    /// The same for the inodes that have a new owner or group.
+    pub(crate) given_away: Vec<Ino>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +39,15 @@ pub(crate) struct Previews(BTreeMap<Key, Preview>);
 
 impl News {
     pub(crate) fn is_empty(&self) -> bool {
-        self.previews.is_empty() && self.files.is_empty()
+        self.previews.is_empty() && !self.has_alerts()
+    }
+
+    pub(crate) fn alerts_of(&self, ino: Ino) -> bool {
+        self.files.contains(&ino) || self.given_away.contains(&ino)
+    }
+
+    pub(crate) fn has_alerts(&self) -> bool {
+        !self.files.is_empty() || !self.given_away.is_empty()
     }
 }
 

@@ -115,6 +115,9 @@ impl Inodes {
                 new.version = self.context.host.random();
             }
             inode::store(transaction, ino, &new);
+            if (new.uid, new.gid) != (old.uid, old.gid) {
+                transaction.change_owner(ino);
+            }
             if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
                 transaction.note_dated(ino);
             }

@@ -130,6 +130,11 @@ impl Commits {
         let _ = self.context.mount.await_alerts(ino).await;
     }
 
+    /// Whether a call on this mount may be in [`Self::await_alerts`] for `ino`, or in such a wait of a sync.
+    pub fn is_alerting(&self, ino: Ino) -> bool {
+        self.context.mount.is_alerting(ino)
+    }
+
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
     /// cutting programs off: one that has emptied a file could not fill it again.
     pub fn abandon_rewrites(&self) {

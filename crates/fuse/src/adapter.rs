@@ -106,7 +106,8 @@ impl Adapter {
     /// Does the work that no request asks for. The future never ends.
     pub(crate) fn keep_watch(&'static self) -> impl Future<Output = ()> {
         // Subscribing now, and not in the future, means that no file is opened before it.
-        let alerts = heed_alerts(self.cache, self.files, self.cache.filesystem.alerts());
+        let alerts =
+            heed_alerts(self.cache, self.files, &self.listings, self.cache.filesystem.alerts());
         let charges = self.cache.filesystem.quotas.follow_changes();
         async {
             _ = tokio::join!(

@@ -24,6 +24,7 @@ use crate::threads::{Shares, Thread};
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
+const IMPOSING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
 const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
@@ -31,6 +32,8 @@ const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
 /// The threads that wait for the directory in which a file was made, whose lock a user can keep for as long
 /// as they like. They count against the file's owner, since its maker may not be visible.
 static DIRECTORY_LOCK_SHARES: Shares = Shares::of(64);
+/// The same for the threads that wait for an inode's own lock, to give the kernel its new owner.
+static NEW_OWNER_SHARES: Shares = Shares::of(16);
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -135,6 +138,26 @@ impl KernelCache {
             })
             .await;
         }
+    }
+
+    /// Does the same for a node that is open already, and that another mount has given a new owner.
+    ///
+    /// That mount's `chown` waits for this, and whoever has the inode's lock may be waiting for that one.
+    /// So this waits only briefly, and the call of our own goes on. Giving up is safe: `permissions.rs`
+    /// refuses what the kernel may have allowed by the old owner.
+    pub(crate) async fn impose_owner(&'static self, node: NodeId) {
+        let impose = async {
+            let place = NEW_OWNER_SHARES.take_for(self.nodes.copy(node, |copy| copy.owner())).await;
+            let call = self.own_calls.impose_attributes(self.target(node), None);
+            tokio::spawn(async move { (call.await, drop(place)) }).await
+        };
+        // A call that waits for other mounts may have the lock, and its round may be behind this one.
+        let is_in_the_way = async {
+            while !self.filesystem.commits.is_alerting(self.nodes.ino(node)) {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        tokio::select! { biased; _ = timeout(IMPOSING_PATIENCE, impose) => {}, () = is_in_the_way => {} }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows

@@ -54,22 +54,22 @@ impl Namespace {
         }
     }
 
-    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: Dentry) -> Result<Found> {
+    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: &Dentry) -> Result<Found> {
         let _holding = self.notifier.holding(dentry.directory);
         // A lookup by the daemon itself must find the node that the kernel already has for this
         // name. Any other answer would make the kernel drop that node.
         let sought = self.own_calls.node_of(thread).and_then(|node| match dentry.name.len() {
             NAME_BYTES => Some(node),
-            _ => self.nodes.directory_at(&dentry),
+            _ => self.nodes.directory_at(dentry),
         });
         if let Some(node) = sought {
             return Ok(Found(self.look_up_node(thread, node).await?, None));
         }
-        let entry = self.look_up_name(thread, &dentry).await?;
+        let entry = self.look_up_name(thread, dentry).await?;
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }
-        let unsent = self.cached_names.admit(thread, &dentry, entry.node).await;
+        let unsent = self.cached_names.admit(thread, dentry, entry.node).await;
         Ok(Found(entry, unsent))
     }
 

@@ -66,6 +66,8 @@ struct Node {
     charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
     version_told: Option<u64>,
+    /// When a reply last showed another mode or owner than the one before it.
+    reprotected: ReplyMark,
     /// When a WRITE was last staged.
     last_written: ReplyMark,
     /// When the kernel last proved its size, by taking a reply or by a store to a page.
@@ -202,6 +204,16 @@ impl Nodes {
             self.note(node, stat);
             node.copy.note_told_by(unsent);
         });
+    }
+
+    /// Whether the kernel has been shown `protection` for the node, and nothing else since `mark`.
+    pub(crate) fn has_shown_only(
+        &self,
+        id: NodeId,
+        protection: Protection,
+        mark: ReplyMark,
+    ) -> bool {
+        self.with(id, |node| node.reprotected <= mark && node.copy.protection() == Some(protection))
     }
 
     /// Notes a FORGET. The node goes once no reply that names it is left on its way.
@@ -359,6 +371,10 @@ impl Nodes {
         self.with(ino, |node| node.last_writer.take_if(|writer| *writer == thread).is_some())
     }
 
+    pub(crate) fn is_open(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.is_some())
+    }
+
     pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
         self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
     }
@@ -480,6 +496,9 @@ impl Nodes {
         node.is_file = stat.attributes.kind == Kind::File;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
             node.copy.note_staged_size(stat.attributes.size);
+        }
+        if node.copy.protection().is_some_and(|told| told != Protection::from(&stat.attributes)) {
+            node.reprotected = node.last_told;
         }
         node.copy.tell((&stat.attributes).into())
     }

@@ -8,6 +8,9 @@
 //! 2. Otherwise we apply the same rule, to what we can see of the caller.
 //! 3. If that refuses a caller who may have more than we see, the kernel is given the true values, and
 //!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
+//!
+//! The kernel makes no call on a descriptor again, and checks it by the owner that it has cached. So a
+//! `chown` waits until every kernel that has the inode open has the new owner (`KernelCache::impose_owner`).
 
 mod referrals;
 mod right;
@@ -94,13 +97,8 @@ impl Check {
         if right.is_checked_once() && self.was_fetched_for(right, inode) {
             return Ok(true);
         }
-        let user = self.caller.user;
         self.doubts.lock().nodes.extend(self.nodes_of(inode.ino));
-        // A caller whom the kernel still takes for the owner has needed no unseen right to get here.
-        let is_taken_for_owner = |node| self.nodes().copy(node, |copy| copy.is_owned_by(user));
-        let is_former_owner =
-            inode.attributes.uid != user && self.nodes_of(inode.ino).any(is_taken_for_owner);
-        if is_former_owner { Ok(false) } else { Err(Errno(libc::ESTALE)) }
+        Err(Errno(libc::ESTALE))
     }
 
     fn require(&self, right: Right, inode: &Stat) -> Result<()> {
@@ -118,7 +116,7 @@ impl Check {
         }
         let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
         let dentry = Dentry { directory, name: place.name.to_vec() };
-        let referral = Referral { dentry, ino: *ino, changed: attributes.changed };
+        let referral = Referral { dentry, ino: *ino, protection: attributes.into() };
         if self.kernel_knew(Right::ChangeNames, &place.directory)
             && self.checks.referrals.stands(&referral)
         {
@@ -142,12 +140,13 @@ impl Check {
     fn was_fetched_for(&self, right: Right, inode: &Stat) -> bool {
         let (actual, user) = (Protection::from(&inode.attributes), self.caller.user);
         let has_actual = |node| self.nodes().copy(node, |copy| copy.has_protection(actual));
-        let is_current = self.nodes_of(inode.ino).any(has_actual);
-        let is_fair = self.all_checked(inode.ino, |it| it.uid != user || actual.uid == user);
+        let is_current = || self.nodes_of(inode.ino).any(has_actual);
+        let is_fair = || self.all_checked(inode.ino, |it| it.uid != user || actual.uid == user);
         match right.is_granted_to_cached_owner() {
-            // So it is to a namespace's root, for any owner in that namespace.
-            true => is_fair && (is_current || self.kernel_knew(Right::Own, inode)),
-            false => is_fair || is_current,
+            // So it is to a namespace's root, for any owner in that namespace. That the kernel has the
+            // present owner by now shows nothing, since another thread may have fetched it.
+            true => self.kernel_knew(Right::Own, inode),
+            false => is_fair() || is_current(),
         }
     }
 
@@ -186,7 +185,8 @@ impl Check {
     /// The set-id bits that `changes` clears. The kernel leaves this rule to us.
     fn cleared_by(&self, changes: &AttributeChanges, file: &Attributes) -> Result<u16> {
         let lost = bits_lost(self.caller, file) & changes.cleared_mode;
-        if lost == 0 || changes.size.is_some() || self.caller.owns(file) {
+        let may_clear = || self.caller.owns(file) || self.caller.passes_for_root();
+        if lost == 0 || changes.size.is_some() || may_clear() {
             return Ok(lost);
         }
         match changes.is_empty() {

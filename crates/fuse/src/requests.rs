@@ -21,6 +21,7 @@ use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
+use crate::namespace::Found;
 
 impl Dispatcher {
     /// Returns the reply, if there is one to send now.
@@ -39,7 +40,10 @@ impl Dispatcher {
                 let dentry = request.take_dentry()?;
                 self.answer(id, Operation::Lookup, async move {
                     adapter.checks.referrals.await_refresh(thread, &dentry).await;
-                    adapter.namespace.lookup(thread, dentry).await
+                    let found = adapter.namespace.lookup(thread, &dentry).await;
+                    let node = found.as_ref().ok().map(|Found(entry, _)| entry.node);
+                    adapter.checks.referrals.note_shown(&dentry, node);
+                    found
                 })
             }
             FUSE_FORGET => {
@@ -131,7 +135,11 @@ impl Dispatcher {
                 let (mode, check) =
                     (rename_mode(flags)?, adapter.checks.begin(caller, [node, directory]));
                 self.answer(id, Operation::Rename, async move {
-                    check.end(adapter.namespace.rename(&check, from, to, mode).await).await
+                    let renamed = adapter.namespace.rename(&check, &from, &to, mode).await;
+                    for dentry in [&from, &to].into_iter().filter(|_| renamed.is_ok()) {
+                        adapter.checks.referrals.note_shown(dentry, None);
+                    }
+                    check.end(renamed).await
                 })
             }
 

@@ -7,6 +7,9 @@
 //! To do that, a mount must take a lease on the file. So while the writer keeps its exclusive
 //! lease, no other kernel can have the file's new bytes, and later closes need no alert. Such a
 //! file is called *private*.
+//!
+//! The kernel also checks `fchmod` and the like by the owner that it has cached, so a change of
+//! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
 
 use tarn_format::Ino;
 use tokio::sync::{mpsc, oneshot};
@@ -30,8 +33,12 @@ impl Mount {
 impl State {
     /// Passes an alert to the listener, if there is one, and returns a future that ends when the
     /// listener has dealt with it.
-    pub(super) fn alert(&self, files: Option<Vec<Ino>>) -> Option<oneshot::Receiver<()>> {
+    pub(super) fn alert(
+        &self,
+        files: Option<Vec<Ino>>,
+        given_away: Vec<Ino>,
+    ) -> Option<oneshot::Receiver<()>> {
         let (_heeded, heeded) = oneshot::channel();
-        self.alerts.as_ref()?.send(Alert { files, _heeded }).ok().map(|()| heeded)
+        self.alerts.as_ref()?.send(Alert { files, given_away, _heeded }).ok().map(|()| heeded)
     }
 }

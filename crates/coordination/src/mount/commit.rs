@@ -118,19 +118,29 @@ impl Mount {
         .await
     }
 
-    /// Waits until other mounts' kernels have been told of the bytes that this mount has committed
-    /// to `ino`, but not until those are durable. Free if the file is private.
+    /// Waits until other mounts' kernels have been told of the bytes and the owner that this mount
+    /// has given `ino`, but not until those are durable. Free if there is nobody to tell.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if state.writer.as_ref().is_some_and(|writer| writer.changed_files.contains(&ino)) {
+            let is_changing =
+                |it: &Writer| it.changed_files.contains(&ino) || it.given_away.contains(&ino);
+            if state.writer.as_ref().is_some_and(is_changing) {
                 self.shared.close_batch(state);
                 self.shared.dispatch(state);
             }
             let unannounced = state.writer.iter().flat_map(|writer| &writer.unannounced);
-            let last = unannounced.rev().find(|(_, news)| news.files.contains(&ino));
+            let last = unannounced.rev().find(|(_, news)| news.alerts_of(ino));
             Ok(last.and_then(|(sequence, _)| Barrier::unless_passed(state, 0, *sequence)))
         })
         .await
+    }
+
+    /// Whether this mount has announced a change of `ino`, and waits for the others to heed it.
+    pub fn is_alerting(&self, ino: Ino) -> bool {
+        self.shared.with_state(|state| {
+            let mut unannounced = state.writer.iter().flat_map(|writer| &writer.unannounced);
+            unannounced.any(|(_, news)| news.alerts_of(ino))
+        })
     }
 
     /// Waits until every move of a directory that this mount has made or seen is durable. A file does not
@@ -208,8 +218,9 @@ impl Barrier {
         let mut unannounced = (writer.unannounced.iter())
             .take_while(|(sequence, _)| *sequence <= self.sequence)
             .map(|(_, news)| news);
-        let is_shown = unannounced.all(|News { previews, files }| {
-            files.is_empty() && previews.iter().all(|preview| state.is_alone_in(preview.key.ino()))
+        let is_shown = unannounced.all(|news| {
+            !news.has_alerts()
+                && news.previews.iter().all(|preview| state.is_alone_in(preview.key.ino()))
         });
         (is_durable && is_shown).then_some(Ok(()))
     }
@@ -241,7 +252,8 @@ impl Shared {
         let Some(batch) = writer.outbox.close(state.now, state.view.stamp + 1) else { return };
         state.view.note_applied(&batch);
         let (sequence, files) = (batch.id.sequence, std::mem::take(&mut writer.changed_files));
-        let news = News { previews: Preview::all_in(&batch), files };
+        let given_away = std::mem::take(&mut writer.given_away);
+        let news = News { previews: Preview::all_in(&batch), files, given_away };
         if !news.is_empty() {
             writer.unannounced.push_back((sequence, news.clone()));
             state.send(&ToSteward::Announce { sequence, news });

@@ -197,7 +197,7 @@ impl Shared {
     }
 
     fn handle_preview(self: &Arc<Self>, state: &mut State, round: u64, news: News) {
-        let News { mut previews, files } = news;
+        let News { mut previews, files, given_away } = news;
         previews.retain(|preview| Some(preview.batch.writer) != state.writer_id());
         // A writer may have ended since it announced, and then its batch may never come.
         let is_member = |writer| state.roster.members.iter().any(|(member, _)| *member == writer);
@@ -205,15 +205,22 @@ impl Shared {
             .view
             .add_previews(previews.into_iter().filter(|preview| is_member(preview.batch.writer)));
         if round != UNAWAITED {
-            self.answer_round(state, round, files);
+            self.answer_round(state, round, files, given_away);
         }
     }
 
     /// Answers one of the steward's rounds, once the kernel has been told of the changes to
-    /// `files`.
-    fn answer_round(self: &Arc<Self>, state: &State, round: u64, files: Vec<Ino>) {
+    /// `files` and to the inodes that have been `given_away`.
+    fn answer_round(
+        self: &Arc<Self>,
+        state: &State,
+        round: u64,
+        files: Vec<Ino>,
+        given_away: Vec<Ino>,
+    ) {
         let answer = ToSteward::Previewed { round };
-        let heeded = (!files.is_empty()).then(|| state.alert(Some(files))).flatten();
+        let has_any = !files.is_empty() || !given_away.is_empty();
+        let heeded = has_any.then(|| state.alert(Some(files), given_away)).flatten();
         let Some(heeded) = heeded else { return state.send(&answer) };
         let (shared, link_number) = (self.clone(), state.link_number);
         let wait = async move {

@@ -43,6 +43,8 @@ pub(super) struct Holdings {
     /// The inodes that no other mount has had a lease on since this mount made them, or last
     /// announced a change of their bytes (see `alerts.rs`).
     private: RangeSet<u64>,
+    /// The inodes that no other mount has had a lease on since this mount made them.
+    unshared: RangeSet<u64>,
     /// The keys used in this period and the one before.
     recent: [Used; 2],
     /// The latest keys that were read under the shared lock on the state. They move to `recent`
@@ -95,7 +97,8 @@ impl Holdings {
             |key: &Key| key.ino().0.saturating_add((*key > Key::first_of(key.ino())).into());
         let inodes = first_from(&range.start)..first_from(&range.end);
         if !inodes.is_empty() {
-            self.private.remove(inodes);
+            self.private.remove(inodes.clone());
+            self.unshared.remove(inodes);
         }
         if *keep_shared {
             let held: Vec<_> = self
@@ -117,6 +120,16 @@ impl Holdings {
     /// Notes that `ino` is private. The caller must hold an exclusive lease on its attributes.
     pub(super) fn make_private(&mut self, ino: Ino) {
         self.private.insert(ino.0..ino.0 + 1);
+    }
+
+    pub(super) fn is_unshared(&self, ino: Ino) -> bool {
+        self.unshared.contains(&ino.0)
+    }
+
+    /// Notes that this mount has just made `ino`.
+    pub(super) fn note_made(&mut self, ino: Ino) {
+        self.make_private(ino);
+        self.unshared.insert(ino.0..ino.0 + 1);
     }
 
     pub(super) fn note_use(&mut self, now: Moment, key: Key, mode: Mode) {

@@ -101,7 +101,7 @@ impl Shared {
         state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
-        state.alert(None);
+        state.alert(None, Vec::new());
         self.in_use.begin_hearing();
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
@@ -210,7 +210,7 @@ impl Writer {
         let own = (self.outbox.closed().map(|pending| &pending.loose.batch))
             .filter(|batch| batch.id.writer == self.id)
             .map(|batch| {
-                (batch.id.sequence, News { previews: Preview::all_in(batch), files: Vec::new() })
+                (batch.id.sequence, News { previews: Preview::all_in(batch), ..News::default() })
             })
             .filter(|(_, news)| !news.is_empty());
         let all: BTreeMap<_, _> = own.chain(self.unannounced.drain(..)).collect();

@@ -10,12 +10,14 @@ const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Roughly what a change takes in memory besides its key and value.
 const CHANGE_BYTES: usize = 80;
 
-/// A notice that files' bytes have changed. Closes on other mounts wait until it is dropped, though
-/// only for a few seconds.
+/// A notice that files' bytes or inodes' owners have changed. Calls on other mounts wait until it is
+/// dropped, though only for a few seconds.
 pub struct Alert {
     /// The files that have changed. `None` if any file may have, since this mount has been out of
     /// touch.
     pub files: Option<Vec<Ino>>,
+    /// The inodes that have a new owner or group.
+    pub given_away: Vec<Ino>,
     pub(super) _heeded: oneshot::Sender<()>,
 }
 

@@ -302,9 +302,11 @@ impl Shared {
             let id = writer.id;
             let made =
                 (0..effects.inodes_created).map(|new| Ino::new(id, writer.inodes_created + new));
-            made.chain(effects.changed_file).for_each(|ino| session.holdings.make_private(ino));
+            made.for_each(|ino| session.holdings.note_made(ino));
+            effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
             writer.inodes_created += effects.inodes_created;
             writer.changed_files.extend(effects.changed_file);
+            writer.given_away.extend(effects.given_away);
             writer.outbox.append(state.now, record);
             if writer.outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
                 self.dispatch(state);

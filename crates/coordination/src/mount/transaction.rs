@@ -63,6 +63,7 @@ pub(super) struct Effects {
     pub(super) ends_tenure: bool,
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
+    pub(super) given_away: Option<Ino>,
     pub(super) uses: Vec<(Ino, Use)>,
     pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
@@ -194,6 +195,11 @@ impl Transaction<'_> {
     pub fn change_bytes(&mut self, file: Ino) -> bool {
         self.effects.changed_file = Some(file).filter(|_| !self.holdings.is_private(file));
         self.effects.changed_file.is_some()
+    }
+
+    /// Notes that this changes the owner or the group of `ino`, of which other mounts are alerted.
+    pub fn change_owner(&mut self, ino: Ino) {
+        self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
     }
 
     /// Notes that `file`'s modification time stands for the moment of this change, and is not one that

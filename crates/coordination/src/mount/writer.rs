@@ -23,6 +23,8 @@ pub(super) struct Writer {
     pub(super) retained: Holdings,
     /// The files that the open batch changes, and that were not private.
     pub(super) changed_files: Vec<Ino>,
+    /// The inodes whose owners it changes, and that other mounts may have open.
+    pub(super) given_away: Vec<Ino>,
     /// The news of each batch that not every mount has had.
     pub(super) unannounced: VecDeque<(u64, News)>,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
@@ -45,6 +47,7 @@ impl Writer {
             lane: OwnLane::default(),
             retained: Holdings::default(),
             changed_files: Vec::new(),
+            given_away: Vec::new(),
             unannounced: VecDeque::new(),
             is_suspended: false,
             suspensions: 0,

@@ -64,6 +64,7 @@ impl Rounds {
     /// Adds `writer`'s news of its batches up to `sequence` to the next round.
     pub(super) fn gather(&mut self, writer: WriterId, sequence: u64, news: News) {
         self.gathered.files.extend(news.files);
+        self.gathered.given_away.extend(news.given_away);
         self.gathered.previews.extend(news.previews);
         self.announced.insert(writer, sequence);
     }
@@ -71,7 +72,12 @@ impl Rounds {
     /// When the next round is due, if there is news and a commit takes `commit_time`. Rounds follow
     /// each other more closely on a quick store, where a close would notice the wait. Each round
     /// costs two messages for every mount, which sets the shortest interval.
+    ///
+    /// A `chown` waits for no PUT, so it would notice any gathering.
     pub(super) fn next_at(&self, commit_time: Duration, peers: &Peers) -> Option<Moment> {
+        if self.open.is_empty() && !self.gathered.given_away.is_empty() {
+            return Some(self.begun_at);
+        }
         let floor = timing::ROUND_PER_MOUNT * peers.len() as u32;
         let spacing = (commit_time / 2).max(floor).min(timing::ROUND);
         (!self.announced.is_empty()).then_some(self.begun_at + spacing)
@@ -82,7 +88,7 @@ impl Rounds {
         self.begun_at = now;
         let announced = std::mem::take(&mut self.announced);
         let news = std::mem::take(&mut self.gathered);
-        let has_files = !news.files.is_empty();
+        let has_files = news.has_alerts();
         let directories: Vec<_> = news.previews.iter().map(|preview| preview.key.ino()).collect();
         let may_read = table.holders_of(directories.into_iter().map(Key::first_of));
         let unawaited = ToMount::Preview { round: UNAWAITED, news: news.clone() }.encode();

@@ -116,14 +116,23 @@ impl InodeAttributes {
             let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
+        let set = || {
+            let author = self.nodes.author(ino, thread);
+            self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
+        };
+        // This waits for alerts, which wait for every reply that has been registered. So it comes first.
+        let is_chown = changes.uid.or(changes.gid).is_some();
+        if is_chown {
+            let holding = self.notifier.holding(node);
+            Box::pin(set()).await?;
+            drop(holding);
+            Box::pin(self.filesystem.commits.await_alerts(ino)).await;
+        }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let stat = match is_own || is_truncation && changes.size.is_none() {
+        let stat = match is_own || is_chown || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await?,
-            false => {
-                let author = self.nodes.author(ino, thread);
-                self.filesystem.inodes.set_attributes(check, author, ino, handle, changes).await?
-            }
+            false => set().await?,
         };
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.

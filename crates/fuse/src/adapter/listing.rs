@@ -1,6 +1,6 @@
 //! Open directories: the kernel's numeric offsets, over the filesystem's cursor of names.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -39,6 +39,8 @@ pub(crate) struct Listings {
     nodes: &'static Nodes,
     notifier: &'static Arc<Notifier>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
+    /// The node that each of those is of.
+    open_nodes: Mutex<BTreeMap<Handle, NodeId>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
 }
@@ -51,6 +53,7 @@ impl Listings {
             nodes,
             notifier,
             listings: Mutex::default(),
+            open_nodes: Mutex::default(),
             listed_bytes: Arc::default(),
         }
     }
@@ -66,7 +69,14 @@ impl Listings {
             total_bytes: self.listed_bytes.clone(),
         };
         self.listings.lock().insert(handle, Arc::new(listing.into()));
+        self.open_nodes.lock().insert(handle, node);
         Ok(handle)
+    }
+
+    /// The nodes through which the directory `ino` is open.
+    pub(super) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
+        let open = self.open_nodes.lock();
+        open.values().copied().filter(|node| self.nodes.ino(*node) == ino).collect()
     }
 
     /// Offers `add` the lines from `offset`, each with the offset after it, until it is full.
@@ -116,6 +126,7 @@ impl Listings {
 
     pub(crate) async fn release_directory(&self, handle: Handle) {
         self.listings.lock().remove(&handle);
+        self.open_nodes.lock().remove(&handle);
         self.filesystem.handles.release(handle).await;
     }
 }

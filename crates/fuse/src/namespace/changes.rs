@@ -76,15 +76,15 @@ impl Namespace {
     pub(crate) async fn rename(
         &self,
         check: &Check,
-        from: Dentry,
-        to: Dentry,
+        from: &Dentry,
+        to: &Dentry,
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
-        let locked = self.sightings.note_rename(thread, [&from, &to]);
-        let _changing = [&from, &to].map(|dentry| self.changing(dentry.directory));
+        let locked = self.sightings.note_rename(thread, [from, to]);
+        let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let [source, target] =
-            [&from, &to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
+            [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         let is_locked = |ino| locked.contains(&Some(ino));
         let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
@@ -92,8 +92,8 @@ impl Namespace {
             self.cache.end_write_call(*ino).await;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
-            self.cached_names.may_move(&from, at_source)
-                & at_target.is_none_or(|ino| self.cached_names.may_move(&to, ino))
+            self.cached_names.may_move(from, at_source)
+                & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         while !self
             .filesystem
@@ -101,12 +101,12 @@ impl Namespace {
             .rename_if(check, source, target, mode, is_locked, may_move)
             .await?
         {
-            self.cached_names.await_receipts([&from, &to]).await?;
+            self.cached_names.await_receipts([from, to]).await?;
         }
-        [&from, &to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
-        self.nodes.note_renamed(&from, &to, mode);
-        let back = (mode == RenameMode::Exchange).then_some(&from);
-        Ok(self.cached_names.note_moves(thread, &[(&from, Some(&to)), (&to, back)]).await)
+        [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
+        self.nodes.note_renamed(from, to, mode);
+        let back = (mode == RenameMode::Exchange).then_some(from);
+        Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its

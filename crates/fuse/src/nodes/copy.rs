@@ -226,14 +226,15 @@ impl KernelCopy {
         self.turn.as_ref().is_some_and(|turn| turn.try_lock().is_err())
     }
 
-    pub(crate) fn is_owned_by(&self, user: u32) -> bool {
-        self.told.is_some_and(|told| told.protection.uid == user)
-    }
-
     /// Whether `holds` is true of all that the kernel may have gone by, in checking the call that
     /// now holds the inode's lock.
     pub(crate) fn all_checked(&self, holds: impl Fn(Protection) -> bool) -> bool {
         self.told.is_some_and(|told| holds(told.protection)) && self.former.all(holds)
+    }
+
+    /// The mode and owner in our latest reply.
+    pub(super) fn protection(&self) -> Option<Protection> {
+        self.told.map(|told| told.protection)
     }
 
     /// Whether the copy is known to have this mode and owner by now.

@@ -2,36 +2,44 @@
 //!
 //! Such a request does not say which inode the kernel has checked, nor by which owner. So the call is
 //! sent back, and the kernel is brought up to date before it can next find that name. From then on its
-//! verdict stands, for any caller, for as long as the inode stays the same.
+//! verdict stands, for any caller, for as long as it is shown no other inode, mode or owner there.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use parking_lot::Mutex;
-use tarn_format::{Ino, Time};
+use tarn_format::Ino;
 use tokio::sync::watch;
 
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
+use crate::nodes::{Protection, ReplyMark};
 use crate::threads::Thread;
 
 /// The kernel makes a call again at once, so only the latest few matter.
 const REFERRALS_MAX: usize = 1024;
+const ROUNDS_MAX: usize = 2;
 
-/// An inode that a name referred to when a call on that name was sent back to the kernel. Any
-/// change of its links, mode or owner sets its change time. So while that stays, the kernel's
-/// lookups of the name find this inode as it is.
+/// What a name referred to when a call on that name was sent back to the kernel.
 #[derive(PartialEq, Eq)]
 pub(super) struct Referral {
     pub(super) dentry: Dentry,
     pub(super) ino: Ino,
-    pub(super) changed: Time,
+    pub(super) protection: Protection,
+}
+
+/// The referrals whose names the kernel has been shown nothing else at.
+#[derive(Default)]
+struct Standing {
+    /// Each name's inode, and a moment before the kernel was made to take its attributes.
+    names: HashMap<Dentry, (Ino, ReplyMark)>,
+    oldest_first: VecDeque<Dentry>,
 }
 
 pub(crate) struct Referrals {
     cache: &'static KernelCache,
     cached_names: &'static CachedNames,
-    standing: Mutex<VecDeque<Referral>>,
+    standing: Mutex<Standing>,
     /// The names whose inodes are being refreshed. Each sender is dropped when that is over.
     pending: Mutex<Vec<(Dentry, watch::Receiver<()>)>>,
 }
@@ -41,8 +49,21 @@ impl Referrals {
         Self { cache, cached_names, standing: Mutex::default(), pending: Mutex::default() }
     }
 
-    pub(super) fn stands(&self, referral: &Referral) -> bool {
-        self.standing.lock().contains(referral)
+    pub(super) fn stands(&self, Referral { dentry, ino, protection }: &Referral) -> bool {
+        let standing = self.standing.lock().names.get(dentry).copied();
+        standing.is_some_and(|(referred, mark)| {
+            referred == *ino
+                && self.cache.nodes.has_shown_only(self.node_at(dentry, *ino), *protection, mark)
+        })
+    }
+
+    /// Call this before a reply after which the kernel has the node `found` at `dentry`, or may have anything.
+    pub(crate) fn note_shown(&self, dentry: &Dentry, found: Option<NodeId>) {
+        let found = found.map(|node| self.cache.nodes.ino(node));
+        let names = &mut self.standing.lock().names;
+        if names.get(dentry).is_some_and(|(ino, _)| Some(*ino) != found) {
+            names.remove(dentry);
+        }
     }
 
     /// Call this before the reply to a request whose caller holds the locks of `directories`.
@@ -54,18 +75,20 @@ impl Referrals {
         let (refreshing, end) = watch::channel(());
         self.pending.lock().push((dentry.clone(), end));
         let is_uncached = self.cached_names.outlast(dentry).await;
-        let nodes = &self.cache.nodes;
-        let node = nodes.directory_at(dentry).filter(|node| nodes.ino(*node) == *ino);
-        let node = node.unwrap_or(NodeId::from(*ino));
+        let (nodes, node) = (&self.cache.nodes, self.node_at(dentry, *ino));
         for directory in directories {
             nodes.copy(node, |copy| copy.note_lock_taken(directory));
         }
         tokio::spawn(async move {
-            if is_uncached && self.cache.catch_up(node, None).await.is_ok() {
-                let mut standing = self.standing.lock();
-                standing.push_back(referral);
-                if standing.len() > REFERRALS_MAX {
-                    standing.pop_front();
+            // If this shows the kernel a change, the next round proves that it has had no other.
+            for _ in 0..ROUNDS_MAX {
+                let mark = nodes.mark();
+                if !is_uncached || self.cache.catch_up(node, None).await.is_err() {
+                    break;
+                }
+                if nodes.has_shown_only(node, referral.protection, mark) || !nodes.has(node) {
+                    self.standing.lock().insert(referral, mark);
+                    break;
                 }
             }
             drop(refreshing);
@@ -83,6 +106,22 @@ impl Referrals {
                 // This is rare, and would make every lookup's future larger.
                 let _ = Box::pin(end.changed()).await;
             }
+        }
+    }
+
+    fn node_at(&self, dentry: &Dentry, ino: Ino) -> NodeId {
+        let nodes = &self.cache.nodes;
+        nodes.directory_at(dentry).filter(|node| nodes.ino(*node) == ino).unwrap_or(ino.into())
+    }
+}
+
+impl Standing {
+    fn insert(&mut self, Referral { dentry, ino, .. }: Referral, mark: ReplyMark) {
+        self.oldest_first.retain(|other| *other != dentry);
+        self.oldest_first.push_back(dentry.clone());
+        self.names.insert(dentry, (ino, mark));
+        if self.oldest_first.len() > REFERRALS_MAX {
+            self.oldest_first.pop_front().map(|oldest| self.names.remove(&oldest));
         }
     }
 }

@@ -1,8 +1,4 @@
-"""Root of a user namespace can set the times of a file that it has lost to the present, by racing `futimens` against `fstat`.
-
-That takes a daemon in another pid namespace, and a descriptor from before the `chown`. The kernel allows the call by the old owner, and
-the `fstat` then gives it the new one, so the request looks like that of a member of the file's group (journal/bugs/unseen-namespace-root-touches-a-lost-file.md).
-"""
+"""Root of a user namespace cannot set the times of a file that it has lost, even by racing `futimens` against `fstat` under a daemon in another pid namespace."""
 import ctypes
 import itertools
 import os

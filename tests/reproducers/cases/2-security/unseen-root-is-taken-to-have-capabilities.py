@@ -1,13 +1,4 @@
-"""User 0 without capabilities can `fchmod` a file that was its own, after another mount has given that file away.
-
-It takes a daemon in a container, and a caller outside it who has user id 0, as in a container that has dropped its capabilities.
-A local disk gives EPERM.
-
-Cause: the kernel has checked the old owner, and the daemon cannot see the caller's capabilities. The request is the same as that of
-a root who has them all, which must be allowed. The kernel repeats no call on a descriptor.
-
-Fix: none is known, short of a kernel that sends the caller's capabilities or fetches the owner before it checks.
-"""
+"""User 0 without capabilities cannot `fchmod` a file that another mount has given away, even if the daemon is in a container and cannot see the caller."""
 import os
 import subprocess
 import sys

@@ -1,13 +1,4 @@
-"""A member of a file's group gets EACCES from `futimens` with no times, once, if another mount has taken the file from them since the open.
-
-It takes a daemon in a container, and a caller outside it, for whom the group is a supplementary one. A local disk allows the call, and so
-does a second try, or one by path.
-
-Cause: the kernel has let the caller in as the owner that it has cached, and the daemon cannot see their groups. The request is the same
-as that of a former owner who is no member, which must be refused. The kernel repeats no call on a descriptor.
-
-Fix: none is known, short of a kernel that sends the caller's groups or fetches the owner before it checks.
-"""
+"""A member of a file's group can set its times to the present after another mount has taken the file from them, even if the daemon cannot see their groups."""
 import os
 import subprocess
 

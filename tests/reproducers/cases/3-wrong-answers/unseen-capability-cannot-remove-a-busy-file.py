@@ -1,8 +1,4 @@
-"""Under a daemon in another pid namespace, a user with CAP_FOWNER gets ESTALE from removing, in a sticky directory, a file that is being written.
-
-The call is sent back to the kernel, whose second verdict stands only if the inode's change time is the same, and every commit sets that.
-A count of an inode's changes of owner, mode and name would tell those from writes (journal/bugs/sticky-directory-yields-to-repeated-calls.md).
-"""
+"""A user with CAP_FOWNER can remove, in a sticky directory, a file that is being written, even if the daemon cannot see the capability."""
 import os
 import subprocess
 import threading

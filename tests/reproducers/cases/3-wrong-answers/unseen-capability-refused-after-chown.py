@@ -1,12 +1,4 @@
-"""A user with CAP_FOWNER gets ESTALE from `fchmod`, once, if another mount has changed the file's owner since the open.
-
-It takes a daemon in a container, and a caller outside it who is not root. A local disk allows the call, and so does a second try.
-
-Cause: the kernel has checked the capability against the old owner, and the daemon cannot see it. The request is the same as that of
-a user namespace's root whose power covers the old owner alone, which must be refused. The kernel repeats no call on a descriptor.
-
-Fix: none is known, short of a kernel that sends the caller's capabilities or fetches the owner before it checks.
-"""
+"""A user with CAP_FOWNER can `fchmod` a file whose owner another mount has changed since the open, even if the daemon cannot see the capability."""
 import os
 import subprocess
 import sys

@@ -1,0 +1,13 @@
+# A file that was being written could not be removed with a capability that the daemon cannot see
+
+**How it showed.** Under a daemon in a container, a user with `CAP_FOWNER` got `ESTALE` from removing such a file in a sticky directory.
+
+**Cause.** The call is [referred to the kernel](sticky-directory-yields-to-repeated-calls.md). That one's second verdict stood only while the inode's change
+time stayed the same, and every commit sets it.
+
+**Fix.** What matters is what the kernel has been shown. A referral stands until a lookup or a rename gives the kernel another inode at that name, or a
+reply gives it another mode or owner for the inode (`fuse/src/permissions/referrals.rs`).
+
+**Cost.** Each lookup looks at one more table, which is nearly always empty.
+
+**Test.** `unseen-capability-cannot-remove-a-busy-file`.
