@@ -245,6 +245,8 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
     drop(longer);
 
     let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
+    // These two are meant to be empty, so their room is not theirs to come back for.
+    [&one, &two].iter().for_each(|file| file.sync_all().unwrap());
     fs::write(mount.join("other"), mebibytes(5)).unwrap();
     small.write_all(&[7; 4096]).unwrap();
     for _ in 0..8 {
