@@ -35,6 +35,12 @@ nobody has to clean up after a crash. The same charge covers an open file that h
 Three mounts that each ran `dd` into a volume of 1 GB, at about 690 MB/s between them, overshot by 66, 71 and 59 MB. That is the tenth of a second that a
 reservation takes to reach the others.
 
+## Truncations
+
+A truncation should free its room at once, the rewrite that it may begin should fit, and the quota should hold. Not all three can be exact, so the room is lent,
+and the third [holds to a factor of two](bugs/rewrite-finds-its-room-taken.md). A reservation therefore has two figures: what its mount's files are expected to add, and the
+most that they may.
+
 ## Older builds
 
 A volume made by 4370cc6 took a quota, and 4370cc6 then mounted, wrote, checked, collected and exported it. The build from just before quotas also worked beside a

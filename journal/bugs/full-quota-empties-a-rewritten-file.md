@@ -5,16 +5,9 @@
 **Cause.** A shell closes a duplicate of the descriptor before it writes, which commits the truncation. The write was then
 compared with an empty file, and refused as growth.
 
-**Fix.** An open file remembers what it held before a truncation, and what the volume held (`fs/src/quota/rewrites.rs`). Up to its
-old size, it may take the volume back to that level. A plain credit would defeat the quota: truncate a file and keep it open, give
-the room to another, repeat, and then fill them all. Holding the room until the close would keep `server > huge.log` from freeing
-anything. So the room is anybody's, and once another write on the mount has grown the volume, the rewrite has only the quota and a
-leeway of a thousandth (at least 1 MiB). That is enough for a source file beside a program that takes every free byte.
+**Fix.** A file may hold again what it held before a truncation. A first fix allowed that only within a leeway, and has been
+[replaced](rewrite-finds-its-room-taken.md).
 
-**Cost.** A mount that writes alone can exceed the limit by that leeway, through rewrites only.
+**Cost.** See there.
 
 **Test.** `full-quota-empties-a-rewritten-file`, and in `life_cycle/quotas.rs`, `the_room_of_a_truncated_file_is_not_given_out_twice`.
-
-**Attacked.** With two mounts the leeway added up ([fixed](quota-evaded-by-ratcheting-rewrites.md)), and so do races (`quota-evaded-by-racing-rewrites`, open).
-A large rewrite still fails if its room is taken (`rewrite-finds-its-room-taken`). One of three things must give there: if the room is anybody's at once, and the
-rewrite always fits, then each truncation doubles its bytes, and no quota holds.

@@ -7,10 +7,10 @@ Four rounds of that, and then the closes, left 60 MB under a quota of 20 MB.
 nothing raised the charge when another mount removed the bytes beneath it.
 
 **Fix.** A mount follows the feed, and works the charge out again for each file with staged writes that another mount
-changes (`fs/src/quota/overwrites.rs`). The others hear of it through its reservation, as of any charge.
+changes (`fs/src/quota/following.rs`). The others hear of it through its reservation, as of any charge.
 
 **Cost.** One look in the table of open files for each inode that another mount changes. The room can still be taken twice during the second
-or so that the news needs to go there and back, but that does not add up: the volume then counts as over its limit.
+or so that the news needs to go there and back, but that does not add up, since overwrites count as [lent room](rewrite-finds-its-room-taken.md).
 
 **Test.** `quota-evaded-by-overwriting-on-another-mount`.
 

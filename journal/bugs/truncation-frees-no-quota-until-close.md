@@ -1,13 +1,10 @@
-# A truncation through a descriptor frees no room until its commit
+# A truncation through a descriptor freed no room until its commit
 
-**This is open.** Three fixes were tried, and the last was undone.
-
-**How it shows.** A program empties its log with `ftruncate` and keeps it open. Writes to other files still fail with `EDQUOT`.
+**How it showed.** A program emptied its log with `ftruncate` and kept it open. Writes to other files still failed with `EDQUOT`.
 
 **Cause.** The truncation is only staged, and the tallies count what is committed. The same goes for holes and for `O_TRUNC`.
 
-**What was tried.** A credit for staged removals would be a way round the quota: write a file, truncate it and never commit, write the next, and read
-them all from another mount. So each fix committed the removal early. But a truncation often begins a save, which was then seen half done, and left so by a crash.
+**What was tried.** Three fixes committed the removal early, and were undone. A truncation often begins a save, which was then seen half done, and left so by a crash.
 
 | When it was committed | What that broke |
 | --- | --- |
@@ -15,7 +12,10 @@ them all from another mount. So each fix committed the removal early. But a trun
 | After 0.4 s, unless the file had been filled again | Any slow save (`quota-commits-a-slow-save`) |
 | After 0.4 s, and only if room was short | A slow save on a nearly full volume (`full-quota-commits-a-slow-save`) |
 
-A half-saved file is worse than a refused write. What is left to try is a record by which a refused writer asks the other mounts for room.
+**Fix.** A file counts as what its commit would leave, so its charge can be negative (`fs/src/quota/charges.rs`). Nothing is committed. Other mounts hear of it
+through a reservation 0.1 s later. The old bytes are still stored, so an unbounded credit would defeat the quota. It is [a loan](rewrite-finds-its-room-taken.md), and so has a bound.
 
-**Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room` and `open-with-o-trunc-frees-no-quota` are
-expected to fail. The three cases in the table hold, and guard the next attempt.
+**Cost.** A crash before the commit brings the old bytes back, which can leave the volume over its limit. A truncation that stays staged for 0.1 s costs up to two small PUTs.
+
+**Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room`, `open-with-o-trunc-frees-no-quota`, the three
+cases in the table, and in `life_cycle/quotas.rs`, `a_truncation_lends_its_room_and_a_crash_leaves_the_old_bytes`.

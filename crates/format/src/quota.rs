@@ -28,13 +28,24 @@ pub struct Usage {
     pub inodes: i64,
 }
 
-/// Bytes that one mount's open files hold beyond what is tallied. It is void unless its writer is live.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Bytes that open files add to what is tallied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    /// What their commits would add now. A truncation makes it negative.
+    pub expected: i64,
+    /// The most that they may come to add without asking for room.
+    pub utmost: i64,
+}
+
+/// What one mount's open files hold beyond what is tallied. It is void unless its writer is live.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// That mount.
     pub writer: WriterId,
-    /// How many.
-    pub bytes: u64,
+    /// All but what is in `nameless`.
+    pub charge: Charge,
+    /// Files that have no name, with their bytes. Each counts once, however many mounts list it.
+    pub nameless: Vec<(Ino, u64)>,
 }
 
 impl Value for Quota {}
@@ -94,7 +105,39 @@ impl Usage {
     }
 }
 
+impl Charge {
+    /// For bytes that are there, whatever happens.
+    pub fn of(bytes: u64) -> Self {
+        Self { expected: bytes as i64, utmost: bytes as i64 }
+    }
+}
+
+impl Reservation {
+    /// Its charge and its nameless files together.
+    pub fn total(&self) -> Charge {
+        self.nameless.iter().fold(self.charge, |sum, (_, bytes)| sum + Charge::of(*bytes))
+    }
+}
+
 // The arithmetic wraps, so that no stored value can make a mount panic.
+impl Add for Charge {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let expected = self.expected.wrapping_add(other.expected);
+        Self { expected, utmost: self.utmost.wrapping_add(other.utmost) }
+    }
+}
+
+impl Sub for Charge {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let expected = self.expected.wrapping_sub(other.expected);
+        Self { expected, utmost: self.utmost.wrapping_sub(other.utmost) }
+    }
+}
+
 impl Add for Usage {
     type Output = Self;
 
@@ -140,7 +183,8 @@ impl QuotaKey {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
             Self::Tally(seat) => key(&[2, seat.0]),
-            Self::Reservation(seat) => key(&[3, seat.0]),
+            // Earlier builds kept reservations of another form under 3.
+            Self::Reservation(seat) => key(&[4, seat.0]),
         }
     }
 
@@ -149,7 +193,7 @@ impl QuotaKey {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
-            (Ino(0), Part::Xattr([3, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([4, seat])) => Some(Self::Reservation(Seat(*seat))),
             _ => None,
         }
     }

@@ -165,7 +165,7 @@ impl Inodes {
         if truncated.is_err() {
             self.commits.take_back(handle).await;
         }
-        self.context.open.remove(handle);
+        self.handles.remove(handle).await;
         truncated
     }
 }

@@ -103,7 +103,7 @@ impl Commits {
         *staged = Staged::new(staged.life);
         file.round.fetch_add(1, Ordering::Relaxed);
         drop(staged);
-        *file.charge.lock() = None;
+        self.quotas.note_discard(file);
     }
 
     /// Whether [`Self::commit`] would have anything to do.
@@ -228,6 +228,7 @@ impl Commits {
             if !superseded.is_empty() {
                 return Ok(Attempt::Superseded(superseded));
             }
+            let old = inode::load(transaction, file.ino)?;
             let stamp = (self.context.host.random(), now);
             let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {
@@ -235,6 +236,8 @@ impl Commits {
             };
             step(transaction, now)?;
             let keeps_time = inode::load(transaction, file.ino)?.modified == attributes.modified;
+            let settlement =
+                self.quotas.prepare_commit(transaction, file, (old, attributes.clone()))?;
             transaction.confirm()?;
             if keeps_time && !staged.has_set_time() {
                 transaction.note_dated(file.ino);
@@ -244,9 +247,7 @@ impl Commits {
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             file.round.fetch_add(1, Ordering::Relaxed);
             let committed = std::mem::replace(&mut *staged, Staged::new(life));
-            // Quotas look in the table of open files, and an open holds that while it waits for `staged`.
-            drop(staged);
-            self.quotas.note_commit(file, &attributes);
+            settlement.into_iter().for_each(|it| self.quotas.note_commit(file, it));
             Ok(Attempt::Committed { _staged: Box::new(committed) })
         });
         committed.await

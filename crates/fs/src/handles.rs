@@ -204,6 +204,7 @@ impl Handles {
             }
             return Err(errno);
         }
+        self.quotas.note_sync(&open.file, handle).await;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.mount.flush().await?;
@@ -236,6 +237,18 @@ impl Handles {
         self.batches.note_release(handle, has_lost_writes);
         self.context.open.remove(handle);
         drop(turn);
+        self.settle_account(open).await;
+    }
+
+    /// Ends a handle that has nothing left to commit.
+    pub(crate) async fn remove(&self, handle: Handle) {
+        let Ok(open) = self.context.open.handle(handle) else { return };
+        self.context.open.remove(handle);
+        self.settle_account(open).await;
+    }
+
+    async fn settle_account(&self, open: Arc<OpenHandle>) {
+        self.quotas.end_rewrite(&open.file, open.handle).await;
         drop(open);
         self.quotas.trim_reservation().await;
     }

@@ -11,10 +11,9 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
-use crate::quota::{Nameless, Rewrite};
+use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
-use crate::usage::Charge;
 use crate::{Errno, Handle, Result, Stat};
 
 /// What all of this mount's handles on one inode share.
@@ -39,13 +38,13 @@ pub(crate) struct OpenFile {
     /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
     /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
     pub(crate) rewriter: Mutex<Option<Handle>>,
-    /// What its staged writes add to the volume.
-    pub(crate) charge: Mutex<Option<Charge>>,
+    /// What it adds to the volume. The lock of `staged` comes first.
+    pub(crate) account: Mutex<Account>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
-    pub(crate) rewrite: Mutex<Option<Rewrite>>,
 }
 
 pub(crate) struct OpenHandle {
+    pub(crate) handle: Handle,
     pub(crate) file: Arc<OpenFile>,
     /// The mount's life when it was opened. In any later one it can at most be read.
     pub(crate) life: Life,
@@ -155,9 +154,8 @@ impl OpenFiles {
                 written_back_in: AtomicU64::new(0),
                 largest_size: AtomicU64::new(0),
                 rewriter: Mutex::default(),
-                charge: Mutex::default(),
+                account: Mutex::default(),
                 nameless: Mutex::default(),
-                rewrite: Mutex::default(),
             })
         };
         tables.handles_issued += 1;
@@ -167,6 +165,7 @@ impl OpenFiles {
         handles.insert(handle);
         file.largest_size.fetch_max(stat.attributes.size, Ordering::Relaxed);
         let open = OpenHandle {
+            handle,
             file: file.clone(),
             is_directory: stat.attributes.kind == Kind::Directory,
             is_rewriter: AtomicBool::new(false),

@@ -2,39 +2,37 @@
 //!
 //! What is committed is counted by the transaction that commits it, in its seat's tally. What a
 //! file in use holds beyond that, because it is only staged or has lost its last name, is that file's *charge*.
-//! A write is refused before it is staged, so a close never fails for want of room. The other mounts
-//! learn of large charges through a *reservation*. None of this takes a lease, so mounts that fill a
-//! volume together can overshoot a little.
+//! A write is refused before it is staged, so a close never fails for want of room, and nothing is
+//! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
+//! of this takes a lease, so mounts that fill a volume together can overshoot a little.
+//!
+//! **A file may always hold again what it held before a truncation, and any other write must fit.** The
+//! room in between is lent to other files (`charges`), but at most a quota's worth of it. So however
+//! many rewrites come back for their room, the volume never holds more than twice its limit.
 
+mod charges;
+mod following;
 mod nameless;
-mod overwrites;
-mod rewrites;
+mod reservations;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
-use tarn_format::{Accounts, Attributes, Ino, Key, Kind, Quota, QuotaKey, Reservation};
+use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
+use self::charges::bytes_after;
+pub(crate) use self::charges::{Account, Removal};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
-pub(crate) use self::rewrites::Rewrite;
-use self::rewrites::Rewrites;
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
 use crate::staged::Position;
-use crate::usage::{self, Charge};
-use crate::{Errno, Result, inode};
-
-/// A mount reserves again once its charges have grown by this part of the quota,
-const RESERVATION_STEPS: u64 = 1000;
-/// but never for less than this.
-const RESERVATION_STEP_BYTES_MIN: u64 = 1 << 20;
-/// How long a reservation waits for other changes to share its PUT.
-const RESERVATION_DELAY: Duration = Duration::from_millis(100);
+use crate::{Errno, Handle, Result, inode, usage};
 
 /// A volume's quota, and how much of it is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,33 +45,62 @@ pub struct Space {
     pub inodes: u64,
 }
 
-/// The charges of one mount's open files.
-#[derive(Default)]
-struct Charges {
-    total: Arc<AtomicU64>,
-    /// The total as this mount last reserved it.
-    reserved: AtomicU64,
+/// A volume's use in full.
+#[derive(Clone, Copy)]
+struct Count {
+    quota: Quota,
+    tallied: Usage,
+    /// Every mount's.
+    charge: Charge,
+}
+
+/// What a commit does to its file's charge.
+pub(crate) struct Settlement {
+    old: Attributes,
+    new: Attributes,
+    reservation: Option<Reservation>,
 }
 
 /// The volume's quota, and what this mount's open files add to its use.
 pub struct Quotas {
     context: Arc<Context>,
     this: Weak<Self>,
-    charges: Charges,
-    nameless: NamelessFiles,
-    rewrites: Rewrites,
+    /// The sum of the open files' [`Account`]s.
+    charges: Arc<Mutex<Charge>>,
+    nameless: Mutex<NamelessFiles>,
+    /// What this mount last told the others. Its lock comes before that of `nameless`.
+    reserved: Mutex<Option<Reservation>>,
+    is_trim_due: AtomicBool,
+}
+
+impl Count {
+    fn space(self) -> Space {
+        let Self { quota, tallied, charge } = self;
+        let with = |charge: i64| tallied.bytes.saturating_add(charge).max(0) as u64;
+        let unlent = with(charge.utmost).saturating_sub(quota.bytes.unwrap_or(u64::MAX));
+        let bytes = with(charge.expected).max(unlent);
+        Space { quota, bytes, inodes: tallied.inodes.max(0) as u64 }
+    }
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, rewrites) = Default::default();
-        Arc::new_cyclic(|this| Self { context, this: this.clone(), charges, nameless, rewrites })
+        let (charges, nameless, reserved, is_trim_due) = Default::default();
+        Arc::new_cyclic(|this| Self {
+            context,
+            this: this.clone(),
+            charges,
+            nameless,
+            reserved,
+            is_trim_due,
+        })
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
         self.outlast_removals().await;
-        Ok(self.context.mount.glimpse(|transaction| self.space_in(transaction)).await?)
+        let count = self.context.mount.glimpse(|transaction| self.count_in(transaction)).await?;
+        Ok(count.map(Count::space))
     }
 
     /// Sets the quota, or removes it, and waits until that is durable. A volume that had none is
@@ -91,7 +118,7 @@ impl Quotas {
         Ok(self.context.mount.flush().await?)
     }
 
-    fn space_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Space>, Incomplete> {
+    fn count_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Count>, Incomplete> {
         if usage::quota(transaction)?.is_none() {
             return Ok(None);
         }
@@ -99,21 +126,35 @@ impl Quotas {
         for (key, value) in transaction.scan(&QuotaKey::all(), usize::MAX)? {
             accounts.read(&key, &value).map_err(|_| transaction.damaged(&key))?;
         }
-        let (Some(quota), Some(usage)) = (accounts.quota, accounts.usage()) else {
+        let (Some(quota), Some(tallied)) = (accounts.quota, accounts.usage()) else {
             return Ok(None);
         };
         let counts = |reservation: &&Reservation| {
             reservation.writer != transaction.writer() && transaction.is_live(reservation.writer)
         };
-        let reserved = accounts.reservations.iter().filter(counts).map(|it| it.bytes);
-        let bytes = (reserved.chain([self.charges.total.load(Relaxed)]))
-            .fold(usage.bytes.max(0) as u64, u64::saturating_add);
-        Ok(Some(Space { quota, bytes, inodes: usage.inodes.max(0) as u64 }))
+        let (mut charge, mut listed) = (self.charge(), BTreeMap::new());
+        for reservation in accounts.reservations.iter().filter(counts) {
+            charge = charge + reservation.charge;
+            for &(ino, bytes) in &reservation.nameless {
+                listed.entry(ino).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+            }
+        }
+        let own = self.nameless.lock();
+        for (ino, bytes) in listed {
+            charge = charge + Charge::of(bytes.saturating_sub(own.bytes_of(ino).unwrap_or(0)));
+        }
+        Ok(Some(Count { quota, tallied, charge }))
+    }
+
+    /// This mount's, in all.
+    fn charge(&self) -> Charge {
+        let nameless = self.nameless.lock().bytes();
+        *self.charges.lock() + Charge::of(nameless)
     }
 
     /// Fails if the volume has all the inodes that it may.
     pub(crate) fn admit_inode(&self, transaction: &mut Transaction<'_>) -> Result<()> {
-        let space = self.space_in(transaction)?;
+        let space = self.count_in(transaction)?.map(Count::space);
         require(space.is_none_or(|it| it.quota.allows_inodes(it.inodes + 1)), libc::EDQUOT)
     }
 
@@ -135,123 +176,148 @@ impl Quotas {
     }
 
     async fn try_to_admit(&self, file: &OpenFile, position: Position, length: u64) -> Result<()> {
-        let Some((mut space, committed)) = self.space_and_attributes(file.ino).await? else {
-            return Ok(());
-        };
-        if committed.links == 0 {
-            // Another mount may have removed it.
-            if !self.is_charged_nameless(file.ino) {
-                space.bytes = space.bytes.saturating_add(committed.allocated);
+        let admitted = self.with_committed(file.ino, |transaction, committed| {
+            if committed.links == 0
+                && self.nameless.lock().bytes_of(file.ino) != Some(committed.allocated)
+            {
+                // Another mount has removed it, or written to it since.
+                self.count_while_open(file, committed.allocated);
             }
-            self.charge_nameless(file.ino, committed.allocated);
-        }
-        let bytes = charge_after(file, &committed, position, length);
-        let growth = bytes.saturating_sub(file.charge.lock().as_ref().map_or(0, |it| it.bytes));
-        if let Some(limit) = space.quota.bytes.filter(|_| growth > 0) {
-            let allocated = bytes.saturating_add(committed.allocated);
-            let rewrite = file.rewrite.lock().filter(|it| allocated <= it.bytes);
-            let used = space.bytes.saturating_add(growth);
-            require(self.rewrites.admit(rewrite, used, limit, step(limit)), libc::EDQUOT)?;
-        }
-        self.charges.set(file, bytes);
-        self.reserve_if_grown(space.quota).await;
-        Ok(())
-    }
-
-    /// Notes that a truncation of `file` is about to be staged, which may begin a rewrite.
-    pub(crate) async fn note_truncation(&self, file: &OpenFile) -> Result<()> {
-        if let Some((space, committed)) = self.space_and_attributes(file.ino).await? {
-            let mut rewrite = file.rewrite.lock();
-            if rewrite.is_none_or(|it| it.bytes <= committed.allocated) {
-                *rewrite = Some(self.rewrites.begin(committed.allocated, space.bytes));
+            let Some(count) = self.count_in(transaction)? else { return Ok(()) };
+            let staged = &mut *file.staged.lock();
+            let account = &mut *file.account.lock();
+            let bytes = bytes_after(staged, committed, (position, length));
+            let charge = account.charge_for(committed, bytes, staged.data_bytes() + length);
+            if bytes > account.entitlement(committed) {
+                let after = Count { charge: count.charge - account.charge() + charge, ..count };
+                require(count.quota.allows_bytes(after.space().bytes), libc::EDQUOT)?;
             }
-        }
-        Ok(())
-    }
-
-    /// Charges a file that may just have lost its last name, for as long as it is held here.
-    pub(crate) async fn charge_if_unlinked(&self, ino: Ino) {
-        match self.space_and_attributes(ino).await {
-            Ok(Some((space, Attributes { kind: Kind::File, links: 0, allocated, .. }))) => {
-                self.charge_nameless(ino, allocated);
-                self.reserve_if_grown(space.quota).await;
-            }
-            _ => self.context.note_unlinked(ino, None),
-        }
-    }
-
-    /// Notes that `file`'s staged writes have been committed, and have left it with `attributes`.
-    pub(crate) fn note_commit(&self, file: &OpenFile, attributes: &Attributes) {
-        let charge = file.charge.lock().take();
-        if attributes.links == 0 && (charge.is_some() || self.is_charged_nameless(file.ino)) {
-            self.charge_nameless(file.ino, attributes.allocated);
-        }
-    }
-
-    /// Gives back whatever part of this mount's reservation it no longer needs.
-    pub(crate) async fn trim_reservation(&self) {
-        if self.has_reserved_too_much() {
-            Box::pin(self.reserve()).await;
-        }
-    }
-
-    fn has_reserved_too_much(&self) -> bool {
-        self.charges.total.load(Relaxed) < self.charges.reserved.load(Relaxed)
-    }
-
-    async fn reserve_if_grown(&self, quota: Quota) {
-        let Some(limit) = quota.bytes else { return };
-        if self.charges.total.load(Relaxed) >= self.charges.reserved.load(Relaxed) + step(limit) {
-            Box::pin(self.reserve()).await;
-        }
-    }
-
-    /// A failure is no reason to fail the caller's operation, and the next one tries again.
-    async fn reserve(&self) {
-        let reserved = self.context.change(|transaction, _| {
-            let (writer, bytes) = (transaction.writer(), self.charges.total.load(Relaxed));
-            let key = QuotaKey::Reservation(transaction.seat()).key();
-            transaction.put(key, &Reservation { writer, bytes });
-            transaction.confirm()?;
-            self.charges.reserved.store(bytes, Relaxed);
+            account.set_charge(&self.charges, charge);
+            account.last_write = length;
             Ok(())
         });
-        if reserved.await.is_ok() {
-            self.context.mount.hurry(RESERVATION_DELAY);
+        admitted.await
+    }
+
+    /// Lends the room that a staged edit has freed, by removing what `file` had in `range`. A truncation
+    /// may begin a rewrite, and names the handle of that. The caller has the file's turn.
+    pub(crate) async fn note_removal(
+        &self,
+        file: &OpenFile,
+        range: Range<u64>,
+        rewriter: Option<Handle>,
+    ) {
+        // If this fails, the room is free at the commit.
+        let _ = self
+            .with_committed(file.ino, |transaction, committed| {
+                let mut staged = file.staged.lock();
+                staged.removal.add(transaction, (file.ino, committed), range.clone())?;
+                drop(staged);
+                if let Some(handle) = rewriter {
+                    file.account.lock().begin_rewrite(handle, committed);
+                }
+                self.charge_as_staged(file, committed, 0);
+                Ok(())
+            })
+            .await;
+        self.trim_reservation_soon();
+    }
+
+    /// Notes that `handle` is done with `file`, so that it will not come back for the room.
+    pub(crate) async fn end_rewrite(&self, file: &OpenFile, handle: Handle) {
+        if file.account.lock().end_rewrite(handle) {
+            Box::pin(self.charge_again(file)).await;
         }
     }
 
-    async fn space_and_attributes(&self, ino: Ino) -> Result<Option<(Space, Attributes)>> {
-        let found = self.context.mount.glimpse(|transaction| match self.space_in(transaction)? {
-            Some(space) => Ok(transaction.glimpse(&Key::first_of(ino))?.map(|it| (space, it))),
-            None => Ok(None),
+    /// Notes an fsync. A program that saves a truncation before it writes anything wants the file short.
+    pub(crate) async fn note_sync(&self, file: &OpenFile, handle: Handle) {
+        if file.account.lock().last_write == 0 {
+            self.end_rewrite(file, handle).await;
+        }
+    }
+
+    /// Works out the charge of `file` anew, after a change that was not its own staged edit.
+    pub(crate) async fn charge_again(&self, file: &OpenFile) {
+        if !file.account.lock().is_in_use() {
+            return;
+        }
+        // No commit can fall within a glimpse, so this needs no turn, which a writer may hold for long.
+        let _ = self
+            .with_committed(file.ino, |_, committed| {
+                // That writer's write may have been admitted, and not yet staged.
+                let turn = file.turn.try_lock();
+                let unstaged = if turn.is_ok() { 0 } else { file.account.lock().last_write };
+                self.charge_as_staged(file, committed, unstaged);
+                Ok(())
+            })
+            .await;
+        self.trim_reservation_soon();
+    }
+
+    fn charge_as_staged(&self, file: &OpenFile, committed: &Attributes, unstaged: u64) {
+        let staged = &mut *file.staged.lock();
+        let account = &mut *file.account.lock();
+        let bytes = bytes_after(staged, committed, (Position::End, unstaged));
+        let charge = account.charge_for(committed, bytes, staged.data_bytes() + unstaged);
+        account.set_charge(&self.charges, charge);
+    }
+
+    /// Notes that `file`'s staged writes have been thrown away.
+    pub(crate) fn note_discard(&self, file: &OpenFile) {
+        file.account.lock().note_discard();
+        self.trim_reservation_soon();
+    }
+
+    /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which the file
+    /// may take back, the other mounts must hear of both at once.
+    pub(crate) fn prepare_commit(
+        &self,
+        transaction: &mut Transaction<'_>,
+        file: &OpenFile,
+        (old, new): (Attributes, Attributes),
+    ) -> Result<Option<Settlement>> {
+        let (quota, account) = (usage::quota(transaction)?, file.account.lock());
+        if quota.is_none() && !account.is_in_use() {
+            return Ok(None);
+        }
+        let change = account.charge_after_commit(&old, &new) - account.charge();
+        let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
+        let reservation = has_grown.then(|| self.put_reservation(transaction, change));
+        Ok(Some(Settlement { old, new, reservation }))
+    }
+
+    /// Notes that the commit has been made.
+    pub(crate) fn note_commit(&self, file: &OpenFile, settlement: Settlement) {
+        let Settlement { old, new, reservation } = settlement;
+        let mut account = file.account.lock();
+        let charge = account.charge_after_commit(&old, &new);
+        account.note_commit(&old);
+        account.set_charge(&self.charges, charge);
+        drop(account);
+        if reservation.is_some() {
+            *self.reserved.lock() = reservation;
+        }
+        if new.links == 0 {
+            self.count_while_open(file, new.allocated);
+        }
+    }
+
+    /// If there is a quota, has `charge` look at what is committed of `ino`, and then tells the other
+    /// mounts if they need to know. No commit falls in between.
+    async fn with_committed(
+        &self,
+        ino: Ino,
+        mut charge: impl FnMut(&mut Transaction<'_>, &Attributes) -> Result<()>,
+    ) -> Result<()> {
+        let charged = self.context.mount.glimpse(|transaction| {
+            let Some(quota) = usage::quota(transaction)? else { return Ok(None) };
+            let committed = transaction.glimpse(&Key::first_of(ino))?;
+            Ok(committed.map(|committed| charge(transaction, &committed).map(|()| quota)))
         });
-        Ok(found.await?)
-    }
-}
-
-/// How much a mount may add to a volume of this `limit` before it tells the others.
-fn step(limit: u64) -> u64 {
-    RESERVATION_STEP_BYTES_MIN.max(limit / RESERVATION_STEPS)
-}
-
-/// How much `file` would hold beyond what is committed, with one more write staged. That is exact for a file
-/// without holes. In any other, a write that only replaces bytes may count until it is committed.
-fn charge_after(file: &OpenFile, committed: &Attributes, position: Position, length: u64) -> u64 {
-    let staged = file.staged.lock();
-    let size = match position {
-        Position::At(offset) | Position::InDoubt(offset) => {
-            staged.size(committed.size).max(offset + length)
+        if let Some(quota) = charged.await?.transpose()? {
+            self.reserve_if_grown(quota).await;
         }
-        Position::End => staged.size(committed.size).saturating_add(length),
-    };
-    let allocated = size.min(committed.allocated.saturating_add(staged.data_bytes() + length));
-    allocated.saturating_sub(committed.allocated)
-}
-
-impl Charges {
-    fn set(&self, file: &OpenFile, bytes: u64) {
-        let charge = Charge::new(self.total.clone(), bytes);
-        *file.charge.lock() = Some(charge);
+        Ok(())
     }
 }

@@ -1,32 +1,9 @@
-//! The two ways in which bytes count against a quota: tallied once committed, and charged until then.
-
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+//! Tallying what is committed, against a quota.
 
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Quota, QuotaKey, Usage};
 
 use crate::Result;
-
-/// One open file's part of its mount's total of charges.
-pub(crate) struct Charge {
-    total: Arc<AtomicU64>,
-    pub(crate) bytes: u64,
-}
-
-impl Charge {
-    pub(crate) fn new(total: Arc<AtomicU64>, bytes: u64) -> Self {
-        total.fetch_add(bytes, Relaxed);
-        Self { total, bytes }
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.bytes, Relaxed);
-    }
-}
 
 /// Adds `change` to this seat's tally, if the volume has a quota. Call it once in a transaction.
 pub(crate) fn tally(transaction: &mut Transaction<'_>, change: Usage) -> Result<()> {

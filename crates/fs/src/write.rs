@@ -158,9 +158,6 @@ impl Writes {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
-        if let Edit::Truncate(_) = edit {
-            self.quotas.note_truncation(file).await?;
-        }
         self.admit_edit(file, edit.replaces()).await?;
         // In a file that has been emptied, an append has a fixed offset like any other write.
         let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
@@ -168,8 +165,13 @@ impl Writes {
         if is_in_doubt {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
+        let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_)).then(|| edit.replaces());
+        let rewriter = matches!(edit, Edit::Truncate(_)).then_some(open.handle);
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
+        if let Some(range) = removed {
+            Box::pin(self.quotas.note_removal(file, range, rewriter)).await;
+        }
         self.spiller.bound_memory(file)
     }
 }

@@ -1,58 +1,110 @@
 //! The committed bytes of files that have no name, and so are in no tally.
 //!
 //! They count for as long as the file can be read here: while it is open, or could be opened again.
+//! Several mounts may hold one file, so reservations list them by number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use futures::FutureExt;
-use parking_lot::Mutex;
-use tarn_format::Ino;
+use tarn_format::{Attributes, Ino, Kind};
 
 use super::Quotas;
-use crate::usage::Charge;
+use crate::open::OpenFile;
 
-pub(super) type NamelessFiles = Mutex<BTreeMap<Ino, Weak<Nameless>>>;
+/// How many files a reservation lists. Smaller ones count once for each mount that holds them.
+const LISTED_MAX: usize = 64;
 
-/// Its open file and its [`References`](crate::References) share it, and it counts until both let go.
+/// Those that one mount holds.
+#[derive(Default)]
+pub(super) struct NamelessFiles {
+    files: BTreeMap<Ino, (Weak<Nameless>, u64)>,
+    by_size: BTreeSet<(u64, Ino)>,
+    bytes: u64,
+}
+
+/// Its open file and its [`References`](crate::References) share it, and it counts until all let go.
 pub(crate) struct Nameless {
     ino: Ino,
     quotas: Weak<Quotas>,
-    charge: Mutex<Option<Charge>>,
     /// It has been seen to be held without a handle. Otherwise the kernel may be about to let go.
     is_known_held: AtomicBool,
 }
 
+impl NamelessFiles {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn bytes_of(&self, ino: Ino) -> Option<u64> {
+        self.files.get(&ino).map(|(_, bytes)| *bytes)
+    }
+
+    /// The files for a reservation to list, and the bytes of the rest.
+    pub(super) fn largest(&self) -> (Vec<(Ino, u64)>, u64) {
+        let largest = self.by_size.iter().rev().take(LISTED_MAX);
+        let listed = Vec::from_iter(largest.map(|&(bytes, ino)| (ino, bytes)));
+        let rest = self.bytes - listed.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        (listed, rest)
+    }
+
+    fn remove(&mut self, ino: Ino) -> Option<Weak<Nameless>> {
+        let (file, bytes) = self.files.remove(&ino)?;
+        self.by_size.remove(&(bytes, ino));
+        self.bytes -= bytes;
+        Some(file)
+    }
+}
+
 impl Quotas {
-    /// Counts `bytes` for the nameless file `ino`, in place of what was counted for it before.
-    pub(super) fn charge_nameless(&self, ino: Ino, bytes: u64) {
-        let nameless = {
-            let mut files = self.nameless.lock();
-            files.get(&ino).and_then(Weak::upgrade).unwrap_or_else(|| {
-                let (charge, is_known_held) = Default::default();
-                let new =
-                    Arc::new(Nameless { ino, quotas: self.this.clone(), charge, is_known_held });
-                files.insert(ino, Arc::downgrade(&new));
-                new
-            })
-        };
-        *nameless.charge.lock() = Some(Charge::new(self.charges.total.clone(), bytes));
-        if let Some(file) = self.context.open.file(ino) {
-            *file.nameless.lock() = Some(nameless.clone());
+    /// Charges a file that may just have lost its last name, for as long as it is held here.
+    pub(crate) async fn charge_if_unlinked(&self, ino: Ino) {
+        let charge = self.count_if_nameless(ino).await;
+        if let Some(file) = self.context.open.file(ino).filter(|_| charge.is_some()) {
+            *file.nameless.lock() = charge.clone();
         }
-        self.context.note_unlinked(ino, Some(nameless));
+        self.context.note_unlinked(ino, charge.map(|it| it as _));
+    }
+
+    pub(super) async fn count_if_nameless(&self, ino: Ino) -> Option<Arc<Nameless>> {
+        let mut charge = None;
+        let counted = self.with_committed(ino, |_, committed| {
+            if let Attributes { kind: Kind::File, links: 0, allocated, .. } = *committed {
+                charge = Some(self.count_nameless(ino, allocated));
+            }
+            Ok(())
+        });
+        counted.await.ok().and(charge)
+    }
+
+    /// Counts `bytes` for the nameless file `ino`, in place of what was counted for it before.
+    fn count_nameless(&self, ino: Ino, bytes: u64) -> Arc<Nameless> {
+        let mut all = self.nameless.lock();
+        let file = all.remove(ino).and_then(|it| it.upgrade()).unwrap_or_else(|| {
+            Arc::new(Nameless { ino, quotas: self.this.clone(), is_known_held: false.into() })
+        });
+        all.files.insert(ino, (Arc::downgrade(&file), bytes));
+        all.by_size.insert((bytes, ino));
+        all.bytes += bytes;
+        file
+    }
+
+    /// The same, for at least as long as `file` is open.
+    pub(super) fn count_while_open(&self, file: &OpenFile, bytes: u64) {
+        let nameless = self.count_nameless(file.ino, bytes);
+        *file.nameless.lock() = Some(nameless);
     }
 
     pub(super) fn is_charged_nameless(&self, ino: Ino) -> bool {
-        self.nameless.lock().contains_key(&ino)
+        self.nameless.lock().files.contains_key(&ino)
     }
 
     /// The kernel lets go of a file only after `unlink` has returned. This waits for that, so that the
     /// room is there for the caller's next call.
     pub(super) async fn outlast_removals(&self) {
-        let files = Vec::from_iter(self.nameless.lock().values().cloned());
+        let files =
+            Vec::from_iter(self.nameless.lock().files.values().map(|(file, _)| file.clone()));
         let unsure = Vec::from_iter(files.iter().filter_map(|file| {
             let file = file.upgrade().filter(|it| !it.is_known_held.load(Relaxed))?;
             self.context.open.file(file.ino).is_none().then_some(file.ino)
@@ -61,7 +113,7 @@ impl Quotas {
             return;
         };
         for ino in references.among(unsure).await {
-            let file = self.nameless.lock().get(&ino).cloned();
+            let file = self.nameless.lock().files.get(&ino).map(|(file, _)| file.clone());
             file.and_then(|it| it.upgrade()).inspect(|it| it.is_known_held.store(true, Relaxed));
         }
     }
@@ -69,16 +121,12 @@ impl Quotas {
 
 impl Drop for Nameless {
     fn drop(&mut self) {
-        self.charge.get_mut().take();
         let Some(quotas) = self.quotas.upgrade() else { return };
-        let mut files = quotas.nameless.lock();
-        if files.get(&self.ino).is_some_and(|it| it.strong_count() == 0) {
-            files.remove(&self.ino);
+        let mut all = quotas.nameless.lock();
+        if all.files.get(&self.ino).is_some_and(|(file, _)| file.strong_count() == 0) {
+            all.remove(self.ino);
         }
-        drop(files);
-        if quotas.has_reserved_too_much() {
-            let host = quotas.context.host.clone();
-            host.spawn(async move { quotas.trim_reservation().await }.boxed());
-        }
+        drop(all);
+        quotas.trim_reservation_soon();
     }
 }

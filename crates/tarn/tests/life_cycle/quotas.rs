@@ -291,3 +291,27 @@ fn a_rewrite_stays_whole_on_a_full_volume() {
     rewritten.set_len(1).unwrap();
     assert_eq!(fs::metadata(there.join("rewritten")).unwrap().len(), 2 * MIB);
 }
+
+#[test]
+fn a_truncation_lends_its_room_and_a_crash_leaves_the_old_bytes() {
+    let testbed = with_quota(&["--quota", "10MiB"]);
+    let [here, there] = testbed.mounts();
+    there.run("head -c 6M /dev/zero >dense");
+    there.run("truncate -s 1G sparse; head -c 4M /dev/zero >>sparse");
+    // A program of its own, since each child of this one would commit the files as it closed them.
+    let mut writer = there.spawn(
+        r#"exec python3 -c 'import os, time
+os.ftruncate(os.open("dense", os.O_WRONLY), 1 << 20)
+os.ftruncate(os.open("sparse", os.O_WRONLY), (1 << 30) + (1 << 20))
+print(flush=True); time.sleep(600)'"#,
+    );
+    writer.line().unwrap();
+    assert_eq!(used(&there), (2 * MIB, 3));
+    await_use(&here, (2 * MIB, 3));
+    fs::write(here.join("other"), mebibytes(8)).unwrap();
+    assert_refused(fs::write(here.join("more"), "1"));
+    there.crash();
+    writer.kill();
+    assert_eq!(fs::read(here.join("dense")).unwrap().len() as u64, 6 * MIB);
+    assert_eq!(fs::metadata(here.join("sparse")).unwrap().len(), (1 << 30) + 4 * MIB);
+}

@@ -1,8 +1,4 @@
-"""`command > FILE` fails with EDQUOT and leaves FILE short, though it writes no more than FILE held, if another program takes the room meanwhile.
-
-The shell commits the truncation, which must free the room at once. To let the rewrite have that room as well would give it out twice, as often
-as a user likes. So the rewrite has only a leeway of a thousandth of the quota, or 1 MiB (journal/bugs/full-quota-empties-a-rewritten-file.md).
-"""
+"""`command > FILE` succeeds if it writes no more than FILE held, even if another program takes the room meanwhile."""
 import contextlib
 import os
 

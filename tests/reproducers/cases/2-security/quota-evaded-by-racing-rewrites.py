@@ -1,8 +1,7 @@
-"""A user who races rewrites on one mount against new files on another gets further over the quota with each race.
+"""A user who races rewrites on one mount against new files on another gets no further over the quota with each race.
 
 One mount empties every file, which puts the volume under its limit, and fills them again just as the other gives that room to a new file.
-Mounts may overshoot once like that. But the next rewrite may go back to the level that it found, so the overshoots add up. A fix must have a
-rewrite that ends far over the limit reserve its room, and hear from the other mounts, before it writes.
+Mounts may overshoot once like that, but the overshoots do not add up.
 """
 import contextlib
 import os

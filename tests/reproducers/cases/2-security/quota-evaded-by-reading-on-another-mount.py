@@ -1,8 +1,4 @@
-"""A user with two mounts keeps any amount of data under a quota, in files that are open on one mount and were removed on the other.
-
-Only the mount that removes a file, and those that write to it afterwards, charge for its bytes. A reservation is one sum for each mount, so
-if readers charged too, a file would count once for each of them, and writes that fit would be refused. A fix needs reservations that name the file.
-"""
+"""A file that is open on one mount counts against the quota, even once another mount has removed it."""
 import contextlib
 import os
 import time

@@ -1,7 +1,4 @@
-"""A write can be refused while another mount has yet to commit a truncation that would make room for it.
-
-The refused writer has no way to ask for the room, or to know that waiting would help (journal/bugs/truncation-frees-no-quota-until-close.md).
-"""
+"""The room that a truncation frees can be used on another mount, in one burst, though that truncation is not yet committed."""
 import os
 import time
 

@@ -1,8 +1,4 @@
-"""A file that is opened with O_TRUNC, and then stays open, frees no room under a quota until its next commit.
-
-Other mounts must go on seeing its old bytes until then, so those are still stored and can be read. To give their room away as well would let
-a user keep any amount of data. No way is known to have all three (journal/bugs/truncation-frees-no-quota-until-close.md).
-"""
+"""A file that is opened with O_TRUNC frees its room under a quota, even while it stays open."""
 import time
 
 

@@ -1,7 +1,4 @@
-"""Small truncations and holes through descriptors that stay open free no room, on their own mount or on another.
-
-The cause is that of truncation-frees-no-quota-until-close. A fix must not depend on how much each one frees.
-"""
+"""Truncations and holes through descriptors that stay open free their room however small each is: at once on their own mount, and soon on another."""
 import ctypes
 import os
 import time

@@ -1,0 +1,179 @@
+//! What one open file adds to a volume's use, beyond what is tallied.
+//!
+//! A file counts as what its commit would leave, so a staged truncation frees its room at once. But
+//! the old bytes stay if that commit never comes, and a truncation often begins a rewrite, which must
+//! fit. So the room is only *lent*: the file may take it back, whoever else has used it meanwhile.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Charge, Ino};
+
+use crate::limits::FRAGMENTS_PER_PAGE;
+use crate::staged::{Position, Staged};
+use crate::{Handle, Result, extents};
+
+/// An open file's standing with the quota.
+#[derive(Default)]
+pub(crate) struct Account {
+    charge: Charge,
+    /// The sum of its mount's charges, which this one is part of.
+    total: Option<Arc<Mutex<Charge>>>,
+    /// The handles through which it has been truncated, and may be filled again.
+    rewriters: BTreeSet<Handle>,
+    /// The most that it has held while there were any.
+    former_bytes: u64,
+    /// The length of the last write that was admitted, unless a truncation has come since.
+    pub(super) last_write: u64,
+}
+
+/// The committed bytes that a file's staged truncations and holes do away with.
+#[derive(Default)]
+pub(crate) struct Removal {
+    ranges: RangeSet<u64>,
+    /// At least this many lay in `ranges`,
+    bytes: u64,
+    /// when the file had this version.
+    version: Option<u64>,
+}
+
+impl Account {
+    pub(super) fn charge(&self) -> Charge {
+        self.charge
+    }
+
+    pub(super) fn set_charge(&mut self, total: &Arc<Mutex<Charge>>, charge: Charge) {
+        let mut total = self.total.get_or_insert_with(|| total.clone()).lock();
+        *total = *total - std::mem::replace(&mut self.charge, charge) + charge;
+    }
+
+    /// How many bytes the file may hold without asking for room.
+    pub(super) fn entitlement(&self, committed: &Attributes) -> u64 {
+        let admitted = committed.allocated.saturating_add(self.charge.expected.max(0) as u64);
+        admitted.max(self.former_bytes)
+    }
+
+    /// The charge for a file whose commit would leave it with `bytes`, of which `staged` are new.
+    pub(super) fn charge_for(&self, committed: &Attributes, bytes: u64, staged: u64) -> Charge {
+        let growth = bytes.max(self.former_bytes).saturating_sub(committed.allocated);
+        // An overwrite becomes growth as soon as another mount removes the bytes beneath it.
+        let utmost = growth.max(staged.min(bytes));
+        Charge { expected: bytes.wrapping_sub(committed.allocated) as i64, utmost: utmost as i64 }
+    }
+
+    /// The charge for a file that has nothing staged, once a commit has turned `old` into `new`.
+    pub(super) fn charge_after_commit(&self, old: &Attributes, new: &Attributes) -> Charge {
+        let utmost = self.former_bytes_after(old).saturating_sub(new.allocated);
+        Charge { expected: 0, utmost: utmost as i64 }
+    }
+
+    pub(super) fn note_commit(&mut self, old: &Attributes) {
+        self.former_bytes = self.former_bytes_after(old);
+    }
+
+    /// It may still be filled again. That adds at most `former_bytes`, whatever is committed.
+    pub(super) fn note_discard(&mut self) {
+        if let Some(total) = self.total.clone() {
+            self.set_charge(&total, Charge { expected: 0, utmost: self.former_bytes as i64 });
+        }
+    }
+
+    /// Committed bytes are remembered only once this mount removes them. If another does, they are
+    /// gone, since that mount could not know that they were spoken for.
+    fn former_bytes_after(&self, old: &Attributes) -> u64 {
+        if self.rewriters.is_empty() { 0 } else { self.former_bytes.max(old.allocated) }
+    }
+
+    /// Notes a truncation through `handle`, before the charge is worked out again.
+    pub(super) fn begin_rewrite(&mut self, handle: Handle, committed: &Attributes) {
+        if self.charge.expected > 0 {
+            self.former_bytes = self.entitlement(committed);
+        }
+        self.rewriters.insert(handle);
+        self.last_write = 0;
+    }
+
+    /// Returns whether that was the last handle that could fill the file again.
+    pub(super) fn end_rewrite(&mut self, handle: Handle) -> bool {
+        let is_last = self.rewriters.remove(&handle) && self.rewriters.is_empty();
+        if is_last {
+            self.former_bytes = 0;
+        }
+        is_last
+    }
+
+    /// Whether it has ever been charged, which takes a quota.
+    pub(super) fn is_in_use(&self) -> bool {
+        self.total.is_some()
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        if let Some(total) = self.total.clone() {
+            self.set_charge(&total, Charge::default());
+        }
+    }
+}
+
+impl Removal {
+    /// Takes in an edit that removes what the file has in `range`.
+    pub(super) fn add(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        (ino, committed): (Ino, &Attributes),
+        range: Range<u64>,
+    ) -> Result<()> {
+        let range = range.start..range.end.min(committed.size);
+        if range == (0..committed.size) {
+            (self.bytes, self.version) = (committed.allocated, Some(committed.version));
+        } else if !range.is_empty() {
+            let count = |gap| bytes_in(transaction, (ino, committed), gap);
+            self.bytes += self.ranges.gaps(&range).map(count).sum::<Result<u64>>()?;
+        }
+        self.version.get_or_insert(committed.version);
+        if !range.is_empty() {
+            self.ranges.insert(range);
+        }
+        Ok(())
+    }
+}
+
+/// How many bytes the committed file has in `range`, or fewer if it has holes and very many fragments.
+fn bytes_in(
+    transaction: &mut Transaction<'_>,
+    (ino, committed): (Ino, &Attributes),
+    range: Range<u64>,
+) -> Result<u64> {
+    let holes = committed.size.saturating_sub(committed.allocated);
+    let least = (range.end - range.start).saturating_sub(holes);
+    if holes == 0 {
+        return Ok(least);
+    }
+    let found = extents::find(transaction, ino, range.clone(), FRAGMENTS_PER_PAGE)?;
+    Ok(least.max(found.iter().map(|it| u64::from(it.clip(&range).extent.length)).sum()))
+}
+
+/// How many bytes a commit would leave in the file, with one more write staged. That is exact for a file
+/// without holes. In any other, a write that only replaces bytes may count until it is committed.
+pub(super) fn bytes_after(
+    staged: &mut Staged,
+    committed: &Attributes,
+    (position, length): (Position, u64),
+) -> u64 {
+    let size = staged.size(committed.size);
+    let size = match position {
+        Position::At(offset) | Position::InDoubt(offset) => size.max(offset + length),
+        Position::End => size.saturating_add(length),
+    };
+    staged.removal.bytes = staged.removal.bytes.min(committed.allocated);
+    let kept = committed.allocated - staged.removal.bytes;
+    let bytes = kept.saturating_add(staged.data_bytes() + length);
+    // A truncation spares what other mounts have written since, so the file may end up larger.
+    let has_changed = staged.removal.version.is_some_and(|it| it != committed.version);
+    if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
+}

@@ -1,0 +1,98 @@
+//! Keeping this mount's charges true as other mounts change the files that it holds.
+//!
+//! Staged writes become growth once another mount has removed the bytes that they were to replace, and
+//! a file that another mount unlinks is in no tally, though it can still be read here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tarn_format::{Attributes, Batch, Ino, Part, Value};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::{Nameless, Quotas};
+use crate::usage;
+
+/// How long to wait after a gap in the feed, which may be followed by another.
+const GAP_REST: Duration = Duration::from_millis(50);
+/// How often to ask whether a file that another mount has unlinked is still held. The kernel takes it
+/// for a file with a name, and so keeps it cached, and says nothing when programs let go of it.
+const HOLDING_POLL: Duration = Duration::from_millis(200);
+
+/// The files that other mounts may have unlinked, until it is known whether they are held here.
+#[derive(Default)]
+struct Unlinked {
+    files: Mutex<BTreeSet<Ino>>,
+    has_more: Notify,
+}
+
+impl Quotas {
+    /// Keeps the charges of this mount's files true as other mounts change them. It never ends.
+    pub async fn follow_changes(&self) {
+        if self.context.options.read_only {
+            return std::future::pending().await;
+        }
+        let unlinked = Unlinked::default();
+        tokio::join!(self.follow_feed(&unlinked), self.charge_while_held(&unlinked));
+    }
+
+    async fn follow_feed(&self, unlinked: &Unlinked) {
+        loop {
+            let mut feed = self.context.mount.feed();
+            for file in self.context.open.files() {
+                self.charge_again(&file).await;
+                unlinked.note(file.ino);
+            }
+            while let Some(batch) = feed.next().await {
+                if !feed.is_own(&batch) {
+                    self.follow_batch(&batch, unlinked).await;
+                }
+            }
+            sleep(GAP_REST).await;
+        }
+    }
+
+    async fn follow_batch(&self, batch: &Batch, unlinked: &Unlinked) {
+        let Ok(Some(_)) = self.context.mount.glimpse(usage::quota).await else { return };
+        for (key, value) in batch.changes.iter().filter(|it| it.0.part() == Some(Part::Attributes))
+        {
+            if let Some(file) = self.context.open.file(key.ino()) {
+                self.charge_again(&file).await;
+            }
+            if let Some(Ok(Attributes { links: 0, .. })) = value.as_deref().map(Attributes::decode)
+            {
+                unlinked.note(key.ino());
+            }
+        }
+    }
+
+    async fn charge_while_held(&self, unlinked: &Unlinked) {
+        let mut held = BTreeMap::<Ino, Arc<Nameless>>::new();
+        loop {
+            match held.is_empty() {
+                true => unlinked.has_more.notified().await,
+                false => _ = timeout(HOLDING_POLL, unlinked.has_more.notified()).await,
+            }
+            let new = std::mem::take(&mut *unlinked.files.lock());
+            let (mut kept, closed): (BTreeSet<Ino>, BTreeSet<Ino>) =
+                held.keys().chain(&new).partition(|ino| self.context.open.file(**ino).is_some());
+            if let Some(references) = self.context.references.get().filter(|_| !closed.is_empty()) {
+                kept.extend(references.among(Vec::from_iter(closed)).await);
+            }
+            held.retain(|ino, _| kept.contains(ino));
+            for &ino in new.intersection(&kept) {
+                held.extend(self.count_if_nameless(ino).await.map(|charge| (ino, charge)));
+            }
+            self.trim_reservation().await;
+        }
+    }
+}
+
+impl Unlinked {
+    fn note(&self, ino: Ino) {
+        self.files.lock().insert(ino);
+        self.has_more.notify_one();
+    }
+}

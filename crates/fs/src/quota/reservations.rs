@@ -1,0 +1,90 @@
+//! Telling the other mounts what this one's open files add to the volume.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tarn_coordination::Transaction;
+use tarn_format::{Charge, Quota, QuotaKey, Reservation};
+
+use super::Quotas;
+
+/// A mount reserves again once its charges have grown by this part of the quota,
+const STEPS: u64 = 1000;
+/// but never for less than this.
+const STEP_BYTES_MIN: u64 = 1 << 20;
+/// How long a reservation waits for other changes to share its PUT.
+const DELAY: Duration = Duration::from_millis(100);
+
+impl Quotas {
+    /// Gives back whatever part of this mount's reservation it no longer needs.
+    pub(crate) async fn trim_reservation(&self) {
+        if self.has_room_to_give() {
+            Box::pin(self.reserve()).await;
+        }
+    }
+
+    /// The same in a moment, by when most truncations have been followed by their writes.
+    pub(super) fn trim_reservation_soon(&self) {
+        let Some(this) = self.this.upgrade() else { return };
+        if self.has_room_to_give() && !self.is_trim_due.swap(true, Relaxed) {
+            let trim = async move {
+                tokio::time::sleep(DELAY).await;
+                this.is_trim_due.store(false, Relaxed);
+                this.trim_reservation().await;
+            };
+            self.context.host.spawn(trim.boxed());
+        }
+    }
+
+    fn has_room_to_give(&self) -> bool {
+        let (now, reserved) = (self.charge(), self.reserved.lock());
+        let then = reserved.as_ref().map_or_else(Charge::default, Reservation::total);
+        let mut named = reserved.iter().flat_map(|it| &it.nameless);
+        now.expected < then.expected
+            || now.utmost < then.utmost
+            // Room that is no longer lent must not stay on offer, however little it is.
+            || then.expected < now.expected.min(0)
+            || named.any(|(ino, _)| !self.is_charged_nameless(*ino))
+    }
+
+    pub(super) async fn reserve_if_grown(&self, quota: Quota) {
+        if self.has_grown(quota, self.charge()) {
+            Box::pin(self.reserve()).await;
+        }
+    }
+
+    /// Whether `charge` is further above what the other mounts know than it may be.
+    pub(super) fn has_grown(&self, quota: Quota, charge: Charge) -> bool {
+        let then = self.reserved.lock().as_ref().map_or_else(Charge::default, Reservation::total);
+        let growth = charge - then;
+        let step = quota.bytes.map(|limit| STEP_BYTES_MIN.max(limit / STEPS));
+        step.is_some_and(|step| growth.expected.max(growth.utmost) >= step as i64)
+    }
+
+    /// A failure is no reason to fail the caller's operation, and the next one tries again.
+    async fn reserve(&self) {
+        let reserved = self.context.change(|transaction, _| {
+            let reservation = self.put_reservation(transaction, Charge::default());
+            transaction.confirm()?;
+            *self.reserved.lock() = Some(reservation);
+            Ok(())
+        });
+        if reserved.await.is_ok() {
+            self.context.mount.hurry(DELAY);
+        }
+    }
+
+    /// Stores this mount's charges, as they will be after `change`.
+    pub(super) fn put_reservation(
+        &self,
+        transaction: &mut Transaction<'_>,
+        change: Charge,
+    ) -> Reservation {
+        let (nameless, unlisted) = self.nameless.lock().largest();
+        let charge = *self.charges.lock() + change + Charge::of(unlisted);
+        let reservation = Reservation { writer: transaction.writer(), charge, nameless };
+        transaction.put(QuotaKey::Reservation(transaction.seat()).key(), &reservation);
+        reservation
+    }
+}

@@ -1,0 +1,18 @@
+# A rewrite found its room taken, and left its file short
+
+**How it showed.** On a nearly full volume, `command > file` failed with `EDQUOT` if another program wrote in between. And a user who raced
+rewrites on one mount against new files on another got further over the quota with each race.
+
+**Cause.** A rewrite could take the volume back to the level at its truncation, plus a leeway, and only its own mount knew of that.
+
+**Fix.** A file may always hold again what it held before a truncation, until that descriptor is closed, or is synced with nothing written. Its room is
+lent to other files meanwhile, but at most a quota's worth (`fs/src/quota.rs`). A reservation says how much a mount's files may come back for, and
+is stored by the same transaction that commits the truncation. The levels and leeways are gone.
+
+**Why it cannot be exact.** If a truncation's room is anybody's at once, and its rewrite always fits, then the volume can hold both. To refuse the rewrite loses
+data. To withhold the room would keep `server > huge.log` from freeing anything for as long as the server runs. So the limit gives, and by a bounded amount.
+
+**Cost.** A volume can be left over its limit, and a user who sets out to can reach twice the limit. It then refuses all growth. If open files have lent more than a
+whole quota, the rest counts as used. A reservation has a new form under a new key, which earlier builds ignore. Overwrites are now reserved as growth is.
+
+**Test.** `rewrite-finds-its-room-taken`, `quota-evaded-by-racing-rewrites`, and for the bound, `quota-evaded-by-borrowing-again-and-again`.
