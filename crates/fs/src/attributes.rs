@@ -115,6 +115,9 @@ impl Inodes {
                 new.version = self.context.host.random();
             }
             inode::store(transaction, ino, &new);
+            if (new.uid, new.gid) != (old.uid, old.gid) {
+                transaction.change_owner(ino);
+            }
             if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
                 transaction.note_dated(ino);
             }
@@ -165,7 +168,7 @@ impl Inodes {
         if truncated.is_err() {
             self.commits.take_back(handle).await;
         }
-        self.context.open.remove(handle);
+        self.handles.remove(handle).await;
         truncated
     }
 }
