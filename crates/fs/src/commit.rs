@@ -103,7 +103,7 @@ impl Commits {
         *staged = Staged::new(staged.life);
         file.round.fetch_add(1, Ordering::Relaxed);
         drop(staged);
-        *file.charge.lock() = None;
+        self.quotas.note_discard(file);
     }
 
     /// Whether [`Self::commit`] would have anything to do.
@@ -128,6 +128,11 @@ impl Commits {
     /// commits stand all the same, and those kernels are told when the steward is back.
     pub async fn await_alerts(&self, ino: Ino) {
         let _ = self.context.mount.await_alerts(ino).await;
+    }
+
+    /// Whether a call on this mount may be in [`Self::await_alerts`] for `ino`, or in such a wait of a sync.
+    pub fn is_alerting(&self, ino: Ino) -> bool {
+        self.context.mount.is_alerting(ino)
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
@@ -228,6 +233,7 @@ impl Commits {
             if !superseded.is_empty() {
                 return Ok(Attempt::Superseded(superseded));
             }
+            let old = inode::load(transaction, file.ino)?;
             let stamp = (self.context.host.random(), now);
             let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {
@@ -235,6 +241,8 @@ impl Commits {
             };
             step(transaction, now)?;
             let keeps_time = inode::load(transaction, file.ino)?.modified == attributes.modified;
+            let settlement =
+                self.quotas.prepare_commit(transaction, file, (old, attributes.clone()))?;
             transaction.confirm()?;
             if keeps_time && !staged.has_set_time() {
                 transaction.note_dated(file.ino);
@@ -244,9 +252,7 @@ impl Commits {
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             file.round.fetch_add(1, Ordering::Relaxed);
             let committed = std::mem::replace(&mut *staged, Staged::new(life));
-            // Quotas look in the table of open files, and an open holds that while it waits for `staged`.
-            drop(staged);
-            self.quotas.note_commit(file, &attributes);
+            settlement.into_iter().for_each(|it| self.quotas.note_commit(file, it));
             Ok(Attempt::Committed { _staged: Box::new(committed) })
         });
         committed.await
