@@ -8,11 +8,8 @@ if the file had been truncated meanwhile without losing the record, or if the re
 **Fix.** If the lineage has changed since the write, any read of the file that has been heard of counts. And when a mount rejoins or is suspended, the steward tells the others
 (`Unheard`) before its leases can go to them, so they assume that it has read everything.
 
-**Cost.** One more message in the protocol. After any mount's stall, a commit that would have moved appends fails instead (`handover-fails-a-write-beside-appends`, open), and a new file that was
+**Cost.** One more message in the protocol. After any mount's stall, a commit that would have moved appends fails instead ([since narrowed](handover-fails-a-write-beside-appends.md)), and a new file that was
 open at that moment is dated afresh by its first commit.
-
-**Still to try**, for a change of steward: mounts repeat what they have shown. Sending it again after the welcome is not enough, since a reader may have closed the file or given up its lease, and
-the writer may not have been welcomed yet. It has to travel in the join and the welcome, from a bounded record that outlasts the close. A mount that does not rejoin must still count as having read.
 
 **Test.** `read-append-moves`.
 

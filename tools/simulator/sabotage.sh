@@ -225,6 +225,12 @@ without "fix for survivors that are all suspended" survivors_that_have_all \
     coordination 's/{ resuming.count() }/{ 0 * resuming.count() }/'
 without "fix for a deposed steward's missing object" does_not_call_an_object_missing \
     coordination 's/state.has_read_lease() && self.liveness/(true || state.has_read_lease()) \&\& self.liveness/'
+without "a sealed mount's files count as read" that_have_been_read \
+    coordination 's/true => self.table.keys_of(seat)/true => self.table.keys_of(seat)[..0].to_vec()/'
+without "a join names the reads that may be unheard" that_have_been_read \
+    coordination 's/if !join.unheard.is_empty()/if false \&\& !join.unheard.is_empty()/'
+without "a handover leaves no gap in the reports" that_nobody_has_read \
+    coordination 's/Epoch(it.epoch.0 + 1), number: 0/Epoch(it.epoch.0), number: 0/'
 without "an fsync doubts a file that it carried" only_if_the_file_survives \
     coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \

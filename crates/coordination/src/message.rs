@@ -26,7 +26,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
-use tarn_format::{DurableBatch, Epoch, Ino, Key, LooseBatch, Manifest, ObjectId, Seat, WriterId};
+use tarn_format::{
+    DurableBatch, Epoch, Ino, Key, KeyRange, LooseBatch, Manifest, ObjectId, Seat, WriterId,
+};
 use tarn_host::Link;
 
 use crate::MountError;
@@ -84,6 +86,10 @@ pub(crate) struct Join {
     pub(crate) resumed_after: Option<u64>,
     /// The inodes that the mount has used for writing during each absence that it knows of.
     pub(crate) written: Vec<(WriterId, Vec<Ino>)>,
+    /// The first report that the mount has not had, unless it is new.
+    pub(crate) next_report: Option<ReportId>,
+    /// The inodes of which a [`Shown`] of the mount's may not have reached every other.
+    pub(crate) unheard: Vec<Ino>,
     /// Present if the mount knows that it has been suspended, in which case it brings no leases or
     /// batches and asks to resume. The value is the last slot that it knew its lane to hold.
     #[serde(deserialize_with = "or_default")]
@@ -237,8 +243,21 @@ pub(crate) enum ToMount {
     /// Other mounts have used these inodes while the receiver was absent.
     Used(Vec<(Ino, Use)>),
     Shown(Shown),
-    /// Some mount's link has broken, so a [`Shown`] of its may never have arrived.
-    Unheard,
+    /// A [`Shown`] of that writer's may have been lost, for any inode whose attributes are among these
+    /// keys, which are in order.
+    Unheard {
+        writer: WriterId,
+        keys: Vec<KeyRange>,
+    },
+    /// The steward has named a successor, whose reports go on from the last that came before this.
+    HandingOver,
+}
+
+/// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReportId {
+    pub(crate) epoch: Epoch,
+    pub(crate) number: u64,
 }
 
 /// A read has shown a file's appended bytes up to `end` (see `mount/shown.rs`).
@@ -264,6 +283,8 @@ pub(crate) struct Welcome {
     pub(crate) previews: Vec<Preview>,
     pub(crate) roster: Roster,
     pub(crate) share_lane: bool,
+    /// The first report that will follow.
+    pub(crate) next_report: ReportId,
     /// For a mount that resumes: the keys that [left no trace](crate::lease::leaves_no_trace) when
     /// others changed them during its suspension. `None` if the steward does not know them all.
     #[serde(deserialize_with = "or_default")]

@@ -11,6 +11,7 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod polling;
+mod read_appends;
 mod seals;
 mod stalls;
 mod standing_aside;

@@ -69,6 +69,7 @@ impl Shared {
                 session.valid_until = session.valid_until.max(sent + read_lease);
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
+                state.reporting.note_answer(sent);
                 state.revive_if_allowed();
                 self.progress.notify_waiters();
             }
@@ -120,8 +121,16 @@ impl Shared {
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
-            ToMount::Shown(shown) => self.in_use.note_shown(shown),
-            ToMount::Unheard => self.in_use.begin_hearing(),
+            ToMount::Shown(shown) => {
+                state.reporting.count_report();
+                self.in_use.note_shown(shown);
+            }
+            ToMount::Unheard { writer: reader, keys } => {
+                state.reporting.count_report();
+                // This mount knows what it has read itself.
+                self.in_use.note_unheard(if reader == writer.id { &[] } else { &keys });
+            }
+            ToMount::HandingOver => state.reporting.note_handover(),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }

@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tarn_format::Ino;
+use tarn_format::{Ino, KeyRange};
 
 use super::doubts::{Doubts, Opening};
 use super::outbox::Outbox;
-use super::shown::Hearing;
+use super::shown::Heard;
 use super::view::View;
 use crate::message::Shown;
 
@@ -30,9 +30,7 @@ pub(super) struct Registry {
 struct Inodes {
     open: BTreeMap<Ino, usize>,
     doubts: Doubts,
-    /// For each open inode, how far its appends are known to have been read.
-    shown: BTreeMap<Ino, Shown>,
-    hearing: Hearing,
+    heard: Heard,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -105,26 +103,20 @@ impl Registry {
     }
 
     pub(super) fn note_shown(&self, news: Shown) {
-        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
-        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
-        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
-            shown.insert(news.ino, news);
+        let Inodes { open, heard, .. } = &mut *self.inodes.lock();
+        if open.contains_key(&news.ino) {
+            heard.note(news);
         }
     }
 
-    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
-        self.inodes.lock().shown.get(&ino).copied()
+    /// Notes that word of reads may have been lost, for the inodes among `keys`.
+    pub(super) fn note_unheard(&self, keys: &[KeyRange]) {
+        let Inodes { open, heard, .. } = &mut *self.inodes.lock();
+        heard.note_unheard(open.keys().copied(), keys);
     }
 
-    pub(super) fn begin_hearing(&self) {
-        let mut inodes = self.inodes.lock();
-        inodes.hearing.0 += 1;
-        // What this mount has said on its last link may never have arrived, so it must say it again.
-        inodes.shown.clear();
-    }
-
-    pub(super) fn hearing(&self) -> Hearing {
-        self.inodes.lock().hearing
+    pub(super) fn with_heard<T>(&self, action: impl FnOnce(&Heard) -> T) -> T {
+        action(&self.inodes.lock().heard)
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -160,7 +152,7 @@ impl Drop for InUse {
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
             inodes.doubts.forget(self.ino);
-            inodes.shown.remove(&self.ino);
+            inodes.heard.forget(self.ino);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Ino, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Ino, Key, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::holdings::Holdings;
@@ -83,6 +83,8 @@ impl Shared {
             heartbeat,
             resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
             written: state.uses.writes(),
+            next_report: state.reporting.next,
+            unheard: state.reporting.unconfirmed(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
@@ -102,7 +104,8 @@ impl Shared {
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
         state.alert(None, Vec::new());
-        self.in_use.begin_hearing();
+        let missed = state.reporting.resume(welcome.next_report).then(Key::everything);
+        self.in_use.note_unheard(missed.as_slice());
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),

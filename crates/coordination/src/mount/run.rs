@@ -285,6 +285,8 @@ impl Shared {
         if let Some(shown) = effects.shown {
             self.in_use.note_shown(shown);
             session.sender.send(&ToSteward::Shown(shown));
+            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
+            state.reporting.note_said(shown.ino, self.setup.host.now());
         }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);

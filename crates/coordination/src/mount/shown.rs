@@ -1,45 +1,144 @@
 //! Which appended bytes a read has shown, on any mount. No commit may move those.
 //!
-//! A mount says so under the lease that it reads with, and the steward passes that on to all the others.
+//! A mount says so under the lease that it reads with, and the steward *reports* that to all the others.
 //! Links are ordered, so whoever is next granted the file's exclusive lease has already heard. A mount
-//! remembers this only for the files that it has open. What was said on a link that broke may be lost, so
-//! the steward says so before that mount's leases can go to another.
+//! remembers this only for the files that it has open.
+//!
+//! Where word may have been lost, the files concerned count as read:
+//!
+//! - A mount that joins names the files that it has spoken of since its last answered heartbeat.
+//! - Of a mount that it seals, the steward reports every file that it held.
+//! - Reports are numbered, and a steward sends again those that a mount has missed. If it cannot, as
+//!   after its predecessor's crash, every file counts as read on that mount.
 
-use tarn_format::Ino;
+use std::collections::BTreeMap;
+
+use tarn_format::{Epoch, Ino, Key, KeyRange};
+use tarn_host::Moment;
 
 use super::transaction::Transaction;
-use crate::message::Shown;
+use crate::message::{ReportId, Shown};
 
-/// A stretch of time in which a mount has heard of every read. Each welcome begins a new one, and so
-/// does another mount's broken link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hearing(pub(super) u64);
+/// A point in what a mount has heard of reads. It rises whenever word of some may have been lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hearing(u64);
+
+/// What a mount has heard of the reads of its open inodes.
+#[derive(Debug, Default)]
+pub(super) struct Heard {
+    pub(super) hearing: Hearing,
+    /// How far each one's appends are known to have been read.
+    known: BTreeMap<Ino, Shown>,
+    /// The part of that which need not be said again. It is dropped with each new hearing, since
+    /// unsaved appends may then have been lost, and others may take their place.
+    current: BTreeMap<Ino, Shown>,
+    /// For each, the last hearing that began because word of it may have been lost.
+    unheard: BTreeMap<Ino, Hearing>,
+}
+
+/// A mount's place in the stream of reports, and what it has yet to see safely into that stream.
+#[derive(Default)]
+pub(super) struct Reporting {
+    pub(super) next: Option<ReportId>,
+    /// The steward has named a successor. What it reports now may not reach every mount.
+    is_handing_over: bool,
+    /// When this mount last spoke of each inode, until it knows that the steward has passed that on.
+    unconfirmed: BTreeMap<Ino, Moment>,
+}
+
+impl Heard {
+    /// Notes `news` of an inode that is open.
+    pub(super) fn note(&mut self, news: Shown) {
+        let covers = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
+        for table in [&mut self.known, &mut self.current] {
+            if !table.get(&news.ino).is_some_and(covers) {
+                table.insert(news.ino, news);
+            }
+        }
+    }
+
+    /// Begins a new hearing. Word may have been lost of those `open` inodes that are among the `keys`.
+    pub(super) fn note_unheard(&mut self, open: impl Iterator<Item = Ino>, keys: &[KeyRange]) {
+        let is_among = |ino: &Ino| {
+            let key = Key::first_of(*ino);
+            keys.get(keys.partition_point(|it| it.end <= key)).is_some_and(|it| it.contains(&key))
+        };
+        self.hearing.0 += 1;
+        self.current.clear();
+        self.unheard.extend(open.filter(is_among).map(|ino| (ino, self.hearing)));
+    }
+
+    pub(super) fn forget(&mut self, ino: Ino) {
+        self.known.remove(&ino);
+        self.current.remove(&ino);
+        self.unheard.remove(&ino);
+    }
+}
+
+impl Reporting {
+    /// Notes a welcome after which reports go on with `next`, and returns whether any has been missed.
+    pub(super) fn resume(&mut self, next: ReportId) -> bool {
+        self.is_handing_over = false;
+        self.next.replace(next) != Some(next)
+    }
+
+    pub(super) fn count_report(&mut self) {
+        if let Some(next) = self.next.as_mut().filter(|_| !self.is_handing_over) {
+            next.number += 1;
+        }
+    }
+
+    /// Whatever any mount says from now on, it will name in its join. So the successor's reports lack nothing.
+    pub(super) fn note_handover(&mut self) {
+        if !std::mem::replace(&mut self.is_handing_over, true) {
+            self.next = self.next.map(|it| ReportId { epoch: Epoch(it.epoch.0 + 1), number: 0 });
+        }
+    }
+
+    pub(super) fn note_said(&mut self, ino: Ino, now: Moment) {
+        self.unconfirmed.insert(ino, now);
+    }
+
+    /// The steward has answered a heartbeat that was `sent`, and so has had all that came before it.
+    pub(super) fn note_answer(&mut self, sent: Moment) {
+        if !self.is_handing_over {
+            self.unconfirmed.retain(|_, said| *said >= sent);
+        }
+    }
+
+    pub(super) fn unconfirmed(&self) -> Vec<Ino> {
+        self.unconfirmed.keys().copied().collect()
+    }
+}
 
 impl Transaction<'_> {
     /// Notes that this read shows appended bytes of `ino`, which is open, up to `end`. Offsets can be
     /// compared only within one `lineage`.
     pub fn note_shown(&mut self, ino: Ino, lineage: u32, end: u64) {
-        if end > self.shown_end(ino, lineage) {
+        if end > self.in_use.with_heard(|heard| end_in(heard.current.get(&ino), lineage)) {
             self.effects.shown = Some(Shown { ino, lineage, end });
         }
     }
 
     /// Whether a read since `then` may have shown bytes that were appended to `ino` at `start` or beyond.
     pub fn may_have_shown(&self, ino: Ino, lineage: u32, start: u64, then: Hearing) -> bool {
-        then != self.hearing() || self.shown_end(ino, lineage) > start
+        self.in_use.with_heard(|heard| {
+            heard.unheard.get(&ino).is_some_and(|last| *last > then)
+                || end_in(heard.known.get(&ino), lineage) > start
+        })
     }
 
     /// Whether any read of `ino` has been heard of, in whichever lineage.
     pub fn has_heard_of(&self, ino: Ino) -> bool {
-        self.in_use.shown(ino).is_some()
+        self.in_use.with_heard(|heard| heard.known.contains_key(&ino))
     }
 
     /// The present hearing.
     pub fn hearing(&self) -> Hearing {
-        self.in_use.hearing()
+        self.in_use.with_heard(|heard| heard.hearing)
     }
+}
 
-    fn shown_end(&self, ino: Ino, lineage: u32) -> u64 {
-        self.in_use.shown(ino).filter(|shown| shown.lineage == lineage).map_or(0, |shown| shown.end)
-    }
+fn end_in(shown: Option<&Shown>, lineage: u32) -> u64 {
+    shown.filter(|shown| shown.lineage == lineage).map_or(0, |shown| shown.end)
 }

@@ -14,6 +14,7 @@ use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::session::Session;
+use super::shown::Reporting;
 use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -52,6 +53,7 @@ pub(super) struct State {
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
     pub(super) lost_earlier: BTreeSet<Ino>,
+    pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
     pub(super) is_leaving: bool,
 
@@ -107,6 +109,7 @@ impl State {
             may_revive: false,
             life: Life::default(),
             lost_earlier: BTreeSet::new(),
+            reporting: Reporting::default(),
             mount_failure: None,
             is_leaving: false,
             used_at: now,

@@ -1,6 +1,6 @@
 //! Letting mounts in: registering newcomers, and welcoming them and those that return.
 
-use tarn_format::{BatchId, DurableBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Key, WriterId};
 use tarn_host::Link;
 
 use super::job::{Applicant, Job};
@@ -90,6 +90,7 @@ impl Steward {
             accounted_for: true,
             last_join: join.number,
             progress: join.progress,
+            next_report: join.next_report,
             link: Some(PeerLink { number, outgoing: Outgoing::new(sender), _listener: listener }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
@@ -102,8 +103,9 @@ impl Steward {
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
-        if join.writer.is_some() && join.suspended_at.is_none() {
-            self.peers.broadcast(&ToMount::Unheard);
+        if !join.unheard.is_empty() {
+            let keys = join.unheard.iter().map(|ino| Key::first_of(*ino).alone()).collect();
+            self.reports.send(&ToMount::Unheard { writer, keys }, &mut self.peers);
         }
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
@@ -132,6 +134,7 @@ impl Steward {
         let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
         self.peers[writer].progress = None;
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
+        let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
         let head = self.renewal.head();
         let welcome = Welcome {
             epoch: head.epoch,
@@ -144,6 +147,7 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
+            next_report,
             missed,
             read_lease_max: Some(
                 timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
@@ -153,6 +157,10 @@ impl Steward {
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
+        reports.into_iter().for_each(|report| self.peers[writer].defer(report));
+        if self.handover.has_successor() {
+            self.peers[writer].send(&ToMount::HandingOver);
+        }
         self.peers[writer].send_uses();
         self.answer_heartbeat(writer);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

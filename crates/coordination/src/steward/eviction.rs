@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::{LaneEnd, WriterId};
+use tarn_format::{Key, LaneEnd, WriterId};
 use tarn_host::Moment;
 
 use super::job::{Job, Summoned};
@@ -111,6 +111,12 @@ impl Steward {
         peer.link = None;
         peer.demands.clear();
         let seat = peer.record.seat;
+        // It can have read only under its leases, and those files cannot change before they are freed.
+        let keys = match peer.accounted_for {
+            true => self.table.keys_of(seat),
+            false => vec![Key::everything()],
+        };
+        self.reports.send(&ToMount::Unheard { writer, keys }, &mut self.peers);
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);
     }

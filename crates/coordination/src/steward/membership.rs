@@ -101,7 +101,6 @@ impl Steward {
             match peer.standing {
                 Standing::Joined if is_recorded && self.recovery.is_none() => self.welcome(writer),
                 Standing::Sealed if is_recorded && self.now >= peer.valid_until => {
-                    self.peers.broadcast(&ToMount::Unheard);
                     self.end_membership(writer, Standing::Suspended)
                 }
                 Standing::Suspended if peer.must_be_summoned() => {

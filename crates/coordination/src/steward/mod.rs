@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and what it has [`missed`] |
-//! | Leases | the [`table`], and its [`contention`] |
+//! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
@@ -38,6 +38,7 @@ mod quorum_check;
 mod recovery;
 mod relay;
 mod renewal;
+mod reports;
 mod retirement;
 mod rounds;
 mod status;
@@ -64,6 +65,7 @@ use self::peers::Peers;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
 use self::renewal::Renewal;
+use self::reports::Reports;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
 use self::status::Evictions;
@@ -143,6 +145,7 @@ struct Steward {
     offers: Offers,
     previews: Previews,
     rounds: Rounds,
+    reports: Reports,
     traffic: Traffic,
     chores: Chores,
 }
@@ -178,6 +181,7 @@ impl Steward {
             offers: Offers::default(),
             previews: Previews::default(),
             rounds: Rounds::default(),
+            reports: Reports::new(current.head.epoch),
             traffic: Traffic::new(now, shares_lane),
             chores: Chores::new(now, &current.head),
             renewal: Renewal::new(current, sent, now),

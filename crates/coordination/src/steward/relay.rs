@@ -73,10 +73,7 @@ impl Steward {
             ToSteward::Forfeit => self.handle_forfeit(writer),
             ToSteward::Used { absent, uses } => self.handle_uses(absent, uses),
             ToSteward::Redone => self.handle_redone(writer),
-            ToSteward::Shown(shown) => {
-                let message = ToMount::Shown(shown).encode();
-                self.peers.iter_mut().for_each(|peer| peer.defer(message.clone()));
-            }
+            ToSteward::Shown(shown) => self.reports.send(&ToMount::Shown(shown), &mut self.peers),
         }
         Ok(())
     }

@@ -89,6 +89,8 @@ impl Rig {
             suspended_at,
             resumed_after: None,
             written: Vec::new(),
+            next_report: None,
+            unheard: Vec::new(),
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

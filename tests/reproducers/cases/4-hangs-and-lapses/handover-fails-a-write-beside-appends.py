@@ -1,9 +1,7 @@
-"""A close fails with EIO on a healthy mount, and its writes are lost, because the steward unmounted while they were uncommitted.
+"""A close succeeds on a healthy mount, and keeps both sides, even if the steward has unmounted while its writes were uncommitted.
 
-A job writes to the end of a log without O_APPEND, and another mount appends a line that nobody reads. With one steward throughout, the line moves
-behind the job's bytes, which is the control. After a handover the commit is refused, though both could be kept. semantics.md admits this.
-Cause: the word of which appends a read has shown (crates/coordination/src/mount/shown.rs) counts as incomplete after any change of steward.
-Fix: have mounts repeat to a new steward what they have shown.
+A job writes to the end of a log without O_APPEND, and another mount appends a line that nobody reads. The line moves behind the job's bytes, as it
+does with one steward throughout, which is the control.
 """
 import os
 import signal

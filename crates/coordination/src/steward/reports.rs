@@ -1,0 +1,49 @@
+//! The latest *reports* of what reads have shown, for mounts that were away when they were sent.
+//!
+//! `mount/shown.rs` says what they are for.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tarn_format::Epoch;
+
+use super::peers::Peers;
+use crate::message::{Message, ReportId, ToMount};
+
+/// Enough for a lease's length of a thousand reports a second.
+const KEPT_BYTES_MAX: usize = 512 << 10;
+
+pub(super) struct Reports {
+    /// The oldest that is kept.
+    first: ReportId,
+    kept: VecDeque<Bytes>,
+    kept_bytes: usize,
+}
+
+impl Reports {
+    pub(super) fn new(epoch: Epoch) -> Self {
+        Self { first: ReportId { epoch, number: 0 }, kept: VecDeque::new(), kept_bytes: 0 }
+    }
+
+    /// Sends `report` to every mount that is present, ahead of its next grant.
+    pub(super) fn send(&mut self, report: &ToMount, peers: &mut Peers) {
+        let report = report.encode();
+        peers.iter_mut().for_each(|peer| peer.defer(report.clone()));
+        self.kept_bytes += report.len();
+        self.kept.push_back(report);
+        while let Some(oldest) = self.kept.pop_front_if(|_| self.kept_bytes > KEPT_BYTES_MAX) {
+            self.kept_bytes -= oldest.len();
+            self.first.number += 1;
+        }
+    }
+
+    /// Where the reports go on for a mount that awaits `wanted`, and those from there. If that one is
+    /// not kept, they go on with the next to be sent.
+    pub(super) fn since(&self, wanted: Option<ReportId>) -> (ReportId, Vec<Bytes>) {
+        let (ReportId { epoch, number: first }, count) = (self.first, self.kept.len() as u64);
+        let is_kept =
+            |it: &ReportId| it.epoch == epoch && (first..first + count).contains(&it.number);
+        let next = wanted.filter(is_kept).unwrap_or(ReportId { epoch, number: first + count });
+        (next, self.kept.range((next.number - first) as usize..).cloned().collect())
+    }
+}

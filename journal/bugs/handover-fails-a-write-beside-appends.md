@@ -1,0 +1,18 @@
+# After any stall or change of steward, a write beside unread appends was refused
+
+**How it showed.** A mount had staged a write at the end of a log, and another appended there. If the steward then unmounted, or any mount's link broke, the close failed with `EIO`, though nobody had read the record.
+
+**Cause.** [Word of a read](read-append-moves.md) might have been lost, so after each such event every file counted as read, on every mount.
+
+**Fix.** Only the files of which word can really be missing count as read.
+
+- A mount that joins names those that it has spoken of since its last answered heartbeat. For a mount that is sealed, they are those that it held leases on.
+- The steward numbers its reports and keeps the latest, so a mount that was away is sent what it missed.
+- A steward that names a successor says so first. From then on mounts take no heartbeat's answer as proof, and so name in their joins all that they have said since. The successor's reports then follow on without a gap.
+
+**Cost.** Two fields in a join, one in a welcome and one more message, in protocol 13. The steward keeps up to 512 KiB of reports.
+
+**Test.** `handover-fails-a-write-beside-appends`, and `read_appends.rs` in the simulator, which also reads the record at many moments of single and double faults.
+
+**What is left** (`crash-fails-a-write-beside-appends`). A mount that dies or is cut off with a lease on the file may have read it and told nobody, and after a steward's crash nobody knows who held what.
+The first could be cured only by making such a read wait for the steward, which would stop a mount that is briefly cut off from reading what it holds. The second needs that word in the store.
