@@ -7,18 +7,20 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Damaged, Epoch, FastLog, ForkId, Identity, Kinship, Manifest, ObjectId, Phase, Seat, StandIn,
-    VolumeId, WriterId, frame,
+    Damaged, Epoch, FastLog, ForkId, Identity, Kinship, Manifest, ObjectId, Phase, Run, Seat,
+    StandIn, VolumeId, WriterId, frame,
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = UNEMPTIED_LOG_VERSION;
-/// Each format after this one adds an optional field to the end of the head.
+pub const FORMAT_VERSION: u32 = GENERATIONS_VERSION;
+/// Each format after this one, up to [`UNEMPTIED_LOG_VERSION`], adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
 const KINSHIP_VERSION: u32 = 3;
 const STRANDED_VERSION: u32 = 4;
 const UNEMPTIED_LOG_VERSION: u32 = 5;
+/// Adds keys to the index, and nothing to the head.
+const GENERATIONS_VERSION: u32 = 6;
 /// How postcard writes `None`, an empty set, or `false`.
 const NONE: u8 = 0;
 
@@ -198,13 +200,14 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if self.manifest.runs.iter().any(Run::marks_generations) => GENERATIONS_VERSION,
             _ if self.has_unemptied_log => UNEMPTIED_LOG_VERSION,
             _ if !self.stranded.is_empty() => STRANDED_VERSION,
             (_, Some(_)) => KINSHIP_VERSION,
             (Some(_), None) => FAST_LOG_VERSION,
             (None, None) => PLAIN_VERSION,
         };
-        for _ in version..FORMAT_VERSION {
+        for _ in version..UNEMPTIED_LOG_VERSION {
             assert_eq!(body.pop(), Some(NONE));
         }
         let body = frame::encode(Identity::Head, &body);
@@ -233,7 +236,7 @@ impl Head {
             _ => return Err(Damaged("its format never existed").into()),
         }
         let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
-        body.extend((version..FORMAT_VERSION).map(|_| NONE));
+        body.extend((version..UNEMPTIED_LOG_VERSION).map(|_| NONE));
         // The checksum does not cover the version, so a wrong one shows as bytes left over.
         match postcard::take_from_bytes(&body) {
             Ok((head, [])) => Ok(head),

@@ -26,8 +26,12 @@ pub enum Part<'a> {
     Tally(Seat),
     /// An extended attribute: raw bytes.
     Xattr(&'a [u8]),
-    /// The [`Extent`](crate::Extent) that *ends* here, so a forward scan finds any offset.
+    /// Which generation (`u64`) of the file's extents counts. Without this key it is 0.
+    Generation,
+    /// The [`Extent`](crate::Extent) of generation 0 that *ends* here, so a forward scan finds any offset.
     Extent(u64),
+    /// The same for a later generation, which comes first.
+    LaterExtent(u64, u64),
     /// The [`Place`](crate::Place) of a chunk that this file's extents use.
     Chunk(ChunkId),
     /// A symbolic link's target: raw bytes.
@@ -40,13 +44,25 @@ pub enum Part<'a> {
     Pack(ObjectId),
 }
 
+/// Begins the suffix of a later generation's extents. No offset begins with it, so they sort last.
+const LATER: u8 = 0xff;
+
 impl Part<'_> {
+    /// If it is an extent, its generation and where it ends.
+    pub fn extent(self) -> Option<(u64, u64)> {
+        match self {
+            Self::Extent(end) => Some((0, end)),
+            Self::LaterExtent(generation, end) => Some((generation, end)),
+            _ => None,
+        }
+    }
+
     fn tag(&self) -> u8 {
         match self {
             Self::Attributes => 0,
             Self::Tally(_) => 1,
             Self::Xattr(_) => 2,
-            Self::Extent(_) => 3,
+            Self::Generation | Self::Extent(_) | Self::LaterExtent(..) => 3,
             Self::Chunk(_) => 4,
             Self::Target => 5,
             Self::Locks => 6,
@@ -61,10 +77,15 @@ impl Key {
     pub fn new(ino: Ino, part: Part<'_>) -> Self {
         let mut key = Self::tagged(ino, part.tag());
         match part {
-            Part::Attributes | Part::Target | Part::Locks => {}
+            Part::Attributes | Part::Generation | Part::Target | Part::Locks => {}
             Part::Tally(seat) => key.0.push(seat.0),
             Part::Xattr(name) | Part::Entry(name) => key.0.extend_from_slice(name),
             Part::Extent(end) => key.0.extend_from_slice(&end.to_be_bytes()),
+            Part::LaterExtent(generation, end) => {
+                key.0.push(LATER);
+                key.0.extend_from_slice(&generation.to_be_bytes());
+                key.0.extend_from_slice(&end.to_be_bytes());
+            }
             Part::Chunk(chunk) => {
                 key.0.extend_from_slice(&chunk.writer.0.to_be_bytes());
                 key.0.extend_from_slice(&chunk.number.to_be_bytes());
@@ -72,6 +93,20 @@ impl Key {
             Part::Pack(object) => key.0.extend_from_slice(object.to_string().as_bytes()),
         }
         key
+    }
+
+    /// The key of the extent in `generation` of `ino` that ends at `end`.
+    pub fn extent(ino: Ino, generation: u64, end: u64) -> Self {
+        match generation {
+            0 => Self::new(ino, Part::Extent(end)),
+            _ => Self::new(ino, Part::LaterExtent(generation, end)),
+        }
+    }
+
+    /// Is in the index before any file has a [`Part::Generation`], and stays. No key is lower, so the
+    /// head shows it as the first of a run.
+    pub fn generations_mark() -> Self {
+        Self::new(Ino(0), Part::Xattr(b""))
     }
 
     /// The pack table's key for `object`.
@@ -122,6 +157,12 @@ impl Key {
             [0] => Part::Attributes,
             [1, seat] => Part::Tally(Seat(*seat)),
             [2, name @ ..] => Part::Xattr(name),
+            [3] => Part::Generation,
+            [3, LATER, rest @ ..] if rest.len() == 16 => {
+                let (generation, end) = rest.split_first_chunk()?;
+                let end = u64::from_be_bytes(end.try_into().ok()?);
+                Part::LaterExtent(u64::from_be_bytes(*generation), end)
+            }
             [3, end @ ..] => Part::Extent(u64::from_be_bytes(end.try_into().ok()?)),
             [4, chunk @ ..] => {
                 let (writer, number) = chunk.split_first_chunk()?;

@@ -26,6 +26,13 @@ pub struct Run {
     pub last: Key,
 }
 
+impl Run {
+    /// Whether it says that files may have [generations](crate::Part::Generation) of extents.
+    pub fn marks_generations(&self) -> bool {
+        self.first == Key::generations_mark()
+    }
+}
+
 /// Counts that are exact after a compaction, and what has happened since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {

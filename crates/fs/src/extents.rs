@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Extent, Ino, Key, Part};
+use tarn_format::{Attributes, Extent, Ino, Key, Part};
 
 use crate::Result;
 use crate::errno::require;
@@ -30,13 +30,18 @@ impl Located {
         Self { start, extent: Extent { length: (end - start) as u32, skip, ..self.extent } }
     }
 
-    pub(crate) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        transaction.put(self.key(ino), &self.extent);
+    pub(crate) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino, generation: u64) {
+        transaction.put(self.key(ino, generation), &self.extent);
     }
 
-    fn key(&self, ino: Ino) -> Key {
-        Key::new(ino, Part::Extent(self.range().end))
+    fn key(&self, ino: Ino, generation: u64) -> Key {
+        Key::extent(ino, generation, self.range().end)
     }
+}
+
+/// The generation of the file's extents that counts.
+pub(crate) fn generation(transaction: &mut Transaction<'_>, ino: Ino) -> Result<u64> {
+    Ok(transaction.get(&Key::new(ino, Part::Generation))?.unwrap_or(0))
 }
 
 /// Up to `limit` extents that have bytes in `range`, in order.
@@ -46,13 +51,18 @@ pub(crate) fn find(
     range: Range<u64>,
     limit: usize,
 ) -> Result<Vec<Located>> {
+    if range.is_empty() {
+        return Ok(Vec::new());
+    }
+    let generation = generation(transaction, ino)?;
     let family_end = Key::family(ino, Part::Extent(0)).end;
     let (mut found, mut reached, mut stride) = (Vec::new(), range.start, 2);
     while reached < range.end && found.len() < limit {
         let page = transaction
-            .scan(&(Key::new(ino, Part::Extent(reached + 1))..family_end.clone()), stride)?;
+            .scan(&(Key::extent(ino, generation, reached + 1)..family_end.clone()), stride)?;
         for (key, bytes) in &page {
-            let Some(Part::Extent(end)) = key.part() else { return Ok(found) };
+            let extent = key.part().and_then(Part::extent).filter(|it| it.0 == generation);
+            let Some((_, end)) = extent else { return Ok(found) };
             let extent: Extent = transaction.decode(key, bytes)?;
             let start = end.saturating_sub(extent.length.into());
             if start >= range.end || found.len() == limit {
@@ -84,14 +94,33 @@ pub(crate) fn clear(
         touched.extend(found.into_iter().map(|located| (located.start, located)));
         require(touched.len() <= REPLACED_FRAGMENTS_MAX, libc::EFBIG)?;
     }
-    let mut cleared = 0;
+    let (generation, mut cleared) = (generation(transaction, ino)?, 0);
     for located in touched.into_values() {
-        transaction.delete(located.key(ino));
+        transaction.delete(located.key(ino, generation));
         cleared += u64::from(located.extent.length);
         for rest in ranges.gaps(&located.range()) {
-            located.clip(&rest).store(transaction, ino);
+            located.clip(&rest).store(transaction, ino, generation);
             cleared -= rest.end - rest.start;
         }
     }
     Ok(cleared)
+}
+
+/// Does the same by storing all that lies outside `ranges` as a new generation.
+pub(crate) fn clear_wholesale(
+    transaction: &mut Transaction<'_>,
+    (ino, committed): (Ino, &Attributes),
+    ranges: &RangeSet<u64>,
+) -> Result<u64> {
+    let mut kept = Vec::new();
+    for gap in ranges.gaps(&(0..committed.size)) {
+        let found = find(transaction, ino, gap.clone(), REPLACED_FRAGMENTS_MAX + 1 - kept.len())?;
+        kept.extend(found.iter().map(|located| located.clip(&gap)));
+        require(kept.len() <= REPLACED_FRAGMENTS_MAX, libc::EFBIG)?;
+    }
+    let generation = generation(transaction, ino)? + 1;
+    transaction.put(Key::new(ino, Part::Generation), &generation);
+    kept.iter().for_each(|located| located.store(transaction, ino, generation));
+    let kept_bytes = kept.iter().map(|located| u64::from(located.extent.length)).sum();
+    Ok(committed.allocated.saturating_sub(kept_bytes))
 }

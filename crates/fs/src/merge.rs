@@ -50,6 +50,9 @@ impl Merge {
             size: staged.size(committed.size),
             is_conflict: false,
         };
+        if let Some(version) = staged.wholesale {
+            return Ok(Self { is_conflict: version != committed.version, ..merge });
+        }
         let Some(baseline) = staged.baseline.as_mut().filter(|it| !it.is_current(committed)) else {
             return Ok(merge);
         };

@@ -27,6 +27,8 @@ pub(crate) struct Staged {
     pub(crate) life: Life,
     /// The committed bytes from here on are cut off.
     pub(crate) cut: Option<u64>,
+    /// If that cuts off too many fragments to list, the version of the file that it applies to.
+    pub(crate) wholesale: Option<u64>,
     /// The committed file as they found it. Appends alone need none.
     pub(crate) baseline: Option<Baseline>,
     /// The last of them could not find out what other mounts had committed.

@@ -3,6 +3,7 @@
 mod crowding;
 mod mapped;
 mod survey;
+mod wholesale;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -158,19 +159,27 @@ impl Writes {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
-        self.admit_edit(file, edit.replaces()).await?;
         // In a file that has been emptied, an append has a fixed offset like any other write.
         let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
-        let edit = self.survey(open, edit, is_in_doubt).await?;
+        let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
+        let surveyed = match self.admit_edit(file, edit.replaces()).await {
+            Ok(()) => self.survey(open, edit, is_in_doubt).await,
+            Err(errno) => Err(errno),
+        };
+        let edit = match (surveyed, cut) {
+            (Err(Errno(libc::EFBIG)), Some(size)) => {
+                Box::pin(self.survey_wholesale(file, size)).await?
+            }
+            (surveyed, _) => surveyed?,
+        };
         if is_in_doubt {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_)).then(|| edit.replaces());
-        let rewriter = matches!(edit, Edit::Truncate(_)).then_some(open.handle);
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
         if let Some(range) = removed {
-            Box::pin(self.quotas.note_removal(file, range, rewriter)).await;
+            Box::pin(self.quotas.note_removal(file, range, cut.map(|_| open.handle))).await;
         }
         self.spiller.bound_memory(file)
     }

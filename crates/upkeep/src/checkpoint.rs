@@ -124,7 +124,7 @@ fn sift(changes: &mut Changes, totals: &mut Totals) -> Result<Vec<LiveChunk>, Up
             Fact::LiveChunk(chunk) if matches!(chunk.place.object, ObjectId::Segment { .. }) => {
                 inline.push(chunk);
             }
-            Fact::DeadChunk => dead.push(key.clone()),
+            Fact::Dead => dead.push(key.clone()),
             Fact::Inode(_) | Fact::LiveChunk(_) | Fact::Other => {}
         }
     }

@@ -107,7 +107,7 @@ impl Upkeep {
         let (mut liveness, mut inodes) = (Liveness::default(), 0);
         while let Some((key, value)) = merge.next_live().await? {
             let dead = condemned.contains(&key.ino())
-                || matches!(liveness.read(&key, &value)?, Fact::DeadChunk)
+                || matches!(liveness.read(&key, &value)?, Fact::Dead)
                 || key.part() == Some(Part::Locks)
                     && are_void(head, &decode::<Vec<_>>(&key, &value)?);
             if !dead {

@@ -21,8 +21,8 @@ pub(crate) enum Fact {
     Inode(Usage),
     /// The place of a chunk that an extent uses.
     LiveChunk(LiveChunk),
-    /// The place of a chunk that none does.
-    DeadChunk,
+    /// The place of a chunk that none does, or an extent of an earlier generation.
+    Dead,
     /// Anything else.
     Other,
 }
@@ -33,6 +33,8 @@ pub(crate) struct Liveness {
     ino: Ino,
     /// What the inode counts as. That is nothing unless it has links.
     usage: Usage,
+    /// The extents of any earlier one are dead.
+    generation: u64,
     used_chunks: BTreeMap<ChunkId, Used>,
     /// How many extents `used_chunks` has taken in and not let go.
     extents: usize,
@@ -51,7 +53,11 @@ impl Liveness {
                 self.usage = Usage::of(&decode::<Attributes>(key, value)?);
                 return Ok(Fact::Inode(self.usage));
             }
-            Some(Part::Extent(_)) => {
+            Some(Part::Generation) => self.generation = decode(key, value)?,
+            Some(part @ (Part::Extent(_) | Part::LaterExtent(..))) => {
+                if part.extent().is_some_and(|(generation, _)| generation < self.generation) {
+                    return Ok(Fact::Dead);
+                }
                 let Extent { length, chunk, skip } = decode(key, value)?;
                 let part = skip as usize..skip as usize + length as usize;
                 self.note_use(chunk, part);
@@ -60,7 +66,7 @@ impl Liveness {
                 let used = match self.used_chunks.remove(&id) {
                     Some(used) => used,
                     None if self.is_beyond_horizon(id) => Used::from_elem(0..CHUNK_BYTES_MAX, 1),
-                    None => return Ok(Fact::DeadChunk),
+                    None => return Ok(Fact::Dead),
                 };
                 let place = decode(key, value)?;
                 return Ok(Fact::LiveChunk(LiveChunk { ino: self.ino, id, place, used }));
@@ -105,6 +111,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_the_present_generation_of_extents_keeps_chunks_alive() {
+        let (ino, id) = (Ino(2), |number| ChunkId { writer: WriterId(1), number });
+        let extent = |number| Extent { length: 1, chunk: id(number), skip: 0 }.encode();
+        let object = ObjectId::Pack { writer: WriterId(1), number: 1 };
+        let place = Place { object, offset: 0, length: 10 }.encode();
+        let mut liveness = Liveness::default();
+        for (part, value, is_dead) in [
+            (Part::Generation, 2u64.encode(), false),
+            (Part::Extent(1), extent(0), true),
+            (Part::LaterExtent(1, 1), extent(0), true),
+            (Part::LaterExtent(2, 1), extent(1), false),
+            (Part::Chunk(id(0)), place.clone(), true),
+            (Part::Chunk(id(1)), place, false),
+        ] {
+            let fact = liveness.read(&Key::new(ino, part), &value).unwrap();
+            assert_eq!(matches!(fact, Fact::Dead), is_dead, "{part:?}");
+        }
+    }
+
+    #[test]
     fn a_file_with_too_many_extents_keeps_every_chunk_in_use_within_bounded_memory() {
         let (ino, count) = (Ino(2), EXTENTS_MAX as u64 + 1000);
         let id = |number| ChunkId { writer: WriterId(1), number };
@@ -120,7 +146,7 @@ mod tests {
         for number in 0..2 * count {
             let fact = liveness.read(&Key::new(ino, Part::Chunk(id(number))), &place).unwrap();
             let is_dead = number % 2 == 1 && number < 2 * EXTENTS_MAX as u64;
-            assert_eq!(matches!(fact, Fact::DeadChunk), is_dead, "chunk {number}");
+            assert_eq!(matches!(fact, Fact::Dead), is_dead, "chunk {number}");
         }
     }
 }

@@ -147,7 +147,7 @@ impl Pins {
             packs.extend(match liveness.read(&key, &value)? {
                 Fact::Pack(object, _) => Some(object),
                 Fact::LiveChunk(chunk) => Some(chunk.place.object),
-                Fact::Inode(_) | Fact::DeadChunk | Fact::Other => None,
+                Fact::Inode(_) | Fact::Dead | Fact::Other => None,
             });
             tokio::task::coop::consume_budget().await;
         }

@@ -68,7 +68,7 @@ impl Upkeep {
                 Fact::Other => {
                     survey.accounts.read(&key, &value).map_err(|_| UpkeepError::Value(key))?;
                 }
-                Fact::DeadChunk => {}
+                Fact::Dead => {}
             }
         }
         Ok(survey)

@@ -16,7 +16,8 @@ pub(crate) struct Inode {
     pub(crate) attributes: Option<Attributes>,
     pub(crate) tallies: Vec<Tally>,
     pub(crate) xattrs: Vec<(Vec<u8>, Bytes)>,
-    /// Each with the offset at which it ends.
+    generation: u64,
+    /// Those of that generation, each with the offset at which it ends.
     pub(crate) extents: Vec<(u64, Extent)>,
     pub(crate) chunks: BTreeMap<ChunkId, Place>,
     pub(crate) target: Option<Bytes>,
@@ -41,7 +42,9 @@ impl Inode {
             Part::Attributes => self.attributes = Some(Value::decode(&value)?),
             Part::Tally(_) => self.tallies.push(Value::decode(&value)?),
             Part::Xattr(name) => self.xattrs.push((name.to_vec(), value)),
-            Part::Extent(end) => self.extents.push((end, Value::decode(&value)?)),
+            Part::Generation => self.generation = Value::decode(&value)?,
+            Part::Extent(end) => self.add_extent(0, end, &value)?,
+            Part::LaterExtent(generation, end) => self.add_extent(generation, end, &value)?,
             Part::Chunk(id) => drop(self.chunks.insert(id, Value::decode(&value)?)),
             Part::Target => self.target = Some(value),
             Part::Locks => drop(Vec::<FileLock>::decode(&value)?),
@@ -50,6 +53,13 @@ impl Inode {
             }
             Part::Entry(_) => return Err(Damaged("no file can have that name")),
             Part::Pack(object) => self.packs.push((object, Value::decode(&value)?)),
+        }
+        Ok(())
+    }
+
+    fn add_extent(&mut self, generation: u64, end: u64, value: &[u8]) -> Result<(), Damaged> {
+        if generation == self.generation {
+            self.extents.push((end, Value::decode(value)?));
         }
         Ok(())
     }

@@ -75,6 +75,20 @@ fn only_a_retired_volume_whose_log_is_yet_to_be_emptied_needs_format_5() {
 }
 
 #[test]
+fn only_a_volume_whose_extents_may_have_generations_needs_format_6() {
+    let mut head = samples::head();
+    head.manifest.runs[0].first = Key::generations_mark();
+    for stored in golden("head-with-generations", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x06\0\0\0"));
+    }
+    let parts = [Part::Generation, Part::Extent(i64::MAX as u64), Part::LaterExtent(1, 2)];
+    let keys = parts.map(|part| Key::new(Ino(1), part));
+    assert!(keys.is_sorted() && keys.iter().map(Key::part).eq(parts.map(Some)));
+    assert_eq!(&keys[2].as_bytes()[8..], b"\x03\xff\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x02");
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };

@@ -48,9 +48,13 @@ pub(super) fn write_record(
     merge.spared.iter().for_each(|located| replaced.remove(located.range()));
     let pieces = || staged.overlapping(merge.base_size, 0..u64::MAX);
     replaced.extend(pieces().map(|(start, piece)| start..start + piece.length()));
-    let mut cleared = extents::clear(transaction, ino, committed_size, &replaced)?;
+    let mut cleared = match staged.wholesale {
+        Some(_) => extents::clear_wholesale(transaction, (ino, &attributes), &replaced)?,
+        None => extents::clear(transaction, ino, committed_size, &replaced)?,
+    };
+    let generation = extents::generation(transaction, ino)?;
     for located in &merge.moved {
-        located.store(transaction, ino);
+        located.store(transaction, ino, generation);
         cleared -= u64::from(located.extent.length);
     }
 
@@ -73,7 +77,7 @@ pub(super) fn write_record(
                 Extent { length: *length, chunk: chunk.id, skip: *skip }
             }
         };
-        Located { start, extent }.store(transaction, ino);
+        Located { start, extent }.store(transaction, ino, generation);
         added += u64::from(extent.length);
     }
     // From here on the packs are upkeep's to move or delete, used or not.

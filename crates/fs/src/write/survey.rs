@@ -62,6 +62,9 @@ impl Writes {
             return Ok(edit);
         };
         require(!is_misplaced, libc::EIO)?;
+        if let (Edit::Truncate(0), Some(version)) = (&edit, &mut staged.wholesale) {
+            *version = committed.version;
+        }
         let supersedes = staged.is_superseded_by(&edit);
         let baseline = staged.baseline.get_or_insert_default();
         if supersedes {
@@ -123,6 +126,7 @@ impl Survey {
         let merge = Merge::of(transaction, ino, &committed, staged)?;
         // What is beyond a staged truncation has been noted already, unless this one takes its place.
         let end = match staged.is_superseded_by(edit) {
+            _ if staged.wholesale.is_some() => 0,
             true => committed.size,
             false => staged.kept(committed.size),
         };

@@ -121,8 +121,6 @@ fn a_file_in_very_many_fragments_is_read_overwritten_and_shortened_in_steps() {
     let mut file = open(mount.join("file"));
     assert!(content(&file) == b"\0x".repeat(FRAGMENTS as usize));
 
-    assert_eq!(errno(file.set_len(0)), Errno::FBIG);
-    assert_eq!(errno(File::create(mount.join("file"))), Errno::FBIG);
     assert_eq!(errno(file.write_at(&[b'y'; 2 * FRAGMENTS as usize], 0)), Errno::FBIG);
     assert_eq!(file.metadata().unwrap().len(), 2 * FRAGMENTS, "what was refused left no trace");
 
@@ -133,6 +131,41 @@ fn a_file_in_very_many_fragments_is_read_overwritten_and_shortened_in_steps() {
     file.set_len(4).unwrap();
     drop(file);
     assert_eq!(testbed.start_cold([mount]).run("cat file"), "yyyy");
+}
+
+#[test]
+fn a_file_in_very_many_fragments_is_truncated_in_one_commit() {
+    const FRAGMENTS: u64 = 270_000;
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let file = open(here.join("file"));
+    fragment(&file, FRAGMENTS);
+
+    // It cannot tell the other mount's bytes from the old ones, and so gives way.
+    file.set_len(0).unwrap();
+    let other = open(there.join("file"));
+    other.write_all_at(b"b", 0).unwrap();
+    other.sync_all().unwrap();
+    assert_eq!(errno(file.sync_all()), Errno::IO);
+    drop(file);
+
+    let file = open(here.join("file"));
+    file.set_len(6).unwrap();
+    file.write_all_at(b"a", 3).unwrap();
+    file.write_all_at(b"z", 9).unwrap();
+    assert_eq!(other.metadata().unwrap().len(), 2 * FRAGMENTS);
+    file.sync_all().unwrap();
+    drop((file, other));
+    let expected = b"bx\0a\0x\0\0\0z";
+    assert_eq!(fs::read(there.join("file")).unwrap(), expected);
+
+    // From here on it is a file like any other.
+    there.run("printf more >>file; truncate -s 12 file");
+    let expected = [&expected[..], b"mo"].concat();
+    let cold = testbed.start_cold([here, there]);
+    assert_eq!(fs::read(cold.join("file")).unwrap(), expected);
+    testbed.collect_garbage();
+    assert_eq!(fs::read(testbed.start_cold([cold]).join("file")).unwrap(), expected);
 }
 
 #[test]

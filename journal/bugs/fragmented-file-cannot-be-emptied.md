@@ -1,0 +1,15 @@
+# A file in very many fragments could not be emptied
+
+**How it showed.** `> file` and `truncate -s 0` gave `EFBIG` on a file of over 262,144 fragments. A log that stays open gets there in three days.
+
+**Cause.** A commit deletes each extent that it replaces, and its size has a limit. Several commits would let a crash show half of a truncation.
+
+**Fix.** A truncation that would delete too many lists what it keeps instead (`fs/src/write/wholesale.rs`). Its one commit stores those extents under a
+new generation, and upkeep drops the old one. Earlier builds would read the old generation, so the first such truncation on a volume adds a mark to the
+index, and waits until a checkpoint has put that in the head, which then has format 6.
+
+**Cost.** That wait is up to ten seconds, once for each volume, and earlier builds then refuse the volume. Every search for extents looks up one more key.
+Such a truncation cannot note every chunk in its way. So if another mount commits to the file before it does, it fails with `EIO`, and that mount's bytes stay.
+A truncation that both removes and keeps over 262,144 fragments still gives `EFBIG`, and so does a hole that removes as many.
+
+**Test.** `fragmented-file-cannot-be-emptied`, and in `posix/limits.rs`, `a_file_in_very_many_fragments_is_truncated_in_one_commit`.
