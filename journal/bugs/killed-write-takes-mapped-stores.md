@@ -5,10 +5,10 @@ stores were gone, though `msync` succeeded.
 
 **Cause.** Every write within the call's range was taken for one of its pieces, write-backs too.
 
-**Fix.** The savepoint keeps the stores among what it would put back (`Staged::keep_stores`).
+**Fix.** The savepoint leaves the stores out of what it would take back (`Staged::keep_stores`).
 
-**Cost.** Beyond 4,096 such stores or 1 MiB the savepoint is given up, so the stores stay and the killed call can be torn.
+**Cost.** Beyond [a bound](killed-write-beside-many-stores-is-torn.md) the savepoint is given up, so the stores stay and the killed call can be torn.
 
-**Test.** `killed-write-takes-mapped-stores`, and `stalled-write-takes-a-store`, which has no race. `killed-write-beside-many-stores-is-torn` shows what is left.
+**Test.** `killed-write-takes-mapped-stores`, and `stalled-write-takes-a-store`, which has no race.
 
 **Attacked.** Stores in the part that a stalled call had written, and in the part that it never reached, were both kept. So was the call, beside 2 MiB of them.

@@ -13,8 +13,8 @@ truncation, a failed commit or a `write` call under way is not committed for thi
 **Cost.** Other mounts can see such stores before `msync`, as POSIX allows. Changing every fourth byte of 32 MiB through a mapping took 3.7
 s in a debug build, against 0.3 s in a release build without this. Replacing 160 MiB with random bytes took 3.0 s against 1.8 s.
 
-**Test.** `scattered-stores-overwrite-other-mounts-bytes`, `scattered-stores-fill-memory`. `scattered-stores-after-a-truncation-overwrite`
-is expected to fail.
+**Test.** `scattered-stores-overwrite-other-mounts-bytes`, `scattered-stores-fill-memory`. Truncated files were
+[mended later](scattered-stores-after-a-truncation-overwrite.md).
 
 **Attacked.** Half a million stores were written back during an outage of 6 s, beside another mount's writes to those pages, and all of both were
 kept. When a mount lapsed or resumed amid write-backs, nothing that `msync` had confirmed was lost.

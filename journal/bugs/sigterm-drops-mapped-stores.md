@@ -13,5 +13,5 @@ writes the dirty ones back first.
 **Test.** `sigterm-drops-mapped-stores`.
 
 **Attacked.** It held for over 30 files at once, a 24 MiB mapping, a closed descriptor, a renamed file, and a program that kept storing through a 4 s
-outage. A file with an uncommitted `ftruncate` loses its stores, as documented, even if that call only made it longer. Separately, `munmap` now waits
-in an outage (`munmap-waits-out-an-outage`).
+outage. A file with an uncommitted `ftruncate` loses its stores, as documented, even if that call only made it longer. Separately, `munmap` was found to
+[wait in an outage](munmap-waits-out-an-outage.md).

@@ -13,12 +13,16 @@ use tarn_format::{ChunkId, Ino};
 use crate::extents::{self, Located};
 use crate::{Result, inode};
 
-/// Past this many stretches, filler is staged as if it had been stored.
-const STRETCHES_MAX: usize = 1 << 14;
+/// A file with this many stretches is committed early.
+const STRETCHES_CROWDED: usize = 1 << 13;
+/// One that is being truncated may be half rewritten, so it waits for as many as it would if they were writes.
+const STRETCHES_CROWDED_WHEN_CUT: usize = 1 << 16;
+/// There is no room for more. Each may have to give way, and its commit must then still fit in a transaction.
+const STRETCHES_MAX: usize = 3 << 15;
 /// A write-back of up to this many separate stores finds room for its filler.
-pub const STORES_AT_ONCE: usize = STRETCHES_MAX / 4;
-/// Once all files together have this many, which takes about 20 MB, each is committed as soon as it has
-/// any. At twice as many, there is no room for more.
+pub const STORES_AT_ONCE: usize = 1 << 12;
+/// Once all files together have this many, which takes about 20 MB, each is committed much
+/// sooner. At twice as many, there is no room for more.
 const MOUNT_STRETCHES_HIGH: usize = 1 << 19;
 
 /// Where committed bytes come from: a chunk, and where in the file that chunk would begin. `None`
@@ -34,6 +38,8 @@ pub(crate) struct Filler {
     version: Option<u64>,
     /// Set once the file could not be read, so that only one write-back waits out an outage.
     pub(crate) is_unreadable: bool,
+    /// Set while it cannot be read promptly.
+    pub(crate) is_slow: bool,
 }
 
 /// The committed file under some pages.
@@ -64,9 +70,14 @@ impl Filler {
         own.min((2 * MOUNT_STRETCHES_HIGH).saturating_sub(total))
     }
 
-    /// Whether the next write-back might find no room, if all files together have `total` stretches.
-    pub(crate) fn is_crowded(&self, total: usize) -> bool {
-        self.stretches() > if total < MOUNT_STRETCHES_HIGH { STRETCHES_MAX / 2 } else { 0 }
+    /// Whether its file should be committed to make room, if all files together have `total` stretches.
+    pub(crate) fn is_crowded(&self, total: usize, is_cut: bool) -> bool {
+        self.stretches()
+            > match (is_cut, total < MOUNT_STRETCHES_HIGH) {
+                (true, true) => STRETCHES_CROWDED_WHEN_CUT,
+                (true, false) | (false, true) => STRETCHES_CROWDED,
+                (false, false) => 0,
+            }
     }
 
     pub(crate) fn gaps(&self) -> &RangeSet<u64> {

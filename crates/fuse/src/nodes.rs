@@ -25,7 +25,7 @@ use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
-use self::twins::Twins;
+pub(crate) use self::twins::Twins;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};

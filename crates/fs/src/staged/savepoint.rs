@@ -10,9 +10,9 @@ use rangemap::RangeSet;
 use super::{Edit, Position, Staged};
 use crate::pieces::Pieces;
 
-/// Once a savepoint holds this many pieces or bytes for a mapping's stores, it is given up, and the call stays.
-const STORES_MAX: usize = 1 << 12;
-const STORED_BYTES_MAX: usize = 1 << 20;
+/// Once a mapping's stores have cut a call into this many stretches, its savepoint is given up, and the call
+/// stays. To take it back would leave each store as a fragment.
+const STRETCHES_MAX: usize = 1 << 14;
 
 /// What it takes to undo one call.
 pub(crate) enum Savepoint {
@@ -24,13 +24,12 @@ pub(crate) enum Savepoint {
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
+    /// Where it has written, less what a mapping has stored since.
     written: RangeSet<u64>,
     /// What had been staged where the call has written.
     displaced: Pieces,
     /// What [`Staged::least_size`] would be without the call, once that has written anything.
     least_size: Option<u64>,
-    /// How many stores have been put into `displaced`, and their bytes.
-    stores: (usize, usize),
 }
 
 impl Staged {
@@ -44,7 +43,6 @@ impl Staged {
                     written: RangeSet::new(),
                     displaced: Pieces::default(),
                     least_size: None,
-                    stores: (0, 0),
                 }))
             }
         });
@@ -63,6 +61,10 @@ impl Staged {
                 for gap in call.written.gaps(&range) {
                     call.displaced.absorb(self.positioned.take(gap), 0);
                 }
+                // Put back, filler would pass for a write.
+                for filler in Vec::from_iter(self.filler.gaps().overlapping(&range)).iter().rev() {
+                    call.displaced.remove(filler.start.max(range.start)..filler.end.min(range.end));
+                }
                 call.written.insert(range);
             }
             (Some(Savepoint::Appending(_)), Edit::Write(..)) if self.appended_length > 0 => {}
@@ -73,21 +75,16 @@ impl Staged {
     }
 
     /// Notes that `stores` through a mapping have just been staged, which are no part of the call.
-    pub(crate) fn keep_stores<'a>(&mut self, stores: impl Iterator<Item = (u64, &'a [u8])>) {
+    pub(crate) fn keep_stores(&mut self, stores: impl Iterator<Item = Range<u64>>) {
         let Some(Savepoint::Overlaying(call)) = &mut self.savepoint else { return };
-        for (start, bytes) in stores {
-            let store = start..start + bytes.len() as u64;
+        // Cutting a piece copies what follows the cut, so this goes from the end.
+        for store in Vec::from_iter(stores).into_iter().rev() {
             call.least_size = call.least_size.map(|size| size.max(store.end));
-            for written in call.written.overlapping(&store) {
-                let (from, to) = (written.start.max(start), written.end.min(store.end));
-                let part = &bytes[(from - start) as usize..(to - start) as usize];
-                call.displaced.write(from, part);
-                call.stores = (call.stores.0 + 1, call.stores.1 + part.len());
-            }
-            if call.stores.0 > STORES_MAX || call.stores.1 > STORED_BYTES_MAX {
-                self.savepoint = None;
-                return;
-            }
+            call.displaced.remove(store.clone());
+            call.written.remove(store);
+        }
+        if call.written.len() > STRETCHES_MAX {
+            self.savepoint = None;
         }
     }
 
@@ -99,7 +96,7 @@ impl Staged {
                 self.appended_length = length;
             }
             Some(Savepoint::Overlaying(call)) => {
-                call.written.into_iter().for_each(|range| self.positioned.remove(range));
+                call.written.iter().rev().for_each(|range| self.positioned.remove(range.clone()));
                 self.positioned.absorb(call.displaced, 0);
                 self.least_size = call.least_size.unwrap_or(self.least_size);
             }

@@ -1,17 +1,27 @@
 //! Staging the stores that a shared mapping has made to some pages.
 
+use std::mem::replace;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use tarn_coordination::Timing;
+use tokio::time::timeout;
 
 use super::{Writes, require_fits};
-use crate::filler::Beneath;
+use crate::filler::{Beneath, STORES_AT_ONCE};
 use crate::open::OpenHandle;
 use crate::staged::{Edit, Staged};
-use crate::{Handle, Result};
+use crate::{Handle, Result, inode};
 
-/// If the bytes between the stores cannot be read, up to this many stretches are staged one by one.
+/// A write-back's stores that have no filler are staged one by one, if they are no more than this,
 const SEPARATE_STORES_MAX: usize = 256;
+/// or leave their file with no more stretches than this.
+const SEPARATE_STRETCHES_MAX: usize = 1 << 14;
+/// How long stores that could do without filler wait to see their file. Whoever unmaps them waits too,
+/// and keeps its process from mapping memory or starting a thread meanwhile.
+const PATIENCE: Duration = Timing::READ_LEASE;
 
 impl Writes {
     /// Stages those bytes of `pages` for which `is_stored` is true. The close of any handle that can
@@ -29,8 +39,8 @@ impl Writes {
         self.context.require_writer(open.life)?;
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
         if staged.is_ok() {
-            let stores =
-                stretches(is_stored, true).map(|it| (offset + it.start as u64, &pages[it]));
+            let stores = stretches(is_stored, true)
+                .map(|it| offset + it.start as u64..offset + it.end as u64);
             open.file.staged.lock().keep_stores(stores);
         }
         if open.has_staged() {
@@ -45,9 +55,9 @@ impl Writes {
         let file = self.context.open.handle(handle)?.file.clone();
         let is_due = {
             let staged = file.staged.lock();
-            // Other mounts must not see a rewrite half done. And only one write-back waits out an outage.
-            staged.filler.is_crowded(self.spiller.filler_stretches())
-                && staged.cut.is_none()
+            // Other mounts must not see an emptied file half filled. And only one write-back waits out an outage.
+            staged.filler.is_crowded(self.spiller.filler_stretches(), staged.cut.is_some())
+                && staged.cut != Some(0)
                 && !staged.has_failed
         };
         if is_due {
@@ -64,6 +74,44 @@ impl Writes {
         pages: &[u8],
         is_stored: &[bool],
     ) -> Result<()> {
+        let file = &open.file;
+        let stores = stretches(is_stored, true).count();
+        let are_few = stores <= SEPARATE_STORES_MAX
+            || file.staged.lock().stretches() + stores <= SEPARATE_STRETCHES_MAX;
+        let look = async {
+            if stores > 0 && is_stored.contains(&false) {
+                return self.look_beneath(open, offset..offset + pages.len() as u64).await;
+            }
+            let _ = self.context.inspect(|transaction| inode::load(transaction, file.ino)).await;
+            None
+        };
+        let was_slow = file.staged.lock().filler.is_slow;
+        let found = match (are_few, was_slow) {
+            (false, _) => Some(look.await),
+            (true, false) => timeout(PATIENCE, look).await.ok(),
+            (true, true) => look.now_or_never(),
+        };
+        file.staged.lock().filler.is_slow = found.is_none();
+        if let Some(found) = found {
+            return self.edit_pages(open, (offset, pages), is_stored, found, are_few).await;
+        }
+        // Unlike a `write`, they need not wait to learn what came before them. Their pages were read from
+        // the file as this mount knows it.
+        let was_out_of_touch = replace(&mut file.staged.lock().is_out_of_touch, true);
+        let staged = self.edit_pages(open, (offset, pages), is_stored, None, are_few).await;
+        file.staged.lock().is_out_of_touch &= was_out_of_touch;
+        staged
+    }
+
+    /// Stages the stores, with filler from what has been `found` beneath them.
+    async fn edit_pages(
+        &self,
+        open: &OpenHandle,
+        (offset, pages): (u64, &[u8]),
+        is_stored: &[bool],
+        found: Option<(Beneath, Bytes)>,
+        are_few: bool,
+    ) -> Result<()> {
         let Some(last) = is_stored.iter().rposition(|it| *it) else {
             // Stores that change no byte still change the times.
             let is_first = {
@@ -76,14 +124,11 @@ impl Writes {
                 Ok(())
             };
         };
-        let found = match is_stored.contains(&false) {
-            true => self.look_beneath(open, offset..offset + pages.len() as u64).await,
-            false => None,
-        };
-        let Some((beneath, current)) = found else {
-            let mut stores: Vec<_> =
-                stretches(is_stored, true).take(SEPARATE_STORES_MAX + 1).collect();
-            if stores.len() > SEPARATE_STORES_MAX {
+        let total = self.spiller.filler_stretches();
+        let has_room = open.file.staged.lock().filler.room(total) > STORES_AT_ONCE;
+        let Some((beneath, current)) = found.filter(|_| has_room || !are_few) else {
+            let mut stores = Vec::from_iter(stretches(is_stored, true));
+            if !are_few {
                 stores.truncate(1);
                 stores[0].end = last + 1;
             }
@@ -98,7 +143,6 @@ impl Writes {
         for ((merged, byte), is_stored) in merged.iter_mut().zip(pages).zip(is_stored) {
             *merged = if *is_stored { *byte } else { *merged };
         }
-        let total = self.spiller.filler_stretches();
         let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()], total);
         self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
         let mut staged = open.file.staged.lock();

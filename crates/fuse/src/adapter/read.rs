@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::mapped_buffers::{MappedBuffers, Store};
 use super::open_files::OpenFiles;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, Twins};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
 use crate::read_calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
@@ -50,6 +52,8 @@ pub(crate) struct Reads {
     files: &'static OpenFiles,
     buffers: MappedBuffers,
     calls: ReadCalls,
+    /// Held while room is being made for twins.
+    making_room: Mutex<()>,
 }
 
 impl Reads {
@@ -64,6 +68,7 @@ impl Reads {
             files,
             buffers: MappedBuffers::new(cache),
             calls: ReadCalls::default(),
+            making_room: Mutex::default(),
         }
     }
 
@@ -100,6 +105,7 @@ impl Reads {
                 if self.nodes.note_pages_read(ino, offset, &bytes, size) {
                     tokio::spawn(self.cache.catch_up(ino.into(), None));
                 }
+                self.make_room_for_twins();
                 return Ok(bytes);
             }
             // The file has shrunk, and after a short reply the kernel would fill the remaining
@@ -115,6 +121,24 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// Has the kernel drop the pages that have twins, if there will soon be no room for more.
+    fn make_room_for_twins(&'static self) {
+        if Twins::are_crowded()
+            && let Ok(making_room) = self.making_room.try_lock()
+        {
+            tokio::spawn(async move {
+                let (_making_room, cohort) = (making_room, Twins::end_cohort());
+                let forget = async |ino: Ino| {
+                    if self.nodes.may_be_dirty(ino) {
+                        self.notifier.drop_pages(ino.into()).await;
+                        self.nodes.twins(ino, |twins| twins.forget(cohort));
+                    }
+                };
+                join_all(self.files.inodes().into_iter().map(forget)).await;
+            });
         }
     }
 

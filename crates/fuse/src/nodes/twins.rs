@@ -6,12 +6,15 @@
 //!
 //! Where there is no room for a copy, the twin is a hash. The file itself then serves as the copy if
 //! it still has that hash. If it has not, the stores cannot be told from what they would destroy.
+//!
+//! The kernel does not say when it lets go of a page. So before the room runs out, it is made to drop
+//! them all, and their twins are forgotten.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use foldhash::quality::RandomState;
 use rustix::param::page_size;
@@ -20,6 +23,8 @@ use rustix::param::page_size;
 const COPIES_BYTES_MAX: usize = 64 << 20;
 /// After that it is hashed, up to this.
 const HASHES_BYTES_MAX: usize = 96 << 20;
+/// From here on they are crowded. The rest is for the 512 MiB of pages that may be read while room is made.
+const CROWDED_BYTES: usize = 88 << 20;
 /// A file's last page and its first few twins are copied up to this, so that one large mapping does
 /// not leave the others without.
 const RESERVE_BYTES_MAX: usize = 128 << 20;
@@ -29,11 +34,16 @@ const OVERHEAD_BYTES: usize = 64;
 
 /// A process serves one mount.
 static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
+static COHORT: AtomicU32 = AtomicU32::new(0);
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
 /// A file's twins, by where their pages begin.
 #[derive(Default)]
 pub(crate) struct Twins(BTreeMap<u64, Twin>);
+
+/// The twins of the pages that were read between two attempts to make room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cohort(u32);
 
 struct Twin {
     likeness: Likeness,
@@ -42,6 +52,7 @@ struct Twin {
     beyond_size: usize,
     /// Whether the file may have ended in the page, where other mounts append.
     is_last: bool,
+    cohort: Cohort,
 }
 
 /// Of a page without the zeros at its end.
@@ -51,13 +62,28 @@ enum Likeness {
 }
 
 impl Twins {
+    pub(crate) fn are_crowded() -> bool {
+        MEMORY_BYTES.load(Ordering::Relaxed) > CROWDED_BYTES
+    }
+
+    /// Returns the cohort of the pages that have been read so far, and begins the next.
+    pub(crate) fn end_cohort() -> Cohort {
+        Cohort(COHORT.fetch_add(1, Ordering::SeqCst))
+    }
+
+    /// Notes that the kernel has dropped the file's pages since `cohort` ended.
+    pub(crate) fn forget(&mut self, cohort: Cohort) {
+        self.0.retain(|_, twin| twin.cohort > cohort);
+    }
+
     /// Notes that the kernel is given `bytes` for the pages from `start`, and that its size is at
     /// least `size`.
     pub(crate) fn note_read(&mut self, start: u64, bytes: &[u8], size: u64) {
         for (start, page) in pages(start, bytes) {
             let beyond_size = size.saturating_sub(start).min(page_size() as u64) as usize;
             self.0.remove(&start);
-            self.add(start, page, beyond_size, page.len().min(beyond_size) < page_size());
+            let cohort = Cohort(COHORT.load(Ordering::SeqCst));
+            self.add(start, page, beyond_size, page.len().min(beyond_size) < page_size(), cohort);
         }
     }
 
@@ -68,8 +94,9 @@ impl Twins {
             // The kernel writes back only what is within its size.
             let whole = [page, old.likeness.bytes().get(page.len()..).unwrap_or_default()].concat();
             let (beyond_size, is_last) = (old.beyond_size.max(page.len()), old.is_last);
+            let cohort = old.cohort;
             drop(old);
-            self.add(start, &whole, beyond_size, is_last);
+            self.add(start, &whole, beyond_size, is_last, cohort);
         }
     }
 
@@ -130,7 +157,7 @@ impl Twins {
     }
 
     /// Adds the best twin that there is room for, if there is any.
-    fn add(&mut self, start: u64, page: &[u8], beyond_size: usize, is_last: bool) {
+    fn add(&mut self, start: u64, page: &[u8], beyond_size: usize, is_last: bool, cohort: Cohort) {
         let (page, is_reserved) = (trimmed(page), is_last || self.0.len() < FEW_TWINS);
         let takes = |bytes: usize, room: usize| {
             let take = |used| Some(used + bytes + OVERHEAD_BYTES).filter(|used| *used <= room);
@@ -144,7 +171,7 @@ impl Twins {
             } else {
                 return;
             };
-        self.0.insert(start, Twin { likeness, beyond_size, is_last });
+        self.0.insert(start, Twin { likeness, beyond_size, is_last, cohort });
     }
 }
 
@@ -195,7 +222,10 @@ mod tests {
         for (start, page) in pages(0, &current) {
             MEMORY_BYTES.fetch_add(OVERHEAD_BYTES, Ordering::Relaxed);
             let likeness = Likeness::Hash(HASHER.hash_one(page));
-            twins.0.insert(start, Twin { likeness, beyond_size: size, is_last: false });
+            twins.0.insert(
+                start,
+                Twin { likeness, beyond_size: size, is_last: false, cohort: Cohort(0) },
+            );
         }
         let (mut bytes, mut is_stored) = (current.clone(), vec![true; 2 * size]);
         (bytes[0], bytes[size], current[1]) = (b'm', b'm', b'w');

@@ -1,6 +1,4 @@
-"""A killed program's `write` is torn if over 1 MiB of a mapping's stores to the same part of the file were written back during that call.
-
-The savepoint has no room for a copy of them, so the call is kept as far as it got. A fix would count that copy as staged memory, and spill it.
+"""A killed program's `write` leaves no bytes, even if 2 MiB of a mapping's stores to the same part of the file were written back during that call.
 """
 import ctypes
 import mmap

@@ -1,9 +1,4 @@
-"""A file is shortened, and before that is committed, a mapping makes over 16,384 separate stores to it. Another mount writes and syncs a byte between two of them.
-The commit puts the old byte back.
-
-Cause: the filler between the stores is bounded (crates/fs/src/filler.rs), and a file with a staged truncation is not committed to make room, lest a rewrite be seen half done.
-The twins that find the stores are bounded too, at about 2 GiB of pages.
-Fix: keep a bitmap for each page in place of its stretches, and keep both on the local disk beyond the bounds.
+"""A file is shortened, and before that is committed, a mapping makes 40,000 separate stores to it. A byte that another mount writes and syncs between two of them is kept.
 """
 import mmap
 import os

@@ -1,7 +1,6 @@
-"""While the store does not answer, munmap of a file that has been stored to waits, for up to 40 s. The kernel has the process's address space
-locked meanwhile, so its other threads cannot map memory or start threads. Nothing is lost.
+"""While the store does not answer, munmap of a file that has been stored to does not wait for it.
 
-The munmap waits for its page to be written back, and that request waits for a read lease where it could be staged at once.
+The kernel has the process's address space locked until the pages have been written back, so its other threads could not map memory or start threads.
 """
 import ctypes
 import os

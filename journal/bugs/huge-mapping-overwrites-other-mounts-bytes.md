@@ -1,0 +1,14 @@
+# In a very large mapping, a page was written back whole
+
+**How it showed.** After 2.5 GiB of a mapping had been read, a store to one more page put back the byte next to it, which another mount had written and synced.
+
+**Cause.** [Twins](mapping-overwrites-other-mounts-bytes.md) were kept for as long as their file was open, since the kernel does not say when it lets go of a page. Once their
+room was full, no further page had one.
+
+**Fix.** At 1.5 GiB of pages, the daemon has the kernel drop the pages of every file that could be mapped for writing, and forgets the twins from before that. There is room for
+another 512 MiB of pages meanwhile.
+
+**Cost.** Programs that use over 1.5 GiB of pages of files that are open for both reading and writing must read them again, from the daemon's caches. Each such drop
+can also meet [a direct read into a mapping](direct-read-into-mapping-lost.md).
+
+**Test.** `huge-mapping-overwrites-other-mounts-bytes`.

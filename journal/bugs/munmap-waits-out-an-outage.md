@@ -1,0 +1,14 @@
+# `munmap` waited out an outage
+
+**How it showed.** While the store did not answer, `munmap` of a page that had been stored to took as long as the outage, and kept its process from mapping memory or starting threads.
+
+**Cause.** The kernel writes the page back first. To find [its filler](mapping-overwrites-other-mounts-bytes.md), the daemon read the file, which needs a read lease.
+
+**Fix.** Filler only saves fragments. So stores that are few enough to be staged one by one wait 1.6 s to see their file, and once that has failed, the next do not wait. Nor do they wait,
+as a `write` does, to learn what came before them, since their pages were read from the file as this mount knows it.
+
+**What is left.** A file with over 16,384 unsaved stretches still waits, as do pages whose twins are only hashes. Without a look at the file, their stores could not be kept apart from other mounts' bytes.
+
+**Cost.** A file that is slow to read can be left in more fragments.
+
+**Test.** `munmap-waits-out-an-outage`.
