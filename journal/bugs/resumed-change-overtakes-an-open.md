@@ -12,7 +12,4 @@ takes leases on those and reports them. If they have changed and such a writer i
 
 **Test.** `resumed-change-overtakes-an-open`.
 
-**Still open.** A move that is made again earlier in the walk is not caught (`resumed-move-overtakes-a-path`). The request that ends the walk names only its directory, and is
-the same as one from a program that is working in that directory, whose file rightly goes with it. Refusing both once has not been tried. It would use up the kernel's one restart, which a moved directory already needs.
-
 **Attacked.** With opens in a loop during a slow redo, beside creates, renames over the file and changes of its directory's mode. The last two let `ESTALE` reach the program ([mended](open-gives-estale-during-a-redo.md)).

@@ -17,5 +17,5 @@ move of a directory always conflicts.
 **Test.** `resumed-removal-takes-a-later-file`, and `tools/simulator/src/tests/absences.rs`.
 
 **Attacked.** On real mounts: a swapped symbolic link, a lock file that is opened for reading, a redo between a lookup and its open, and a thousand lookups in between.
-All four broke it, and are mended ([links and locks](resumed-swap-takes-a-later-file.md), [opens](resumed-change-overtakes-an-open.md)). A redo earlier in the path still does.
+All four broke it, and are mended ([links and locks](resumed-swap-takes-a-later-file.md), [opens](resumed-change-overtakes-an-open.md)). So is [a redo earlier in the path](resumed-move-overtakes-a-path.md).
 A steward that stalls after its own move does not lapse (`stalled-steward-keeps-its-move`).

@@ -70,6 +70,7 @@ pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
+pub use lookups::CallerId;
 pub use names::rename::RenameMode;
 pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};

@@ -1,8 +1,11 @@
-//! Where files were found while another writer was absent.
+//! Where files and directories were found while another writer was absent.
 //!
 //! An open is two requests: a lookup, and then the open of what that found. If a lost `rm` or `mv` is made
 //! again between the two, the program writes to a file that is no longer at its path, although that call
 //! had returned before its own began. So such an open checks its lookup, and has the kernel start again.
+//! So does any write whose path may have led through a directory that has been moved in that way.
+
+mod passages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,13 +16,17 @@ use tarn_coordination::{Timing, Transaction, Use};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, WriterId};
 use tarn_host::Moment;
 
-use crate::Result;
+use self::passages::Passages;
 use crate::context::Context;
-use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
+use crate::{Errno, Result};
 
 /// At least this many of the latest lookups are kept, and at most twice as many.
 const LOOKUPS_MIN: usize = 1 << 15;
+
+/// The id of a calling thread. Threads that cannot be told apart may share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallerId(pub u32);
 
 #[derive(Default)]
 pub(crate) struct Lookups {
@@ -35,6 +42,9 @@ struct Table {
     /// The names whose open has had to start again during this absence. The kernel does that only once,
     /// and would give a second ESTALE to the program.
     restarted: BTreeSet<Key>,
+    /// For the same reason, the callers whose last request has had to start again.
+    restarting: BTreeSet<CallerId>,
+    passages: Passages,
     noted_at: Moment,
 }
 
@@ -58,6 +68,16 @@ impl Lookups {
         if !is_anybody_absent && self.has_any.load(Ordering::Relaxed) {
             self.table.lock().restarted.clear();
         }
+        if entry.kind == Kind::Directory
+            && (is_anybody_absent || self.has_any.load(Ordering::Relaxed))
+        {
+            let mut table = self.table.lock();
+            table.passages.note(entry.ino, name, transaction.absent_writers().collect());
+            if is_anybody_absent {
+                table.noted_at = context.host.now();
+                self.has_any.store(true, Ordering::Relaxed);
+            }
+        }
         if entry.kind != Kind::File || !is_anybody_absent {
             self.take(context, entry.ino);
             return Ok(());
@@ -74,9 +94,84 @@ impl Lookups {
         Ok(())
     }
 
-    /// See [`crate::Names::confirm_lookup`].
-    pub(crate) async fn confirm(&self, context: &Context, file: Ino) -> Result<()> {
-        let Some(lookup) = self.take(context, file) else { return Ok(()) };
+    /// See [`crate::Names::confirm_lookup`]. `directory` is where the file was last found.
+    pub(crate) async fn confirm(
+        &self,
+        context: &Context,
+        caller: CallerId,
+        (file, directory): (Ino, Option<Ino>),
+    ) -> Result<()> {
+        if !self.has_any.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let lookup = self.take(context, file);
+        let directory = lookup.as_ref().map(|it| it.name.ino()).or(directory);
+        let is_moved = Box::pin(self.has_lost_path(context, caller, directory.as_slice())).await?;
+        let is_taken = match lookup {
+            Some(lookup) => Box::pin(self.has_lost_name(context, file, lookup)).await?,
+            None => false,
+        };
+        self.restart_if(is_moved || is_taken, caller)
+    }
+
+    /// See [`crate::Names::confirm_paths`].
+    pub(crate) async fn confirm_paths(
+        &self,
+        context: &Context,
+        caller: CallerId,
+        directories: &[Ino],
+    ) -> Result<()> {
+        if !self.has_any.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        self.restart_if(Box::pin(self.has_lost_path(context, caller, directories)).await?, caller)
+    }
+
+    fn restart_if(&self, is_overtaken: bool, caller: CallerId) -> Result<()> {
+        let restarting = &mut self.table.lock().restarting;
+        if restarting.remove(&caller) || !is_overtaken {
+            return Ok(());
+        }
+        restarting.insert(caller);
+        Err(Errno(libc::ESTALE))
+    }
+
+    /// Whether `caller` may have come to one of `directories` by a name that a redo has since taken.
+    async fn has_lost_path(
+        &self,
+        context: &Context,
+        caller: CallerId,
+        directories: &[Ino],
+    ) -> Result<bool> {
+        let lost = context.inspect(|transaction| {
+            let (mut above, mut lost) = (Vec::new(), Vec::new());
+            for &directory in directories {
+                ancestry(directory, |key| {
+                    above.push(key.ino());
+                    Ok(transaction.get(key)?)
+                })?;
+            }
+            for &directory in &above {
+                let is_back = |writer| transaction.is_live(writer);
+                let names = self.table.lock().passages.in_doubt(directory, caller, is_back);
+                for name in names {
+                    if transaction.get::<Entry>(&name)?.is_none_or(|it| it.ino != directory) {
+                        lost.push((directory, name));
+                    }
+                }
+            }
+            // Under these leases, a redo has either shown already or will hear of these uses.
+            above.into_iter().for_each(|directory| transaction.note_use(directory, Use::Write));
+            Ok(lost)
+        });
+        let lost = lost.await?;
+        let passages = &mut self.table.lock().passages;
+        lost.iter().for_each(|(directory, name)| passages.note_warned(*directory, name, caller));
+        Ok(!lost.is_empty())
+    }
+
+    /// Whether a redo may have come between the `lookup` of `file` and now, for the first time.
+    async fn has_lost_name(&self, context: &Context, file: Ino, lookup: Lookup) -> Result<bool> {
         let confirmed = context.inspect(|transaction| {
             // Under these leases, a redo has either shown already or will hear of these uses.
             let entry: Option<Entry> = transaction.get(&lookup.name)?;
@@ -89,9 +184,7 @@ impl Lookups {
             let has_resumed = lookup.absent.iter().any(|writer| transaction.is_live(*writer));
             Ok(is_there || !has_resumed)
         });
-        let may_go_on =
-            Box::pin(confirmed).await? || !self.table.lock().restarted.insert(lookup.name);
-        require(may_go_on, libc::ESTALE)
+        Ok(!confirmed.await? && self.table.lock().restarted.insert(lookup.name))
     }
 
     fn take(&self, context: &Context, file: Ino) -> Option<Lookup> {

@@ -12,7 +12,7 @@ use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
-use crate::lookups::Lookups;
+use crate::lookups::{CallerId, Lookups};
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::{Errno, Permissions, Place, Result, Stat, Tenure, inode, usage};
@@ -82,8 +82,15 @@ impl Names {
 
     /// Comes between a lookup and an open for writing. ESTALE, once, if a mount that is back from a
     /// stall may have taken `file` from the path by which it was found.
-    pub async fn confirm_lookup(&self, file: Ino) -> Result<()> {
-        self.lookups.confirm(&self.context, file).await
+    pub async fn confirm_lookup(&self, caller: CallerId, file: Ino) -> Result<()> {
+        let directory = self.rebuildable.directory_of(file);
+        self.lookups.confirm(&self.context, caller, (file, directory)).await
+    }
+
+    /// Comes before a change of names in `directories`. ESTALE, once, if a mount that is back from a
+    /// stall may have moved one of them while `caller` was on its way there.
+    pub async fn confirm_paths(&self, caller: CallerId, directories: &[Ino]) -> Result<()> {
+        self.lookups.confirm_paths(&self.context, caller, directories).await
     }
 
     /// The inode that `name` refers to in `parent`, without its attributes.

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
 use tarn_format::Ino;
+use tarn_fs::CallerId;
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Buffers, Mapping, Reading};
@@ -58,6 +59,12 @@ pub(crate) struct SystemCall {
     pub(crate) arguments: [u64; 6],
     /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
     pub(crate) is_made: bool,
+}
+
+impl From<Thread> for CallerId {
+    fn from(thread: Thread) -> Self {
+        Self(thread.0)
+    }
 }
 
 impl Thread {

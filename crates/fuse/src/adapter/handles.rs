@@ -69,6 +69,9 @@ impl Handles {
 
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
         self.cache.settle_owner(ino.into(), open.caller.thread).await;
+        if open.writes() || open.truncates() {
+            self.filesystem.names.confirm_lookup(open.caller.thread.into(), ino).await?;
+        }
         let opened = self.open_file(ino, open, Proof::Nothing).await?;
         // The file may have changed since its lookup. Alerts are heeded only for open files, so the
         // kernel has not been told of such a change.
@@ -93,6 +96,7 @@ impl Handles {
         open: Open,
     ) -> Result<Unconditional<Opened>> {
         let _changing = self.namespace.changing(dentry.directory);
+        self.namespace.confirm_paths(check, [&dentry]).await?;
         let truncates = open.truncates();
         let (found, open, is_new) = self.make_or_find(check, &dentry, &node, open).await?;
         let (node, unsent) = self.namespace.begin_naming(open.caller.thread, &dentry, &found);
@@ -131,6 +135,10 @@ impl Handles {
                 Ok(found) => {
                     let parent = self.filesystem.inodes.stat(directory).await?;
                     open.require_allowed(&found.attributes, &parent.attributes)?;
+                    if open.writes() || open.truncates() {
+                        let caller = open.caller.thread.into();
+                        self.filesystem.names.confirm_lookup(caller, found.ino).await?;
+                    }
                     return Ok((found, open, false));
                 }
                 Err(Errno(libc::ENOENT)) => {}
@@ -147,9 +155,6 @@ impl Handles {
         proof: Proof,
     ) -> Result<(Handle, Stat)> {
         let mode = OpenMode { write: open.writes(), truncate: open.truncates() };
-        if mode.write {
-            self.filesystem.names.confirm_lookup(ino).await?;
-        }
         if !mode.truncate {
             return self.filesystem.handles.open(ino, mode).await;
         }

@@ -18,6 +18,10 @@ impl Namespace {
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
+        // The kernel never starts a `bind` again.
+        if node.kind != Kind::Socket {
+            self.confirm_paths(check, [&dentry]).await?;
+        }
         let made = self
             .filesystem
             .names
@@ -37,6 +41,7 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
@@ -55,6 +60,7 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
         Ok(())
@@ -66,6 +72,7 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         self.filesystem
             .names
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
@@ -83,6 +90,7 @@ impl Namespace {
         let thread = check.caller.thread;
         let locked = self.sightings.note_rename(thread, [from, to]);
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
+        self.confirm_paths(check, [&from, &to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
@@ -107,6 +115,16 @@ impl Namespace {
         self.nodes.note_renamed(from, to, mode);
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// Has the call start again if a stalled mount's late move may have overtaken its way to `dentries`.
+    pub(crate) async fn confirm_paths<const N: usize>(
+        &self,
+        check: &Check,
+        dentries: [&Dentry; N],
+    ) -> Result<()> {
+        let directories = dentries.map(|dentry| self.nodes.ino(dentry.directory));
+        self.filesystem.names.confirm_paths(check.caller.thread.into(), &directories).await
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its

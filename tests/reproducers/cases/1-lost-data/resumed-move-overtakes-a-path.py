@@ -1,10 +1,8 @@
-"""A new file that is written and closed is not at its path, if a stalled mount's earlier `mv` is made again while that path is being walked.
+"""A new file that is written and closed is at its path, also if a stalled mount's earlier `mv` is made again while that path is being walked.
 
 One mount moves a directory aside, makes a new one, and stalls. A program on a second mount creates a file by a path through the old
 directory, and the first mount resumes in the middle of that path. The walk is held up there by a stopped mount of another volume, which
 the path enters and leaves again.
-Cause: the request that ends the walk names only its directory, and crates/fs/src/lookups.rs checks only lookups of files.
-Fix: remember, for each thread, the directories that it has passed through during an absence, and have its next request start again.
 """
 import contextlib
 import os
