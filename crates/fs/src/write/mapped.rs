@@ -25,7 +25,7 @@ const PATIENCE: Duration = Timing::READ_LEASE;
 
 impl Writes {
     /// Stages those bytes of `pages` for which `is_stored` is true. The close of any handle that can
-    /// write commits them.
+    /// have made the stores commits them.
     pub async fn write_back(
         &self,
         handle: Handle,
@@ -37,6 +37,10 @@ impl Writes {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
         self.context.require_writer(open.life)?;
+        // The stores may be those of a program that has been told of the loss, though not through this handle.
+        if self.context.open.losses.is_unreported(open.file.ino) {
+            open.losses.lock().check_write()?;
+        }
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
         if staged.is_ok() {
             let stores = stretches(is_stored, true)

@@ -15,6 +15,7 @@ def run(rig):
     os.ftruncate(here, 4)
     pages = mmap.mmap(here, 0)
     pages[0] = ord("m")
+    os.pread(here, 4, 0)  # This has the page written back.
     os.pwrite(there, b"w", 2), os.fsync(there)
     pages.flush()
     found = os.pread(there, 4, 0)
