@@ -18,6 +18,10 @@ impl Namespace {
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
+        // The kernel never starts a `bind` again.
+        if node.kind != Kind::Socket {
+            self.confirm_paths(check, [&dentry]).await?;
+        }
         let made = self
             .filesystem
             .names
@@ -37,6 +41,7 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
@@ -55,6 +60,7 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
         Ok(())
@@ -66,6 +72,7 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
+        self.confirm_paths(check, [&dentry]).await?;
         self.filesystem
             .names
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
@@ -76,15 +83,16 @@ impl Namespace {
     pub(crate) async fn rename(
         &self,
         check: &Check,
-        from: Dentry,
-        to: Dentry,
+        from: &Dentry,
+        to: &Dentry,
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
-        let locked = self.sightings.note_rename(thread, [&from, &to]);
-        let _changing = [&from, &to].map(|dentry| self.changing(dentry.directory));
+        let locked = self.sightings.note_rename(thread, [from, to]);
+        let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
+        self.confirm_paths(check, [&from, &to]).await?;
         let [source, target] =
-            [&from, &to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
+            [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
         let is_locked = |ino| locked.contains(&Some(ino));
         let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
@@ -92,8 +100,8 @@ impl Namespace {
             self.cache.end_write_call(*ino).await;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
-            self.cached_names.may_move(&from, at_source)
-                & at_target.is_none_or(|ino| self.cached_names.may_move(&to, ino))
+            self.cached_names.may_move(from, at_source)
+                & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         while !self
             .filesystem
@@ -101,12 +109,22 @@ impl Namespace {
             .rename_if(check, source, target, mode, is_locked, may_move)
             .await?
         {
-            self.cached_names.await_receipts([&from, &to]).await?;
+            self.cached_names.await_receipts([from, to]).await?;
         }
-        [&from, &to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
-        self.nodes.note_renamed(&from, &to, mode);
-        let back = (mode == RenameMode::Exchange).then_some(&from);
-        Ok(self.cached_names.note_moves(thread, &[(&from, Some(&to)), (&to, back)]).await)
+        [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
+        self.nodes.note_renamed(from, to, mode);
+        let back = (mode == RenameMode::Exchange).then_some(from);
+        Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// Has the call start again if a stalled mount's late move may have overtaken its way to `dentries`.
+    pub(crate) async fn confirm_paths<const N: usize>(
+        &self,
+        check: &Check,
+        dentries: [&Dentry; N],
+    ) -> Result<()> {
+        let directories = dentries.map(|dentry| self.nodes.ino(dentry.directory));
+        self.filesystem.names.confirm_paths(check.caller.thread.into(), &directories).await
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
