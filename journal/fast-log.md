@@ -34,7 +34,7 @@ The order matters: a check before the listing misses a bucket that is emptied be
 has landed. Without these checks, the simulator's test finds a mount that denies a confirmed file.
 
 Two gaps remain. Somebody who deletes a lane's last segments and spares the anchor is not noticed, as in the main bucket. And a
-sealed writer's commit could be confirmed if the bucket is emptied in the second after that writer last saw the anchor.
+sealed writer's commit could be confirmed if the bucket is emptied in the second after that writer last saw the anchor. We [have since closed the second](bugs/emptied-log-confirms-commits.md).
 
 A mount could put a lost anchor back by itself when the volume is paused. But one that stalled after reading the paused head could then cover up the loss of a later
 session. So a new log takes a swap of the head, by `tarn move-log`.

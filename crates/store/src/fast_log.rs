@@ -16,16 +16,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{FastLog, Head, ObjectId};
-use tarn_host::Moment;
 
 use crate::bucket::Bucket;
 use crate::{
-    Backend, Condition, Created, Listed, Object, ProbeError, Progress, RequestError, StoreError,
-    Urgency, Version,
+    Backend, Condition, Listed, Object, ProbeError, Progress, RequestError, StoreError, Urgency,
+    Version,
 };
 
-/// A commit that lands this soon after the anchor was seen does not wait to see it again.
-const ANCHOR_MEMORY: Duration = Duration::from_secs(1);
 /// How long to wait for a log that has never answered, or that the caller can do without.
 const BRIEF_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -41,8 +38,6 @@ pub(crate) struct LogState {
     last_head_sent: Arc<Mutex<Option<Bytes>>>,
     connect: Option<Box<ConnectToLog>>,
     bucket: OnceLock<Result<Bucket, StoreError>>,
-    /// When the last read that found the anchor was sent.
-    anchored_at: Mutex<Option<Moment>>,
 }
 
 impl LogState {
@@ -115,40 +110,20 @@ impl LogState {
         }
     }
 
-    /// To be called after learning that something was absent from `key`, or from under it.
+    /// To be called after learning that something was absent from `key`, or from under it. A create
+    /// shows that too: its slot held no seal.
     pub(crate) async fn confirm_absence(&self, main: &Bucket, key: &str) -> Result<(), StoreError> {
         if self.holds(key) { self.check_anchor(main).await } else { Ok(()) }
     }
 
-    /// Passes on the outcome of a create, which shows that `key` was absent until it was filled.
-    ///
-    /// A seal declares that its lane ends here, so it always looks. A segment only relies on there
-    /// having been no seal, and its writer's reads stop within seconds of one anyway.
-    pub(crate) async fn confirm_creation(
-        &self,
-        main: &Bucket,
-        key: &str,
-        body: &Bytes,
-        created: Created,
-    ) -> Result<Created, StoreError> {
-        let anchored_at = *self.anchored_at.lock();
-        let is_recent = anchored_at.is_some_and(|at| main.host.now() - at < ANCHOR_MEMORY);
-        if !is_recent || body.is_empty() {
-            self.confirm_absence(main, key).await?;
-        }
-        Ok(created)
-    }
-
     async fn check_anchor(&self, main: &Bucket) -> Result<(), StoreError> {
         let Some((log, bucket)) = self.named().zip(self.bucket(main)?) else { return Ok(()) };
-        let asked_at = main.host.now();
         let found = bucket.read(FastLog::ANCHOR, None, Urgency::Foreground).await;
         match found {
-            Ok(_) => *self.anchored_at.lock() = Some(asked_at),
-            Err(StoreError::NotFound(_)) => return Err(StoreError::LogLost(log.url.clone())),
-            Err(error) => return Err(error.in_log(log)),
+            Ok(_) => Ok(()),
+            Err(StoreError::NotFound(_)) => Err(StoreError::LogLost(log.url.clone())),
+            Err(error) => Err(error.in_log(log)),
         }
-        Ok(())
     }
 
     pub(crate) fn connect(&self, main: &Bucket, log: &FastLog) -> Result<Bucket, StoreError> {

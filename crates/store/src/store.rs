@@ -126,8 +126,8 @@ impl Store {
         body: Bytes,
         urgency: Urgency,
     ) -> Result<Created, StoreError> {
-        let created = self.bucket_of(key)?.create(key, body.clone(), urgency).await?;
-        self.log.confirm_creation(&self.main, key, &body, created).await
+        let created = self.bucket_of(key)?.create(key, body, urgency).await?;
+        self.log.confirm_absence(&self.main, key).await.map(|()| created)
     }
 
     /// [`Self::create`], for a write that is worth up to `copies_max` requests to hasten.
@@ -137,8 +137,8 @@ impl Store {
         body: Bytes,
         copies_max: u32,
     ) -> Result<Created, StoreError> {
-        let created = self.bucket_of(key)?.race_to_create(key, body.clone(), copies_max).await?;
-        self.log.confirm_creation(&self.main, key, &body, created).await
+        let created = self.bucket_of(key)?.race_to_create(key, body, copies_max).await?;
+        self.log.confirm_absence(&self.main, key).await.map(|()| created)
     }
 
     /// Replaces an object if it still has `version`, and returns what it then holds, if anything.

@@ -84,6 +84,24 @@ fn no_mount_passes_off_an_older_state_as_the_present_one() {
     assert!(losses_noticed > 0);
 }
 
+/// The slot that a commit finds free may have held its writer's seal a moment ago.
+#[test]
+fn an_emptied_log_confirms_no_further_commit() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..8 {
+        simulate(&plan, seed, async |world| {
+            let writer = mount(world).await;
+            let commit = async |number| {
+                writer.call(Call::Make(name(number), Kind::File)).await.is_ok()
+                    && workload::sync(&writer).await.is_ok()
+            };
+            assert!(commit(0).await);
+            empty_log(world).await;
+            assert_ne!(timeout(Duration::from_secs(2), commit(1)).await, Ok(true));
+        });
+    }
+}
+
 /// The peer hears from the main store all the while, and so used to say that it was only queueing.
 #[test]
 fn a_read_does_not_wait_for_a_peer_that_is_cut_off_from_the_log_alone() {
