@@ -66,4 +66,4 @@ showed it. A summons now only prompts a look.
 
 **Still open.** Nothing keeps a file for a visitor that opened it with no steward. Polling the head
 while it has files open would only narrow that, since a writer can come, delete, sweep and go between
-two polls, and an idle visitor would no longer be free.
+two polls, and an idle visitor would no longer be free. We [later made a new steward wait for such polls](bugs/read-only-open-file-reclaimed.md).

@@ -34,7 +34,7 @@ pub use config::Setup;
 pub use error::{MountError, Unavailable};
 pub use message::Use;
 pub use mount::{
-    Alert, Alerts, ChunkSource, Feed, FindHeld, Generation, Hearing, InUse, Incomplete, Life,
+    Alert, Alerts, Call, ChunkSource, Feed, FindHeld, Generation, Hearing, InUse, Incomplete, Life,
     Mount, Opening, Stake, Tenure, Transaction, Vitals,
 };
 pub use status::{Leases, MountState, Mounted, Suspension, VolumeStatus};

@@ -124,6 +124,10 @@ pub(crate) const CHECKPOINTING: Duration = scaled(LEASE, 1, 3);
 /// How long after taking office a steward waits before it compacts, so as not to slow a resume
 /// down.
 pub(crate) const FIRST_COMPACTION: Duration = scaled(CHECKPOINTING, 2, 1);
+/// How often a read-only mount that has files open, and no steward, looks for one.
+pub(crate) const LOOKOUT: Duration = RESPITE;
+/// How long after taking office a steward reclaims no orphan, so that such a mount can join it first.
+pub(crate) const FIRST_RECLAIM: Duration = LOOKOUT.saturating_add(scaled(HICCUP, 3, 1));
 /// The shortest interval between compactions.
 pub(crate) const COMPACTION_SPACING: Duration = scaled(CHECKPOINTING, 1, 2);
 /// How long a fork waits for a checkpoint that it has asked for, before it reads the lanes itself.

@@ -9,12 +9,12 @@
 
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::{Life, Stake, Transaction};
+use tarn_coordination::{Call, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -122,6 +122,17 @@ impl FileLocks {
     /// Whether `owner` holds a lock on the file. Free, so close can ask every time.
     pub fn holds_lock(&self, ino: Ino, owner: u64) -> bool {
         self.held.lock().contains_key(&(ino, owner))
+    }
+
+    /// The files on which somebody here believes that they hold a lock which a lapse has ended, if
+    /// this mount may rejoin. Whoever does must be kept from changing anything.
+    pub fn lost(&self) -> BTreeSet<Ino> {
+        if self.context.options.rejoin { self.context.mount.lost_locks() } else { BTreeSet::new() }
+    }
+
+    /// To be kept throughout a call that [`Self::lost`] has let pass, in case a lock is lost meanwhile.
+    pub fn begin_call(&self) -> Option<Call> {
+        self.context.options.rejoin.then(|| self.context.mount.begin_call())
     }
 
     /// Whether somebody here believes that they hold a lock on `ino` which a lapse has ended.

@@ -28,6 +28,7 @@ mod dentry;
 mod device;
 mod ioctls;
 mod kernel_cache;
+mod lost_locks;
 mod meter;
 mod mount;
 mod mount_table;

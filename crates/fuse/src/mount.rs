@@ -92,7 +92,7 @@ impl Mount {
         let adapter =
             Adapter::new(filesystem, notifier.clone(), OwnCalls::new(entry.clone(), devices));
         // A process serves one mount until it exits, so requests may borrow all this for good.
-        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, device)?));
+        let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, entry.clone(), device)?));
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {

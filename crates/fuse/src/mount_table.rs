@@ -127,6 +127,12 @@ impl MountEntry {
         first != named && !goes_with(table, &first, &named)
     }
 
+    /// False if `table` shows that the mount with this id is of another filesystem.
+    pub(crate) fn may_have_id(&self, id: &str, table: &[u8]) -> bool {
+        let row = rows(table).find(|fields| fields.first() == Some(&id.as_bytes()));
+        row.is_none_or(|fields| fields.get(2) == Some(&self.device.as_bytes()))
+    }
+
     /// Every directory on which `table` has this mount, or a part of it.
     pub(crate) fn directories_in(&self, table: &[u8]) -> Vec<OsString> {
         let ours = rows(table).filter(|fields| fields.get(2) == Some(&self.device.as_bytes()));

@@ -163,6 +163,14 @@ impl Thread {
         Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
     }
 
+    pub(crate) fn parent(self) -> Option<Self> {
+        field(&self.read("status")?, "PPid:")?
+            .parse()
+            .ok()
+            .map(Self)
+            .filter(|it| !it.is_anonymous())
+    }
+
     /// The size beyond which its process may not write to a file, if there is one.
     pub(crate) fn file_size_limit(self) -> Option<u64> {
         field(&self.read("limits")?, "Max file size")?.split(' ').next()?.parse().ok()
@@ -263,6 +271,16 @@ impl Thread {
             file.take(LINE_BYTES_MAX).read_to_string(&mut info).ok()?;
         }
         Some(info)
+    }
+
+    /// The same for all its descriptors, if the daemon may inspect them.
+    pub(crate) fn descriptor_infos(self) -> Option<impl Iterator<Item = String>> {
+        let thread = self.or_survivor();
+        // Root may list them even if it may not read them. This link is guarded as they are.
+        fs::read_link(thread.path_of("root")?).ok()?;
+        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
+        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
     }
 
     fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {

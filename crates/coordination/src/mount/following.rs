@@ -69,7 +69,7 @@ impl Shared {
                 session.valid_until = session.valid_until.max(sent + read_lease);
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
-                state.revive_if_allowed();
+                state.revive_if_allowed(&self.in_use);
                 self.progress.notify_waiters();
             }
             ToMount::Grant { request, leases } => {

@@ -2,7 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -24,6 +24,20 @@ pub(super) struct Registry {
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
     stakes: Mutex<Arc<Mutex<Stakes>>>,
+    /// What each call that has begun since the last lapse holds a copy of.
+    call: Mutex<Call>,
+    forfeits: Mutex<Vec<Forfeit>>,
+}
+
+/// A call that is under way. If a lapse ends any lock meanwhile, the mount stays lapsed until it is over,
+/// since its caller may be relying on that lock.
+#[derive(Clone, Debug, Default)]
+pub struct Call(Arc<()>);
+
+/// What is left from before a lapse.
+struct Forfeit {
+    stakes: Weak<Mutex<Stakes>>,
+    calls: Weak<()>,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +79,10 @@ impl Registry {
         }
         *inodes.open.entry(ino).or_default() += 1;
         Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
+    }
+
+    pub(super) fn has_open(&self) -> bool {
+        !self.inodes.lock().open.is_empty()
     }
 
     /// Keeps those of `orphans` that are open or held.
@@ -134,7 +152,30 @@ impl Registry {
     }
 
     pub(super) fn forfeit_stakes(&self) {
-        *self.stakes.lock() = Arc::default();
+        let stakes = Arc::downgrade(&std::mem::take(&mut *self.stakes.lock()));
+        let calls = Arc::downgrade(&std::mem::take(&mut *self.call.lock()).0);
+        let mut forfeits = self.forfeits.lock();
+        forfeits.push(Forfeit { stakes, calls });
+        forfeits.retain(|it| it.stakes.strong_count() + it.calls.strong_count() > 0);
+    }
+
+    pub(super) fn begin_call(&self) -> Call {
+        self.call.lock().clone()
+    }
+
+    /// The files on which programs still believe that they hold locks from before a lapse.
+    pub(super) fn lost_locks(&self) -> BTreeSet<Ino> {
+        let mut lost = BTreeSet::new();
+        for stakes in self.forfeits.lock().iter().filter_map(|it| it.stakes.upgrade()) {
+            lost.extend(stakes.lock().keys().flatten());
+        }
+        lost
+    }
+
+    /// Whether a call from before a lapse is still under way, and may be relying on a lost lock.
+    pub(super) fn has_misled_calls(&self) -> bool {
+        let has_old_calls = self.forfeits.lock().iter().any(|it| it.calls.strong_count() > 0);
+        has_old_calls && !self.lost_locks().is_empty()
     }
 
     pub(super) fn has_stakes(&self) -> bool {

@@ -48,7 +48,7 @@ pub use self::alerts::Alerts;
 pub use self::doubts::Opening;
 pub use self::feed::Feed;
 pub use self::holdings::Tenure;
-pub use self::in_use::{FindHeld, InUse, Stake};
+pub use self::in_use::{Call, FindHeld, InUse, Stake};
 pub use self::listeners::Alert;
 pub use self::shared::Mount;
 pub use self::shown::Hearing;

@@ -23,7 +23,7 @@ use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::lease::{Lease, Mode};
 use crate::message::{Roster, Watermark};
-use crate::timing::{EXCHANGE, RESPITE};
+use crate::timing::{EXCHANGE, LOOKOUT, RESPITE};
 
 impl State {
     /// The first look that will begin from now on.
@@ -113,13 +113,21 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
 }
 
 /// Waits until an operation or a feed needs a look, so that an idle read-only mount makes no
-/// requests.
+/// requests. Open files need one now and then, since a new steward would reclaim them unless this
+/// mount joined it.
 async fn next_wanted_look(shared: &Shared) -> Look {
     let is_awaited =
         |state: &State| state.polling.as_ref().is_some_and(|it| it.awaited > it.confirmed_by);
     let is_followed = |state: &State| state.taps.iter().any(Tap::is_open);
-    shared.until(|state| (is_awaited(state) || is_followed(state)).then_some(())).await;
-    let _ = timeout(EXCHANGE, shared.until(|state| is_awaited(state).then_some(()))).await;
+    let is_wanted = |state: &State| is_awaited(state) || is_followed(state);
+    loop {
+        if timeout(LOOKOUT, shared.until(|state| is_wanted(state).then_some(()))).await.is_ok() {
+            let _ = timeout(EXCHANGE, shared.until(|state| is_awaited(state).then_some(()))).await;
+            break;
+        } else if shared.in_use.has_open() {
+            break;
+        }
+    }
     shared.with_state(|state| {
         state.last_look = state.next_look();
         state.last_look

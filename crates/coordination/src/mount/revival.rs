@@ -3,8 +3,11 @@
 //! A lapsed mount registers again in any case, so that it can read. Reviving only lets it write
 //! too. Its callers must then refuse whatever began in an earlier [`Life`].
 
+use std::collections::BTreeSet;
+
 use tarn_format::Ino;
 
+use super::in_use::{Call, Registry};
 use super::shared::Mount;
 use super::state::State;
 use super::writer::Life;
@@ -22,6 +25,16 @@ impl Mount {
         is_current.then_some(()).ok_or(Unavailable::Lapsed)
     }
 
+    /// The files on which locks from before a lapse have yet to be given up.
+    pub fn lost_locks(&self) -> BTreeSet<Ino> {
+        self.shared.in_use.lost_locks()
+    }
+
+    /// See [`Call`].
+    pub fn begin_call(&self) -> Call {
+        self.shared.in_use.begin_call()
+    }
+
     /// Fails, once, if an earlier life lost changes to `ino`. A program that renames a file, and
     /// only then opens the directory to sync it, would otherwise never learn of the loss.
     pub fn report_loss(&self, ino: Ino) -> Result<(), Unavailable> {
@@ -32,8 +45,8 @@ impl Mount {
 
 impl State {
     /// To be called when a steward has answered a heartbeat.
-    pub(super) fn revive_if_allowed(&mut self) {
-        if self.may_revive && self.lapse.take().is_some() {
+    pub(super) fn revive_if_allowed(&mut self, in_use: &Registry) {
+        if self.may_revive && !in_use.has_misled_calls() && self.lapse.take().is_some() {
             tracing::warn!("this mount writes again, but not through files opened before now");
             self.life.0 += 1;
             self.lost_earlier.append(&mut self.lost);

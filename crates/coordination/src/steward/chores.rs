@@ -153,7 +153,9 @@ impl Chores {
             return;
         }
         self.checked_at = now;
-        if !self.is_working() && self.compaction.has_rested(now) && compaction_is_due {
+        // A steward that is leaving chooses its own moment, while it can still ask every mount.
+        let may_compact = self.compaction.has_rested(now) && context.retiring_since.is_none();
+        if !self.is_working() && may_compact && compaction_is_due {
             self.start_compaction(context);
         }
         if now >= self.checkpointing.not_before

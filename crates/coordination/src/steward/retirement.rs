@@ -14,6 +14,8 @@ pub(super) struct Retirement {
     pub(super) began: Moment,
     hint: Hint,
     has_compacted: bool,
+    /// No compaction is left that would have to ask the read-only mounts what they have open.
+    is_tidy: bool,
     /// The last swap has been sent.
     is_closing: bool,
 }
@@ -32,6 +34,7 @@ impl Steward {
             began: self.now,
             hint: Hint::Unsaved,
             has_compacted: false,
+            is_tidy: false,
             is_closing: false,
         });
     }
@@ -43,7 +46,11 @@ impl Steward {
     /// No read-only mount can succeed the steward. If only they are left, it lets their read leases
     /// run out and closes the volume, and they poll the store.
     pub(super) fn is_waiting_out_read_only_mounts(&self) -> bool {
-        self.retirement.is_some() && self.peers.others().all(|peer| !peer.may_store)
+        self.retirement.as_ref().is_some_and(|it| it.is_tidy) && self.is_last_writer()
+    }
+
+    fn is_last_writer(&self) -> bool {
+        self.peers.others().all(|peer| !peer.may_store)
     }
 
     pub(super) fn handle_hint_saved(&mut self, hint: Option<Place>) {
@@ -57,7 +64,7 @@ impl Steward {
             let is_closed = self.renewal.head().steward.is_none()
                 && self.chores.garbage.is_deleted_through(u64::MAX);
             if is_closed { self.say_goodbye() } else { Ok(()) }
-        } else if is_alone {
+        } else if is_alone || self.is_last_writer() && !retirement.is_tidy {
             self.close_volume()
         } else if self.is_waiting_out_read_only_mounts() {
             let has_no_read_lease = |peer: &&Peer| peer.is_live() && self.now >= peer.valid_until;
@@ -140,7 +147,8 @@ impl Steward {
         Ok(())
     }
 
-    /// Leaves the volume so that the next resume is one GET and one swap.
+    /// Leaves the volume so that the next resume is one GET and one swap. Read-only mounts stay until
+    /// it has been compacted.
     fn close_volume(&mut self) -> Result<(), End> {
         if matches!(self.retirement().hint, Hint::Unsaved) {
             // The hint's name includes the next writer id, since epochs start again in a new volume
@@ -172,6 +180,10 @@ impl Steward {
                 false if self.renewal.is_in_flight() => {}
                 false => _ = self.renewal.record_promptly(),
             }
+            return Ok(());
+        }
+        (self.retirement().has_compacted, self.retirement().is_tidy) = (true, true);
+        if self.peers.others().next().is_some() {
             return Ok(());
         }
         let Hint::Saved(hint) = self.retirement().hint else { return Ok(()) };

@@ -15,11 +15,15 @@ use zerocopy::IntoBytes;
 use super::Request;
 use super::replies::Reply;
 use crate::adapter::Adapter;
+use crate::kernel_cache::KernelCache;
+use crate::lost_locks;
 use crate::meter::{Meter, Operation};
+use crate::mount_table::MountEntry;
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
+    mount: MountEntry,
     /// The connection to the kernel.
     pub(crate) device: File,
     /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
@@ -36,11 +40,11 @@ pub(crate) struct Answer(u64, Result<Reply>);
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
-    pub(crate) fn new(adapter: Adapter, device: File) -> io::Result<Self> {
+    pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
         let (meter, late_answers) = Default::default();
         let (late_count, runtime) = (eventfd(0, flags)?, Handle::current());
-        Ok(Self { adapter, meter, device, late_answers, late_count, runtime })
+        Ok(Self { adapter, meter, mount, device, late_answers, late_count, runtime })
     }
 
     /// A thread must hold this while it dispatches.
@@ -51,7 +55,39 @@ impl Dispatcher {
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
     pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
         let id = request.id();
+        if request.begins_change() && self.start_after_vetting(&request) {
+            return None;
+        }
         self.decode_and_start(request).transpose().map(|outcome| Answer(id, outcome))
+    }
+
+    /// If locks have been lost, leaves `request` to a task that first looks at its caller, and returns true.
+    fn start_after_vetting(&'static self, request: &Request<'_>) -> bool {
+        let KernelCache { filesystem, own_calls, .. } = self.adapter.cache;
+        let (lost, thread) = (filesystem.locks.lost(), request.caller().thread);
+        if lost.is_empty()
+            || own_calls.node_of(thread).is_some()
+            || self.adapter.replay.is_made_by(thread)
+        {
+            return false;
+        }
+        let (id, bytes, call) = (request.id(), request.to_bytes(), filesystem.locks.begin_call());
+        self.runtime.spawn(async move {
+            let vetted = lost_locks::require_none_held(thread, lost, &self.mount).await;
+            let request = Request::parse(&bytes).expect("it has been parsed before");
+            if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
+            {
+                self.answer_late(Answer(id, outcome));
+            }
+            drop(call);
+        });
+        true
+    }
+
+    fn answer_late(&self, answer: Answer) {
+        self.late_answers.push(answer);
+        rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
+            .expect("the count is far from full");
     }
 
     pub(crate) fn take_late_answer(&self) -> Option<Answer> {
@@ -82,17 +118,18 @@ impl Dispatcher {
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<Option<Reply>> {
+        use Operation::*;
         let stopwatch = self.meter.start(operation);
         let mut work = Box::pin(work);
         if let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return outcome.map(|value| Some(value.into()));
         }
+        let call = matches!(operation, Open | Create | Remove | Rename | SetAttr | Xattr)
+            .then(|| self.adapter.cache.filesystem.locks.begin_call());
         self.runtime.spawn(async move {
             let outcome = work.await.map(T::into);
-            drop(stopwatch);
-            self.late_answers.push(Answer(id, outcome));
-            rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
-                .expect("the count is far from full");
+            drop((stopwatch, call));
+            self.answer_late(Answer(id, outcome));
         });
         Ok(None)
     }

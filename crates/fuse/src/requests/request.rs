@@ -2,7 +2,7 @@
 
 use fuse_abi::linux::{FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_write_in};
 use tarn_fs::{Errno, Result};
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
@@ -46,6 +46,25 @@ impl<'a> Request<'a> {
             Ok(FUSE_RELEASE | FUSE_RELEASEDIR | FUSE_FORGET | FUSE_BATCH_FORGET) => false,
             _ => true,
         }
+    }
+
+    /// Whether it changes something other than through an open file, or opens one in order to.
+    pub(super) fn begins_change(&self) -> bool {
+        use fuse_opcode::*;
+        match self.kind() {
+            Ok(FUSE_OPEN) => i32::read_from_prefix(self.arguments).is_ok_and(|(flags, _)| {
+                flags & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY
+            }),
+            Ok(FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK) => true,
+            Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2) => true,
+            Ok(FUSE_SETATTR | FUSE_SETXATTR | FUSE_REMOVEXATTR) => true,
+            _ => false,
+        }
+    }
+
+    /// What [`Self::parse`] would make this of again.
+    pub(super) fn to_bytes(&self) -> Vec<u8> {
+        [self.header.as_bytes(), self.arguments].concat()
     }
 
     /// The number that its reply must carry.

@@ -19,6 +19,8 @@ pub(in crate::steward) struct Compaction {
     frozen_runs: usize,
     /// No compaction starts by itself before this.
     not_before: Moment,
+    /// Until this, a read-only mount that the steward has yet to hear of may have any orphan open.
+    all_known_at: Moment,
 }
 
 enum Phase {
@@ -35,7 +37,12 @@ enum Phase {
 impl Compaction {
     /// No compaction is in progress, and none starts by itself for a while.
     pub(super) fn idle(now: Moment) -> Self {
-        Self { phase: Phase::Idle, frozen_runs: 0, not_before: now + timing::FIRST_COMPACTION }
+        Self {
+            phase: Phase::Idle,
+            frozen_runs: 0,
+            not_before: now + timing::FIRST_COMPACTION,
+            all_known_at: now + timing::FIRST_RECLAIM,
+        }
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -89,7 +96,8 @@ impl Compaction {
         };
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::AskingMounts { survey, mut condemned }
-                if !context.peers.iter().any(is_awaited) =>
+                if !context.peers.iter().any(is_awaited)
+                    && (condemned.is_empty() || context.now >= self.all_known_at) =>
             {
                 if must_spare_orphans(context.peers) {
                     condemned.clear();
