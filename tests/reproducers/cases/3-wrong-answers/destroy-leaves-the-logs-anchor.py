@@ -2,7 +2,7 @@
 bucket of that name is empty. It succeeds, and the anchor, an empty object, stays in the real log for good. No file's bytes stay.
 
 Cause: the head says only that the anchor may be left. A log whose anchor has been deleted then looks like one at another endpoint.
-Possible fix: record the log's endpoint in the retired head, and have a repeat at any other confirm that it is the same store.
+Fix: none is possible unless a correct repeat at another address of the same store fails too (see the journal).
 """
 
 

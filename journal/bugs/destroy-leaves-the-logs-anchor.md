@@ -1,0 +1,15 @@
+# A `tarn destroy` that is repeated at the wrong endpoint can leave the log's anchor
+
+**How it showed.** One run was interrupted just before it deleted the anchor, which is empty and is the last object of a fast log. The next had the wrong `TARN_LOG_ENDPOINT_URL`,
+found an empty bucket of the same name, and succeeded. [No file's bytes can stay](destroy-repeated-at-the-wrong-endpoint.md).
+
+**Cause.** A log whose last object has been deleted looks like one at another endpoint.
+
+**Why no fix is possible.** Take two runs that are interrupted, one just before it deletes the log's last object and one just after. They leave the same head. Repeat the first at another store,
+and the second at another address of the right store. Both repeats see that head, an address that the head has never heard of, and an empty listing. So both must fail, or both succeed.
+This case wants the first to fail, and `destroy-interrupted-at-every-step` wants the second to succeed, so the two contradict each other. Leaving an object by which to know the store only makes that one the last.
+
+Recording the endpoint in the head, and failing whenever it differs, would satisfy this case alone. It would refuse a correct repeat from any machine that has another address for the store, and send its
+user to `--accept-loss`, all for an object of no bytes that holds nothing and blocks no name. So the other case wins.
+
+**Test.** `destroy-leaves-the-logs-anchor`, which is expected to fail.
