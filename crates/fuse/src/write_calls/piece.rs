@@ -64,11 +64,11 @@ impl Piece {
         if let Some(Sequel::More(call)) = earlier.map(|it| it.sequel) {
             self.sequel = match call.rest.saturating_sub(length) {
                 0 => Sequel::Nothing,
-                rest => Sequel::More(Unfinished { rest, ..call }),
+                rest => Sequel::More(Unfinished { rest, could_go_on: false, ..call }),
             };
             return None;
         }
-        let call = self.intent.call?;
+        let source = self.intent.source?;
         // If the call could not be measured at its first piece, it is not known how much it has written.
         if earlier.is_some_and(|it| it.intent.call.is_some() && it.may_have_sequel()) {
             return None;
@@ -88,7 +88,16 @@ impl Piece {
             _ => {
                 let leader = self.writer.thread.process()?.leader;
                 let program = Status::of(leader)?.program;
-                Sequel::More(Unfinished { cache, ino, leader, program, call, total, rest })
+                Sequel::More(Unfinished {
+                    cache,
+                    ino,
+                    leader,
+                    program,
+                    source,
+                    total,
+                    rest,
+                    could_go_on: false,
+                })
             }
         };
         (rest > 0).then_some(total)
@@ -138,13 +147,12 @@ impl Piece {
     }
 
     /// Like [`Self::is_surely_last`], but a call that cannot be seen is assumed to have one buffer.
-    pub(super) fn looks_last(&self) -> bool {
+    pub(crate) fn looks_last(&self) -> bool {
         self.is_short(self.intent.buffers.unwrap_or(1))
     }
 
     fn is_short(&self, buffers: usize) -> bool {
-        let length = (self.end - self.start) as usize;
-        self.is_direct && (length < PIECE_PAGES_MAX || length <= surely_one_piece(buffers))
+        self.is_direct && is_short_piece((self.end - self.start) as usize, buffers)
     }
 
     pub(super) fn is_last_given(&self, proof: Proof) -> bool {
@@ -163,6 +171,11 @@ impl Piece {
             Box::pin(call.end(self.writer.thread, self.is_surely_last())).await;
         }
     }
+}
+
+/// Whether a direct piece is too short to be followed by another, in a call with this many `buffers`.
+pub(crate) fn is_short_piece(length: usize, buffers: usize) -> bool {
+    length < PIECE_PAGES_MAX || length <= surely_one_piece(buffers)
 }
 
 /// In a call with this many `buffers`, a direct piece that is no longer than the result must be the
