@@ -12,6 +12,7 @@ returned, so `df`, and a write that would be refused, wait for that.
 
 Kernels before 6.18 cannot evict on request. There, a regular file that only another mount has removed is not spared, since every
 cached one would keep its bytes indefinitely. Invalidating its last known name instead would unmount whatever has taken that name.
+That has [since been solved](held-file-is-reclaimed-on-an-older-kernel.md).
 
 **Cost.** A compaction takes up to 0.4 s longer if a mount holds such an inode, and so does the first `df` or refused write after
 one is unlinked. Removing a large file under a quota makes a reservation and gives it back. No change of format or protocol.

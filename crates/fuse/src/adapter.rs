@@ -75,7 +75,8 @@ impl Adapter {
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
     ) -> Self {
-        let cache = leak(KernelCache { filesystem, nodes: Nodes::new(), notifier, own_calls });
+        let nodes = Nodes::new(!notifier.can_prune());
+        let cache = leak(KernelCache { filesystem, nodes, notifier, own_calls });
         cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));

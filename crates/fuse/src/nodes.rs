@@ -48,6 +48,8 @@ pub(crate) struct Nodes {
     directories: Mutex<Directories>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
+    /// Whether the kernel evicts a file only if it is told the file's names.
+    needs_names: bool,
 }
 
 #[derive(Default)]
@@ -56,12 +58,11 @@ struct Node {
     /// Where the kernel has the node. It is kept only for a directory, and for a file that is named
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
+    /// The latest names under which the kernel may have cached a file, if it needs to be told them.
+    names: Box<[Dentry]>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
-    is_file: bool,
-    /// A name of it has been removed through this mount.
-    is_unlinked: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
@@ -126,9 +127,13 @@ pub(crate) struct Access {
 pub(crate) struct Pinned<'a>(&'a Nodes, NodeId);
 
 impl Nodes {
-    pub(crate) fn new() -> Self {
-        let nodes =
-            Self { nodes: sharded(), directories: Mutex::default(), clock: AtomicU64::new(0) };
+    pub(crate) fn new(needs_names: bool) -> Self {
+        let nodes = Self {
+            nodes: sharded(),
+            directories: Mutex::default(),
+            clock: AtomicU64::new(0),
+            needs_names,
+        };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
     }
@@ -149,6 +154,9 @@ impl Nodes {
             return self.with_directory_node(dentry, stat.ino, |node| self.name(node, stat, mark));
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
+        if self.needs_names {
+            node.note_name(dentry);
+        }
         let may_be_shared_memory =
             dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
         let may_be_journal = dentry.name.ends_with(JOURNAL_SUFFIX);
@@ -493,7 +501,6 @@ impl Nodes {
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = self.next_mark();
         node.is_directory = stat.attributes.kind == Kind::Directory;
-        node.is_file = stat.attributes.kind == Kind::File;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
             node.copy.note_staged_size(stat.attributes.size);
         }
@@ -564,7 +571,7 @@ mod tests {
 
     #[test]
     fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_opened_again() {
-        let (nodes, ino) = (Nodes::new(), Ino::default());
+        let (nodes, ino) = (Nodes::new(false), Ino::default());
         let access = Access { reads: true, writes: false, is_direct: false };
         let look_up_and_open = || {
             nodes.entry(ino.into(), ino).lookups += 1;

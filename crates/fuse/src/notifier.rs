@@ -4,15 +4,15 @@
 //! that waits for such a lock cannot be killed (see `device.rs`), so those notifications are sent
 //! only while no request that holds the lock is known to be open, and on a descriptor of their own.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dashmap::Entry;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
 
 use crate::dentry::{Dentry, NodeId};
 use crate::device::{self, Errand};
@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const PAGES_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Notifier {
-    device: OwnedFd,
+    device: File,
     /// The session's descriptor, through which all requests are read.
     session: RawFd,
     /// How many open requests may hold each directory's lock, or locks on each file's pages.
@@ -43,7 +43,7 @@ impl Notifier {
         // Where only `fusermount3` may open the device, there is no second descriptor, and the
         // sentinel is the only protection against a thread that cannot be killed.
         let device = device::reopen(session).or_else(|_| session.try_clone_to_owned())?;
-        Ok(Self { device, session: session.as_raw_fd(), holders: sharded() })
+        Ok(Self { device: device.into(), session: session.as_raw_fd(), holders: sharded() })
     }
 
     pub(crate) fn device(&self) -> BorrowedFd<'_> {
@@ -98,7 +98,7 @@ impl Notifier {
     }
 
     pub(crate) fn can_prune(&self) -> bool {
-        rustix::io::write(&self.device, &message(PRUNE, &[0; 16])).is_ok()
+        (&self.device).write(&message(PRUNE, &[0; 16])).is_ok()
     }
 
     /// Has the kernel evict those of `nodes` that nothing is using, as it would if memory were short.
@@ -129,8 +129,9 @@ impl Notifier {
     }
 
     fn send(&self, code: i32, body: &[u8]) {
-        match rustix::io::write(&self.device, &message(code, body)) {
-            Ok(_) | Err(Errno::NOENT) => {}
+        match (&self.device).write(&message(code, body)) {
+            Ok(_) => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             // Pruning is only an optimisation, and an older kernel does not know the notification.
             Err(_) if code == PRUNE => {}
             // Once the connection has ended, no caller can see a stale answer. Kernels differ in

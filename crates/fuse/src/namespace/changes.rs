@@ -105,6 +105,9 @@ impl Namespace {
         }
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.nodes.note_renamed(from, to, mode);
+        for (ino, dentry) in moving.iter().zip([to, from]) {
+            ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
+        }
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }

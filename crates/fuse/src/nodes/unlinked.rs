@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use tarn_format::Ino;
 
-use super::Nodes;
-use crate::dentry::NodeId;
+use super::{Node, Nodes};
+use crate::dentry::{Dentry, NodeId};
+
+/// A file that is cached under more is only kept for longer.
+const NAMES_MAX: usize = 8;
 
 impl Nodes {
     /// Every node of these `inodes`.
@@ -18,14 +21,26 @@ impl Nodes {
 
     /// Notes that a file has lost a name, and keeps `charge` until the kernel forgets the file.
     pub(crate) fn note_unlinked(&self, ino: Ino, charge: Option<Arc<dyn Any + Send + Sync>>) {
-        self.with(ino, |node| {
-            node.is_unlinked = true;
-            node.charge = charge.or(node.charge.take());
-        });
+        self.with(ino, |node| node.charge = charge.or(node.charge.take()));
     }
 
-    /// Whether it is a regular file whose name the kernel does not know to be gone.
-    pub(crate) fn may_be_cached_file(&self, id: NodeId) -> bool {
-        self.with(id, |node| node.is_file && !node.is_unlinked)
+    /// Notes that the kernel has moved a name of `ino` to `dentry`.
+    pub(crate) fn note_moved(&self, ino: Ino, dentry: &Dentry) {
+        if self.needs_names {
+            self.with(ino, |node| node.note_name(dentry));
+        }
+    }
+
+    /// The names that keep a file in the kernel's cache. There are none if it can be evicted without them.
+    pub(crate) fn names_of(&self, id: NodeId) -> Box<[Dentry]> {
+        self.with(id, |node| node.names.clone())
+    }
+}
+
+impl Node {
+    pub(super) fn note_name(&mut self, dentry: &Dentry) {
+        if !self.is_directory && !self.names.contains(dentry) {
+            self.names = [dentry].into_iter().chain(&self.names).take(NAMES_MAX).cloned().collect();
+        }
     }
 }
