@@ -6,7 +6,7 @@
 
 **Fix.** Every write to a lane is followed by a read of the anchor, like every other answer that rests on absence (`store/src/fast_log.rs`). The memory of the anchor has gone.
 
-**Cost.** With a fast log, each segment costs one GET more, and a close waits for it. That nearly doubles a close's wait for the log, which is still well below one for the main bucket.
+**Cost.** With a fast log, each segment costs one GET more, and a close waits for it. With S3 Express's latencies, on a busy machine, the median of 300 small saves went from 11 to 20 ms (the second in a debug build).
 
 **Why no fix is possible** for the other gap, a lane whose last segments somebody has deleted after its mounts have died. A commit is confirmed by one object, so without that object the store is exactly as it would be
 had the mounts died just before the commit. A second object would only move the question to whoever deletes both, and in the main bucket it would cost the very wait that a fast log is there to save.
