@@ -70,7 +70,7 @@ impl Shared {
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
                 state.reporting.note_answer(sent);
-                state.revive_if_allowed();
+                state.revive_if_allowed(&self.in_use);
                 self.progress.notify_waiters();
             }
             ToMount::Grant { request, leases } => {
