@@ -8,6 +8,8 @@ import os
 import threading
 import time
 
+TIMEOUT = 120
+
 
 def closes(file):
     with contextlib.suppress(OSError):
@@ -17,11 +19,16 @@ def closes(file):
 
 def run(rig):
     rig.start(latency="40")
-    a, b = rig.mount("a"), rig.mount("b")
-    for name in "changed", "writable", "contested":
+    a, b, frozen = rig.mount("a"), rig.mount("b"), rig.mount("frozen")
+    (a / "carried").write_text("text"), (frozen / "written").write_text("text")
+    carried = os.open(frozen / "carried", os.O_RDONLY)
+    os.chmod(a / "carried", 0o600), os.fstat(carried)
+    rig.pause("frozen")
+    thaw_at = time.monotonic() + 38
+
+    for name in "writable", "contested":
         (a / name).write_text("text")
-    changed, writable, contested = os.open(b / "changed", os.O_RDONLY), os.open(b / "writable", os.O_RDWR), os.open(b / "contested", os.O_RDONLY)
-    os.chmod(a / "changed", 0o600), os.fstat(changed)
+    writable, contested = os.open(b / "writable", os.O_RDWR), os.open(b / "contested", os.O_RDONLY)
     fcntl.flock(writable, fcntl.LOCK_SH), fcntl.flock(writable, fcntl.LOCK_UN)
     os.fchmod(contested, 0o600)
     rig.pause("b")
@@ -32,6 +39,11 @@ def run(rig):
     rig.resume("b")
     time.sleep(4)
     closer.join()
-    rig.expect(closes(changed), "close failed for a file that only another mount had changed")
     rig.expect(closes(writable), "the close of an unused O_RDWR descriptor failed after the lapse")
     rig.expect(not closes(contested), "close succeeded for a file whose change was lost")
+
+    while time.monotonic() < thaw_at:
+        (a / "busy").write_text("text"), time.sleep(1)
+    rig.resume("frozen")
+    time.sleep(3)
+    rig.expect(closes(carried), "close failed for a file that only another mount had changed")
