@@ -6,8 +6,7 @@
 
 **Fix.** A commit searches every range that it writes if any other mount has committed since its first change. Only reads and writes still go by the count.
 
-**Cost.** One more lookup for each written range, in such a commit. The count of rewrites wraps too, which mixes two rewrites but destroys nothing (`rewrite-count-wraps`, open).
-Wider counts would come out of the version's random half, which caches rely on, or need a new stored format.
+**Cost.** One more lookup for each written range, in such a commit. The count of rewrites [wrapped too](rewrite-count-wraps.md).
 
 **Test.** `truncation-count-wraps`.
 

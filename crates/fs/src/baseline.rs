@@ -29,7 +29,7 @@ pub(crate) struct Baseline {
     /// Its size at `version`.
     pub(crate) size: u64,
     pub(crate) hearing: Hearing,
-    /// Its version when it was truncated.
+    /// Its count of rewrites when it was truncated.
     truncated: Option<u64>,
     /// The chunks that the changes found in their way.
     known: BTreeSet<ChunkId>,
@@ -70,7 +70,7 @@ impl Baseline {
 
     /// Notes that a truncation comes after all that is in `committed`.
     pub(crate) fn note_truncation(&mut self, committed: &Attributes) {
-        self.truncated = Some(committed.version);
+        self.truncated = Some(lineage::rewrites(committed));
     }
 
     /// Notes that a change comes after these chunks.
@@ -96,7 +96,7 @@ impl Baseline {
 
     /// Whether another mount has rewritten the file since it was truncated.
     pub(crate) fn has_rival_rewrite(&self, committed: &Attributes) -> bool {
-        self.truncated.is_some_and(|then| lineage::is_rewritten(then, committed.version))
+        self.truncated.is_some_and(|then| then != lineage::rewrites(committed))
     }
 
     /// The arrivals within `reach`, in the order of the file.

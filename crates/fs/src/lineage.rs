@@ -2,6 +2,11 @@
 //!
 //! Its lower half is random. Its upper half, the *lineage*, counts the commits that have truncated the
 //! file, and those among them that have rewritten it. So two versions show whether either came between.
+//!
+//! Those counts wrap. A rewrite has no other sign of a rival, so the count of rewrites carries over into the
+//! device number, which a regular file does not otherwise use.
+
+use tarn_format::Attributes;
 
 const REWRITES: u64 = 0xffff_0000_0000_0000;
 const TRUNCATIONS: u64 = 0x0000_ffff_0000_0000;
@@ -10,18 +15,24 @@ pub(crate) fn of(version: u64) -> u32 {
     (version >> TRUNCATIONS.trailing_zeros()) as u32
 }
 
-pub(crate) fn is_rewritten(then: u64, now: u64) -> bool {
-    (then ^ now) & REWRITES != 0
+/// A number that changes with each rewrite of `file`.
+pub(crate) fn rewrites(file: &Attributes) -> u64 {
+    u64::from(file.device) << REWRITES.count_ones() | file.version >> REWRITES.trailing_zeros()
 }
 
 pub(crate) fn is_truncated(then: u64, now: u64) -> bool {
     (then ^ now) & TRUNCATIONS != 0
 }
 
-/// The version that follows `old`, made from a `random` number.
-pub(crate) fn next_version(old: u64, random: u64, truncates: bool, rewrites: bool) -> u64 {
+/// Gives `file` its next version, made from a `random` number.
+pub(crate) fn advance(file: &mut Attributes, random: u64, truncates: bool, rewrites: bool) {
+    let old = file.version;
     let count = |field: u64, rises: bool| {
         old.wrapping_add(u64::from(rises) << field.trailing_zeros()) & field
     };
-    count(REWRITES, rewrites) | count(TRUNCATIONS, truncates) | random & !(REWRITES | TRUNCATIONS)
+    let carries = rewrites && old & REWRITES == REWRITES;
+    file.device = file.device.wrapping_add(carries.into());
+    file.version = count(REWRITES, rewrites)
+        | count(TRUNCATIONS, truncates)
+        | random & !(REWRITES | TRUNCATIONS);
 }

@@ -97,8 +97,8 @@ pub(super) fn write_record(
         staged.date_in(&mut attributes, now);
     }
     (attributes.size, attributes.allocated) = (merge.size, allocated);
-    attributes.version = lineage::next_version(
-        attributes.version,
+    lineage::advance(
+        &mut attributes,
         random,
         staged.cut.is_some(),
         staged.is_rewrite() || file.rewriter.lock().is_some(),

@@ -1,6 +1,6 @@
-"""A rewrite that stays uncommitted while other mounts rewrite its file exactly 65,536 times is mixed with the last of those.
+"""A rewrite that stays uncommitted while other mounts rewrite its file exactly 65,536 times still replaces the last of those whole.
 
-Cause: a file's version counts rewrites in 16 bits (crates/fs/src/lineage.rs), so the last one passes for plain writes, which outlast a truncation.
+A file's version counts rewrites in only 16 bits (crates/fs/src/lineage.rs).
 """
 import os
 
