@@ -46,7 +46,7 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | --- | --- |
 | 42 and 46, up to ec17307 | `fallocate-hides-new-size`, since fixed. |
 | 43, and 42 at d10ad40 | `stale-pages-after-stall`. In that 42, a flaky store kept a mount suspended for 4 s after its cut. |
-| 42 at b67f669 | None yet. Once, a healthy mount's `sendfile` had the old size 7 ms after an fsync that had waited out an outage. The commit came as the read leases ran out, so probably the wait for the other kernels expired while they could not ask. Two attempts at a case both held. |
+| 42 at b67f669 | [Since found by reading](bugs/old-size-after-an-outage.md). Once, a healthy mount's `sendfile` had the old size 7 ms after an fsync that had waited out an outage. The commit came as the read leases ran out, so probably the wait for the other kernels expired while they could not ask. Two attempts at a case both held. |
 | 48 | `own-unlinked-file-gives-estale`, found here. ae38934 has it too. |
 | 64, and 66 at b67f669 | `handover-fails-a-write-beside-appends`, found here. Before appends were protected, that close succeeded and destroyed them. |
 | 67 | `calls-wait-beyond-40-s`; for unlocks, the loop behind `locked-close-outwaits-deadline`. |

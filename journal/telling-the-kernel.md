@@ -40,7 +40,8 @@ kernel's size to fall, and the reply that would lower it now waited for that REA
 now. Two errors remained, since 2 ms was a guess; the READ now waits until it has seen the size fall, for up to a second.
 
 **What is left** cannot be closed from outside the kernel. A daemon that is stopped, or cut off for longer than
-its validity, tells its kernel nothing, and those calls go on being answered until it is back.
+its validity, tells its kernel nothing, and those calls go on being answered until it is back. (That was too quick for one that
+is cut off, which [now takes the pages away](bugs/stale-pages-after-stall.md).)
 
 ## A size that comes with a SETATTR
 

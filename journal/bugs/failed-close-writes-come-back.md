@@ -13,4 +13,4 @@ bytes, and its next fsync or append stored them over what another mount had conf
 **Test.** `failed-close-writes-come-back` and `failed-changes-stay-staged`.
 
 **Attacked.** Closes failed after a write, an append, a punched hole and mapped stores, beside a reader, an idle writer and an idle mapping. None came
-back over another mount's later bytes. But a mapping that was already there still showed the discarded bytes 4 s after the outage (`mapping-shows-discarded-writes`, expected to fail).
+back over another mount's later bytes. But a mapping that was already there still showed the discarded bytes 4 s after the outage ([since fixed](mapping-shows-discarded-writes.md)).

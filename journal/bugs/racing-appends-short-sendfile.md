@@ -13,5 +13,5 @@ date if they differ.
 
 **Test.** `racing-appends-short-sendfile`.
 
-**Attacked.** A close, `O_SYNC`, `RWF_APPEND` and `fdatasync` held, with a separate reader. An append that is committed by an unlock still leaves
-`sendfile` short, in about 2.5% of rounds, which is more often than before (`unlocked-append-short-sendfile`).
+**Attacked.** A close, `O_SYNC`, `RWF_APPEND` and `fdatasync` held, with a separate reader. An append that was committed by an unlock still left
+`sendfile` short, in about 2.5% of rounds. An unlock and a close in a batch now make the same comparison (`unlocked-append-short-sendfile`).

@@ -104,6 +104,7 @@ impl Commits {
         file.round.fetch_add(1, Ordering::Relaxed);
         drop(staged);
         self.quotas.note_discard(file);
+        self.context.mount.alert_to_loss(file.ino);
     }
 
     /// Whether [`Self::commit`] would have anything to do.

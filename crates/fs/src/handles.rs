@@ -179,6 +179,7 @@ impl Handles {
             }
         }
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
+        self.context.mount.announce_early(ino);
         Ok(())
     }
 
@@ -186,6 +187,7 @@ impl Handles {
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
         let open = self.context.open.handle(handle)?;
+        self.context.mount.announce_early(open.file.ino);
         open.losses.lock().check_close()?;
         Ok(self.context.mount.check_life(open.life)?)
     }

@@ -52,6 +52,7 @@ mod write;
 mod xattr;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
@@ -192,6 +193,26 @@ impl Filesystem {
     /// Word of other mounts' commits, for whoever keeps files' bytes without asking.
     pub fn alerts(&self) -> Alerts {
         self.context.mount.alerts()
+    }
+
+    /// For how much longer other mounts' closes would wait for an alert that does not arrive.
+    pub fn read_lease_left(&self) -> Duration {
+        self.context.mount.read_lease_left()
+    }
+
+    /// Has the read lease renewed for the next few seconds, as an operation does.
+    pub fn keep_read_lease(&self) {
+        self.context.mount.keep_read_lease();
+    }
+
+    /// Ends once the read lease is longer than it is at this call.
+    pub fn next_renewal(&self) -> impl Future<Output = ()> {
+        self.context.mount.next_renewal()
+    }
+
+    /// Waits, for however long it takes, until this mount can read or is leaving.
+    pub async fn outlast_silence(&self) {
+        self.context.mount.outlast_silence().await;
     }
 
     /// From now on, what `references` hold is kept as if it were open. Call it at most once.

@@ -53,8 +53,9 @@ pub(crate) struct OpenHandle {
     pub(crate) is_rewriter: AtomicBool,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
-    /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
-    pub(crate) read_unsaved: Mutex<Option<u64>>,
+    /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
+    /// and the version of the bytes unless some were only staged.
+    pub(crate) read_unsaved: Mutex<Option<(u64, Option<u64>)>>,
     pub(crate) losses: Mutex<HandleLosses>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.

@@ -238,11 +238,14 @@ impl Reads {
             let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
             require(!has_written && !self.locks.any_lost(transaction, ino), libc::EIO)?;
         }
-        // Nor would whoever carried on from bytes that may have been taken back.
+        // Nor would whoever carried on from bytes that have been taken back.
         let (mut read_unsaved, lapses) = (open.read_unsaved.lock(), transaction.lapses());
-        require(read_unsaved.is_none_or(|then| then == lapses), libc::EIO)?;
+        let stands = |(then, version)| then == lapses || version == Some(attributes.version);
+        require(read_unsaved.is_none_or(stands), libc::EIO)?;
         if transaction.confirm().is_ok() {
-            *read_unsaved = (!staged.is_empty() || !transaction.is_saved(ino)).then_some(lapses);
+            let version = staged.is_empty().then_some(attributes.version);
+            let is_saved = staged.is_empty() && transaction.is_saved(ino);
+            *read_unsaved = (!is_saved).then_some((lapses, version));
         }
         let mut range = range.start..range.end.min(merge.size).max(range.start);
         let mut committed = range.start..range.end.min(staged.kept(committed_size));

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use tarn_fs::Filesystem;
 
-use self::alerts::heed_alerts;
+use self::alerts::{heed_alerts, watch_read_lease};
 use self::attributes::InodeAttributes;
 use self::handles::Handles;
 pub(crate) use self::handles::{Open, Opened};
@@ -44,7 +44,6 @@ use self::write::Writes;
 use self::xattrs::Xattrs;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::Checks;
@@ -75,7 +74,7 @@ impl Adapter {
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
     ) -> Self {
-        let cache = leak(KernelCache { filesystem, nodes: Nodes::new(), notifier, own_calls });
+        let cache = leak(KernelCache::new(filesystem, notifier, own_calls));
         cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
@@ -113,6 +112,7 @@ impl Adapter {
             _ = tokio::join!(
                 self.namespace.sightings.sweep(),
                 alerts,
+                watch_read_lease(self.cache, self.files),
                 self.logs.commit_logs(),
                 charges
             )

@@ -40,16 +40,18 @@ pub(crate) enum Errand {
     Notification,
     /// A notification that needs a directory's lock.
     LockingNotification,
+    /// A notification that raises a file's size, which a request that holds a page may wait for.
+    Raising,
 }
 
 impl Errand {
     /// The name of its threads, and the places that are free for them.
     fn threads(self) -> (&'static str, &'static Semaphore) {
-        static PLACES: [Semaphore; 6] = [const { Semaphore::const_new(THREADS_MAX) }; 6];
+        static PLACES: [Semaphore; 7] = [const { Semaphore::const_new(THREADS_MAX) }; 7];
         let name = match self {
             Self::Lock | Self::Call | Self::LockingCall => "own-call",
             Self::ManyCalls => "own-calls",
-            Self::Notification | Self::LockingNotification => "notification",
+            Self::Notification | Self::LockingNotification | Self::Raising => "notification",
         };
         (name, &PLACES[self as usize])
     }

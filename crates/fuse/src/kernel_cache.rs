@@ -5,6 +5,8 @@
 //! until a call of our own has *seen* the kernel take them. A wait that runs out of time fails the
 //! request, and never assumes that the kernel has caught up.
 
+mod revocation;
+
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,8 +15,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
 use crate::nodes::{Nodes, UnconditionalReply};
 use crate::notifier::Notifier;
@@ -23,7 +27,6 @@ use crate::threads::{Shares, Thread};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
-const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 const IMPOSING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
@@ -42,9 +45,19 @@ pub(crate) struct KernelCache {
     pub(crate) nodes: Nodes,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: OwnCalls,
+    /// Signalled whenever a file's pages are revoked.
+    revocations: Notify,
 }
 
 impl KernelCache {
+    pub(crate) fn new(
+        filesystem: Arc<Filesystem>,
+        notifier: Arc<Notifier>,
+        own_calls: OwnCalls,
+    ) -> Self {
+        Self { filesystem, nodes: Nodes::new(), notifier, own_calls, revocations: Notify::new() }
+    }
+
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and
     /// shows no older page.
     pub(crate) async fn catch_up(
@@ -88,7 +101,14 @@ impl KernelCache {
         if self.nodes.has_doubtful_sizes(node) {
             Box::pin(self.outlast_appends(stat.ino, caller)).await;
         }
+        self.nodes.note_caught_up(ino, mark);
         Ok(stat)
+    }
+
+    /// Returns once every mount's kernel knows of this mount's commits to a file, durable or not.
+    pub(crate) async fn show_commits(&'static self, ino: Ino, caller: Thread) {
+        self.filesystem.commits.await_alerts(ino).await;
+        self.correct_size(ino, caller).await;
     }
 
     /// Corrects the kernel's size after this mount's appends have been committed. The kernel has
@@ -172,20 +192,27 @@ impl KernelCache {
         }
     }
 
-    /// Has the kernel take a file's size from a GETATTR, so that the reply to the SETATTR that is
-    /// under way does not raise it.
+    /// Gives the kernel the size in `stat`, so that the reply to the SETATTR which is under way, and which
+    /// shows `stat`, does not change it.
     ///
-    /// Linux 7.3 takes a larger size in that reply for a truncation. It raises the size and then zeros
-    /// the new bytes in both pages at the ends of the stretch, which a mapping or a `splice` may
-    /// have read in between. The caller holds the file's lock, so no write can make the kernel
-    /// discard the GETATTR's reply. But a call of our own may need a lock of somebody who waits for
-    /// that one, so we give up in time, and risk those zeros.
-    pub(crate) async fn raise_size_first(&'static self, node: NodeId, caller: Option<Thread>) {
-        let is_behind = self.nodes.copy(node, |copy| !copy.has(copy.changes()));
-        if is_behind && self.nodes.may_be_mapped(self.nodes.ino(node)) {
-            let refresh = || self.own_calls.refresh_attributes(Target::File(node), caller);
-            let until_taken = async { while refresh().await == Some(false) {} };
-            let _ = timeout(RAISING_PATIENCE, Box::pin(until_taken)).await;
+    /// The kernel takes any other size in that reply for a truncation. It then zeros part of the last
+    /// page in place, where a mapping or a pipe may have it. Linux 7.3 does so for a larger size too.
+    pub(crate) async fn raise_size_first(&self, stat: &Stat) {
+        self.drop_outgrown_pages(stat).await;
+        let sizes = self.nodes.copy(stat.ino, |copy| copy.least_size())..stat.attributes.size;
+        if !sizes.is_empty() && self.nodes.is_open_to_read(stat.ino) {
+            Box::pin(self.notifier.raise_size(stat.ino.into(), sizes)).await;
+        }
+    }
+
+    /// Has the kernel discard a reply that shows `stat`, if the reply to a SETATTR could then lower the
+    /// size again. Call it once `stat` has been noted as told.
+    pub(crate) fn keep_size_for_setattr(&self, stat: &Stat) {
+        let size = stat.attributes.size;
+        if self.nodes.copy(stat.ino, |copy| copy.may_be_set_below(size) && copy.least_size() < size)
+            && self.nodes.is_open_to_read(stat.ino)
+        {
+            self.notifier.void_replies(stat.ino.into());
         }
     }
 
@@ -204,11 +231,7 @@ impl KernelCache {
             async { self.own_calls.impose_attributes(self.target(node), caller).await }.fuse()
         );
         loop {
-            for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
-                if reply.is_sent() && reply.thread.has_run() {
-                    self.nodes.copy(node, |copy| copy.note_unconditional_taken(&reply));
-                }
-            }
+            self.note_replies_taken(node);
             if self.nodes.copy(node, |copy| copy.has(change)) {
                 return Ok(());
             }
@@ -239,6 +262,15 @@ impl KernelCache {
                 }
             }
             self.nodes.note_taken(node, latest);
+        }
+    }
+
+    /// Notes which unconditional replies the kernel is seen to have taken, since their callers have run.
+    fn note_replies_taken(&self, node: NodeId) {
+        for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
+            if reply.is_sent() && reply.thread.has_run() {
+                self.nodes.copy(node, |copy| copy.note_unconditional_taken(&reply));
+            }
         }
     }
 

@@ -42,7 +42,7 @@ pub(crate) struct Namespace {
 
 impl Namespace {
     pub(crate) fn new(cache: &'static KernelCache) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
+        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
         Self {
             cache,
             filesystem,
@@ -135,6 +135,7 @@ impl Namespace {
             // running, and must not meet the older ones, so the kernel is told to discard them.
             self.notifier.void_replies(node);
         }
+        self.cache.keep_size_for_setattr(&stat);
         Entry { node, stat }
     }
 

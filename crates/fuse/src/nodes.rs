@@ -6,6 +6,7 @@ mod family;
 mod former;
 mod former_sizes;
 mod receipts;
+mod staleness;
 mod twins;
 mod unlinked;
 
@@ -25,6 +26,7 @@ use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
+use self::staleness::Staleness;
 use self::twins::Twins;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
@@ -72,6 +74,8 @@ struct Node {
     last_written: ReplyMark,
     /// When the kernel last proved its size, by taking a reply or by a store to a page.
     last_proved: ReplyMark,
+    /// When an unconditional reply was last computed, or an open emptied the file.
+    last_imposed: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
     pages_version: Option<u64>,
@@ -111,6 +115,9 @@ struct Open {
     twins: Twins,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
+    staleness: Staleness,
+    /// Shared by the notifications that are raising the size.
+    raising: Arc<()>,
 }
 
 /// What a handle can do.
@@ -120,6 +127,13 @@ pub(crate) struct Access {
     pub(crate) writes: bool,
     /// Its reads and writes go around the kernel's pages.
     pub(crate) is_direct: bool,
+}
+
+impl Access {
+    /// Whether the handle is a running program's own, which `execve` has opened.
+    pub(crate) fn executes(self) -> bool {
+        self.reads && !self.is_direct
+    }
 }
 
 /// Counts as a lookup of a node until it is dropped.
@@ -200,9 +214,32 @@ impl Nodes {
 
     /// Like [`Self::tell`], for a reply that has been registered as unconditional.
     pub(crate) fn tell_by(&self, id: NodeId, unsent: &Unsent, stat: &Stat) {
+        self.with(id, |node| self.note_by(node, unsent, stat));
+    }
+
+    /// Like [`Self::tell_by`], for attributes that were read after `mark`. Returns true instead if a larger
+    /// size has been told since, which the kernel may have by now.
+    pub(crate) fn tell_by_unless_outgrown(
+        &self,
+        id: NodeId,
+        unsent: &Unsent,
+        stat: &Stat,
+        mark: ReplyMark,
+    ) -> bool {
         self.with(id, |node| {
-            self.note(node, stat);
-            node.copy.note_told_by(unsent);
+            let is_outgrown = node.last_told > mark && node.copy.size_told() > stat.attributes.size;
+            if !is_outgrown {
+                self.note_by(node, unsent, stat);
+            }
+            is_outgrown
+        })
+    }
+
+    /// Notes an open with `O_TRUNC`, after which the kernel sets its size to zero by itself.
+    pub(crate) fn note_emptied(&self, ino: Ino) {
+        self.with(ino, |node| {
+            node.copy.resize(|_| 0);
+            node.last_imposed = self.next_mark();
         });
     }
 
@@ -214,6 +251,35 @@ impl Nodes {
         mark: ReplyMark,
     ) -> bool {
         self.with(id, |node| node.reprotected <= mark && node.copy.protection() == Some(protection))
+    }
+
+    /// Notes that a notification is about to give the kernel the size in `stat`, which was read after `mark`.
+    /// Returns a token to hold until it has, or `None` if a reply may be about to impose a smaller size.
+    pub(crate) fn begin_raising(&self, stat: &Stat, mark: ReplyMark) -> Option<Arc<()>> {
+        self.with(stat.ino, |node| {
+            if node.last_imposed > mark || node.copy.may_be_set_below(stat.attributes.size) {
+                return None;
+            }
+            let raising = node.open.as_ref()?.raising.clone();
+            self.note_since(node, stat, mark);
+            Some(raising)
+        })
+    }
+
+    pub(crate) fn is_being_raised(&self, ino: Ino) -> bool {
+        self.with(ino, |node| {
+            node.open.as_ref().is_some_and(|it| Arc::strong_count(&it.raising) > 1)
+        })
+    }
+
+    /// The offset from which a page may hold the zeros with which the kernel pads the end of a file.
+    pub(crate) fn pages_end(&self, ino: Ino) -> Option<u64> {
+        self.with(ino, |node| node.has_had_pages.then_some(node.pages_end))
+    }
+
+    /// Notes that the kernel's pages may hold writes that have been thrown away.
+    pub(crate) fn note_loss(&self, ino: Ino) {
+        self.with(ino, |node| node.pages_version = None);
     }
 
     /// Notes a FORGET. The node goes once no reply that names it is left on its way.
@@ -488,6 +554,12 @@ impl Nodes {
             stat.attributes.size = stat.attributes.size.max(node.copy.size_told());
         }
         node.note_reply_since(mark, |node| self.note(node, &stat))
+    }
+
+    fn note_by(&self, node: &mut Node, unsent: &Unsent, stat: &Stat) {
+        self.note(node, stat);
+        node.copy.note_told_by(unsent);
+        node.last_imposed = node.last_told;
     }
 
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {

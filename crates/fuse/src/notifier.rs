@@ -7,21 +7,27 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dashmap::Entry;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::dentry::{Dentry, NodeId};
 use crate::device::{self, Errand};
 use crate::sharded::{Sharded, sharded};
+use crate::threads::Thread;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
+const STORE: i32 = 4;
 /// Since Linux 6.18.
 const PRUNE: i32 = 9;
+const STORE_BYTES_MAX: u64 = 1 << 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A file that is being streamed may never fall quiet, and its pages must go all the same.
 const PAGES_PATIENCE: Duration = Duration::from_millis(250);
@@ -70,8 +76,33 @@ impl Notifier {
         self.send(INVALIDATE_INODE, &stretch_of(node, -1, 0));
     }
 
+    /// Raises the kernel's size of a file from at least `sizes.start` to at least `sizes.end`. That drops no
+    /// page, and works even while the kernel discards the sizes in our replies.
+    ///
+    /// The notification offers to store the bytes in between, from an address that cannot be read. The kernel
+    /// takes the size, locks a page, and gives up. A request may have that page, so this does not wait for it.
+    pub(crate) async fn raise_size(self: &Arc<Self>, node: NodeId, sizes: Range<u64>) {
+        let length = (sizes.end - sizes.start).min(STORE_BYTES_MAX);
+        let (this, (begin, begun)) = (self.clone(), oneshot::channel());
+        let sent = device::apart([self.session], Errand::Raising, move |copies| {
+            drop(copies);
+            let words = [node.0, sizes.end - length].map(u64::to_ne_bytes);
+            let body = [&words.concat()[..], &(length as u32).to_ne_bytes(), &[0; 4]].concat();
+            let head = message_with(STORE, &body, length as u32);
+            let parts = [(head.as_ptr(), head.len()), (ptr::null(), length as usize)];
+            let parts = parts.map(|(start, iov_len)| libc::iovec { iov_base: start as _, iov_len });
+            let _ = begin.send(Thread::current());
+            // SAFETY: the kernel only reads, and checks the addresses.
+            unsafe { libc::writev(this.device.as_raw_fd(), parts.as_ptr(), 2) };
+            Some(())
+        });
+        let mut sent = sent.await;
+        let Ok(thread) = begun.await else { return };
+        while timeout(POLL_INTERVAL, &mut sent).await.is_err() && !thread.awaits_page() {}
+    }
+
     pub(crate) async fn drop_pages(self: &Arc<Self>, node: NodeId) {
-        let _ = tokio::time::timeout(PAGES_PATIENCE, self.quiet(node)).await;
+        let _ = timeout(PAGES_PATIENCE, self.quiet(node)).await;
         self.drop_pages_at_once(node, 0..i64::MAX as u64).await;
     }
 
@@ -142,7 +173,12 @@ impl Notifier {
 }
 
 fn message(code: i32, body: &[u8]) -> Vec<u8> {
-    let length = (16 + body.len() as u32).to_ne_bytes();
+    message_with(code, body, 0)
+}
+
+/// The start of a message that has `more` bytes after its `body`.
+fn message_with(code: i32, body: &[u8], more: u32) -> Vec<u8> {
+    let length = (16 + body.len() as u32 + more).to_ne_bytes();
     [&length[..], &code.to_ne_bytes(), &[0; 8], body].concat()
 }
 

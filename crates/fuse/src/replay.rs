@@ -53,7 +53,7 @@ pub(crate) struct Replay {
 
 impl Replay {
     pub(crate) fn new(cache: &'static KernelCache, namespace: &'static Namespace) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
+        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
         let (thread, scene, phantoms_made, writing) = Default::default();
         Self {
             filesystem,

@@ -169,7 +169,7 @@ impl Dispatcher {
                 self.answer(
                     id,
                     Operation::Read,
-                    adapter.reads.read(Handle(fh), Read { offset, length: size, caller }),
+                    adapter.reads.read(Handle(fh), thread, Read { offset, length: size, caller }),
                 )
             }
             FUSE_WRITE => {

@@ -108,6 +108,11 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
+    /// Whether it is in a deep sleep, as for a locked page.
+    pub(crate) fn awaits_page(self) -> bool {
+        self.state() == Some('D')
+    }
+
     /// How much processor time the thread has had, or `None` if it is not runnable.
     pub(crate) fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;
@@ -314,6 +319,11 @@ impl SystemCall {
             SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
+    }
+
+    /// Whether it hands a file's pages on, and so reports a failure to read them as its own.
+    pub(crate) fn splices(&self) -> bool {
+        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }
 
     /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.

@@ -10,6 +10,11 @@
 //!
 //! The kernel also checks `fchmod` and the like by the owner that it has cached, so a change of
 //! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
+//!
+//! No close waits for a silent mount beyond its read lease. So a mount keeps a read lease while its
+//! kernel has a file open, and takes the kernel's pages away before that lease runs out.
+
+use std::time::Duration;
 
 use tarn_format::Ino;
 use tokio::sync::{mpsc, oneshot};
@@ -28,6 +33,38 @@ impl Mount {
         self.shared.with_state(|state| state.alerts = Some(sender));
         alerts
     }
+
+    /// Tells the listener that writes to `ino` have been thrown away.
+    pub fn alert_to_loss(&self, ino: Ino) {
+        self.shared.state.read().alert_to_loss(Some(vec![ino]));
+    }
+
+    /// For how much longer other mounts' closes would wait, if this mount fell silent now.
+    pub fn read_lease_left(&self) -> Duration {
+        self.shared.liveness.lock().read_lease_end() - self.shared.setup.host.now()
+    }
+
+    /// Has the read lease renewed for the next few seconds, as an operation does.
+    pub fn keep_read_lease(&self) {
+        self.shared.note_use(self.shared.setup.host.now());
+    }
+
+    /// Ends once the read lease is longer than it is at this call. It does not ask for that.
+    pub fn next_renewal(&self) -> impl Future<Output = ()> {
+        let end = || self.shared.liveness.lock().read_lease_end();
+        let known = end();
+        self.shared.until(move |_| (end() > known).then_some(()))
+    }
+
+    /// Waits, for however long it takes, until this mount can read or is leaving.
+    pub async fn outlast_silence(&self) {
+        let is_over =
+            |state: &State| state.is_valid() || state.polling.is_some() || state.is_leaving;
+        if !self.shared.with_state(|state| is_over(state)) {
+            let _waiting = self.shared.waiting();
+            self.shared.until(|state| is_over(state).then_some(())).await;
+        }
+    }
 }
 
 impl State {
@@ -39,6 +76,14 @@ impl State {
         given_away: Vec<Ino>,
     ) -> Option<oneshot::Receiver<()>> {
         let (_heeded, heeded) = oneshot::channel();
-        self.alerts.as_ref()?.send(Alert { files, given_away, _heeded }).ok().map(|()| heeded)
+        let alert = Alert { files, given_away, is_loss: false, _heeded };
+        self.alerts.as_ref()?.send(alert).ok().map(|()| heeded)
+    }
+
+    pub(super) fn alert_to_loss(&self, files: Option<Vec<Ino>>) {
+        let (given_away, (_heeded, _)) = (Vec::new(), oneshot::channel());
+        if let Some(alerts) = &self.alerts {
+            let _ = alerts.send(Alert { files, given_away, is_loss: true, _heeded });
+        }
     }
 }

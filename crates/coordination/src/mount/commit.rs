@@ -122,6 +122,9 @@ impl Mount {
     /// has given `ino`, but not until those are durable. Free if there is nobody to tell.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
+            if state.is_alone() {
+                return Ok(None);
+            }
             let is_changing =
                 |it: &Writer| it.changed_files.contains(&ino) || it.given_away.contains(&ino);
             if state.writer.as_ref().is_some_and(is_changing) {
@@ -133,6 +136,20 @@ impl Mount {
             Ok(last.and_then(|(sequence, _)| Barrier::unless_passed(state, 0, *sequence)))
         })
         .await
+    }
+
+    /// Announces this mount's commits to `ino` now, without storing them any sooner. Call it before
+    /// [`Self::await_alerts`] if nobody waits for them to be durable.
+    pub fn announce_early(&self, ino: Ino) {
+        self.shared.with_state(|state| {
+            let writer = state.writer.as_ref().filter(|it| it.changed_files.contains(&ino));
+            let due_at = writer.and_then(|writer| writer.outbox.close_at);
+            let Some(due_at) = due_at.filter(|_| !state.is_alone()) else { return };
+            self.shared.close_batch(state);
+            let closed = state.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut());
+            closed.last().into_iter().for_each(|pending| pending.due_at = due_at);
+            self.shared.dispatch(state);
+        });
     }
 
     /// Whether this mount has announced a change of `ino`, and waits for the others to heed it.
@@ -161,6 +178,7 @@ impl Mount {
         self.shared.with_state(|state| {
             if let Some(writer) = &mut state.writer {
                 writer.outbox.close_within(state.now, delay);
+                writer.outbox.send_by(state.now + delay);
             }
             self.shared.dispatch(state);
         });
@@ -181,7 +199,13 @@ impl Mount {
             } else if barrier.as_ref().is_none_or(|barrier| !barrier.is_current(state)) {
                 match find(state) {
                     // All that a read-only mount has shown is durable already.
-                    Ok(Some(found)) if shared.setup.may_store => barrier = Some(found),
+                    Ok(Some(found)) if shared.setup.may_store => {
+                        let hasten = |writer: &mut Writer| writer.outbox.send_by(state.now);
+                        if found.ticket > 0 && state.writer.as_mut().is_some_and(hasten) {
+                            shared.dispatch(state);
+                        }
+                        barrier = Some(found);
+                    }
                     outcome => return Some(outcome.map(drop)),
                 }
             }
@@ -288,7 +312,9 @@ impl Shared {
         }
         let lane_opens_at = self.setup.may_store.then(|| self.fill_lane(state)).flatten();
         self.leave_if_ready(state);
-        lane_opens_at.into_iter().chain(state.writer.as_ref()?.outbox.close_at).min()
+        let outbox = &state.writer.as_ref()?.outbox;
+        let due = outbox.closed().map(|pending| pending.due_at).filter(|at| *at > state.now);
+        lane_opens_at.into_iter().chain(outbox.close_at).chain(due).min()
     }
 
     fn fill_lane(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
@@ -302,6 +328,7 @@ impl Shared {
         };
         let is_ours_to_store = |pending: &Pending| {
             !pending.in_lane
+                && pending.due_at <= now
                 && (!pending.offered || !steward_stores_offers || now - pending.since > FLUSH)
         };
         while writer.outbox.closed().any(is_ours_to_store) {
@@ -371,6 +398,11 @@ impl State {
             })
     }
 
+    /// Whether there is no other mount whose kernel could be told anything.
+    fn is_alone(&self) -> bool {
+        self.roster.members.len() == 1 && !self.roster.has_strays
+    }
+
     /// Whether another mount would need a lease from this one to read `directory`'s times. That
     /// lease would arrive after every durable batch, so a close need not wait for the times to be
     /// announced.
@@ -384,8 +416,9 @@ impl State {
         let mut secret = writer.outbox.closed().filter(|pending| !pending.offered);
         let bytes: usize = secret.clone().map(|pending| pending.bytes).sum();
         let is_slow = secret.clone().any(|pending| self.now - pending.since > FLUSH);
-        let can_ride =
-            self.shares_lane && bytes <= OFFER_BYTES_MAX && secret.any(|pending| !pending.in_lane);
+        let can_ride = self.shares_lane
+            && bytes <= OFFER_BYTES_MAX
+            && secret.any(|pending| !pending.in_lane && pending.due_at <= self.now);
         !session.hosts_steward && (can_ride || (is_slow && bytes <= SLOW_OFFER_BYTES_MAX))
     }
 }

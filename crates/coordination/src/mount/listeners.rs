@@ -18,6 +18,8 @@ pub struct Alert {
     pub files: Option<Vec<Ino>>,
     /// The inodes that have a new owner or group.
     pub given_away: Vec<Ino>,
+    /// Whether writes that this mount has shown were thrown away, which no version tells of.
+    pub is_loss: bool,
     pub(super) _heeded: oneshot::Sender<()>,
 }
 

@@ -26,6 +26,8 @@ pub(super) struct Liveness {
     renewed_at: Option<Moment>,
     answered_at: Moment,
     revision: Option<(u64, Moment)>,
+    /// When the last read lease ends, on whichever link it came. The others wait for that long.
+    read_lease_end: Moment,
 }
 
 struct Contact {
@@ -52,6 +54,7 @@ impl Liveness {
             renewed_at: None,
             answered_at: now,
             revision: None,
+            read_lease_end: Moment::default(),
         }
     }
 
@@ -109,6 +112,9 @@ impl Liveness {
         if let Some(contact) = &mut self.contact {
             contact.valid_until = contact.valid_until.max(sent + read_lease);
             (contact.answered_for, self.answered_at) = (sent, sent);
+        }
+        if !read_lease.is_zero() {
+            self.read_lease_end = self.read_lease_end.max(sent + read_lease);
         }
         self.note_renewal(Moment((sent + lease).0.saturating_sub(LEASE)));
     }
@@ -199,6 +205,10 @@ impl Liveness {
 
     pub(super) fn is_mounting(&self) -> bool {
         self.renewed_at.is_none()
+    }
+
+    pub(super) fn read_lease_end(&self) -> Moment {
+        self.read_lease_end
     }
 
     pub(super) fn renewed_at(&self) -> Option<Moment> {

@@ -88,6 +88,7 @@ impl Shared {
         tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
         state.lapse = Some(reason.into());
         self.in_use.forfeit_stakes();
+        state.alert_to_loss(None);
         state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
         self.start_afresh(state);
     }

@@ -43,6 +43,8 @@ pub(super) struct Pending {
     pub(super) loose: LooseBatch,
     pub(super) bytes: usize,
     pub(super) since: Moment,
+    /// Until when the batch waits for others to share its PUT.
+    pub(super) due_at: Moment,
     /// Whether the batch is in a segment that this mount has sent.
     pub(super) in_lane: bool,
     /// Whether the batch has been offered to the steward.
@@ -93,6 +95,12 @@ impl Outbox {
         self.close_at = self.close_at.map(|at| at.min(now + delay));
     }
 
+    /// Has the closed batches sent by `deadline`. Returns whether any would have waited longer.
+    pub(super) fn send_by(&mut self, deadline: Moment) -> bool {
+        let waiting = self.closed.iter_mut().filter(|pending| pending.due_at > deadline);
+        waiting.map(|pending| pending.due_at = deadline).count() > 0
+    }
+
     /// Closes the open batch, if it holds anything.
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
         self.close_at.take()?;
@@ -121,6 +129,7 @@ impl Outbox {
             loose,
             bytes,
             since: now,
+            due_at: now,
             in_lane: false,
             offered,
         });

@@ -354,7 +354,7 @@ impl Shared {
         Waiting(self)
     }
 
-    fn note_use(&self, now: Moment) {
+    pub(super) fn note_use(&self, now: Moment) {
         if self.liveness.lock().note_use(now) {
             self.rearm.notify_one();
             self.quicken.notify_one();

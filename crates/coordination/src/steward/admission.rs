@@ -109,7 +109,7 @@ impl Steward {
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);
         self.take_offers(writer, join.offers);
-        self.rounds.excuse(writer);
+        self.rounds.note_joined(writer);
         Ok(())
     }
 
@@ -155,6 +155,7 @@ impl Steward {
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
         self.peers[writer].send_uses();
         self.answer_heartbeat(writer);
+        self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
     }
 }

@@ -108,7 +108,7 @@ impl Steward {
         }
         // A stray cannot be told any news, so it has to be waited out.
         if self.now >= self.strays_until {
-            self.rounds.finish(self.now, &mut self.peers);
+            self.rounds.finish(self.now, &mut self.peers, &self.renewal);
         }
     }
 

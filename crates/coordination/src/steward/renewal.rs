@@ -129,6 +129,11 @@ impl Renewal {
         now - since.max(self.steady_since)
     }
 
+    /// Whether the steward can give read leases, and has been able to for the last `time`.
+    pub(super) fn has_served_for(&self, now: Moment, time: Duration) -> bool {
+        now < self.renewed_at + timing::READ_LEASE && now - self.steady_since >= time
+    }
+
     /// For how much of the time `since` this process has been running, with or without authority.
     pub(super) fn watched(&self, now: Moment, since: Moment) -> Duration {
         now - since.max(self.awake_since)

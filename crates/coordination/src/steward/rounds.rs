@@ -9,8 +9,9 @@ use std::time::Duration;
 use tarn_format::{Key, WriterId};
 use tarn_host::Moment;
 
-use super::peer::Standing;
+use super::peer::{Peer, Standing};
 use super::peers::Peers;
+use super::renewal::Renewal;
 use super::table::LeaseTable;
 use crate::message::{Message, ToMount};
 use crate::previews::{News, UNAWAITED};
@@ -34,6 +35,8 @@ struct Round {
     number: u64,
     begun_at: Moment,
     announced: BTreeMap<WriterId, u64>,
+    /// What the mounts' kernels must be told of.
+    alerts: News,
     /// The mounts that have not answered, each with the time at which its read lease ends. It need
     /// not be waited for beyond that, since any later read lease reaches it after this round's
     /// news.
@@ -58,6 +61,26 @@ impl Rounds {
         self.alerted_at.remove(&writer);
         for round in &mut self.open {
             round.awaited.remove(&writer);
+        }
+    }
+
+    /// Stops waiting for a mount that has joined again, except to tell its kernel. Its welcome brings
+    /// the rest of the news.
+    pub(super) fn note_joined(&mut self, writer: WriterId) {
+        self.alerted_at.remove(&writer);
+        for round in self.open.iter_mut().filter(|round| !round.alerts.has_alerts()) {
+            round.awaited.remove(&writer);
+        }
+    }
+
+    /// Tells a mount that has just been welcomed of the files that closes are still waiting for.
+    pub(super) fn repeat_to(&mut self, now: Moment, peer: &mut Peer) {
+        for round in self.open.iter_mut().filter(|round| round.alerts.has_alerts()) {
+            if let Some(until) = round.awaited.get_mut(&peer.record.writer) {
+                *until = (*until).max(now + timing::READ_LEASE);
+                let news = round.alerts.clone();
+                peer.send(&ToMount::Preview { round: round.number, news });
+            }
         }
     }
 
@@ -89,6 +112,7 @@ impl Rounds {
         let announced = std::mem::take(&mut self.announced);
         let news = std::mem::take(&mut self.gathered);
         let has_files = news.has_alerts();
+        let alerts = News { previews: Vec::new(), ..news.clone() };
         let directories: Vec<_> = news.previews.iter().map(|preview| preview.key.ino()).collect();
         let may_read = table.holders_of(directories.into_iter().map(Key::first_of));
         let unawaited = ToMount::Preview { round: UNAWAITED, news: news.clone() }.encode();
@@ -96,7 +120,8 @@ impl Rounds {
         let mut awaited = BTreeMap::new();
         for peer in peers.iter_mut() {
             let writer = peer.record.writer;
-            if announced.keys().all(|other| *other == writer) || peer.standing == Standing::Joined {
+            let is_told_by_welcome = peer.standing == Standing::Joined && !has_files;
+            if announced.keys().all(|other| *other == writer) || is_told_by_welcome {
                 continue;
             }
             if peer.standing == Standing::Present && !has_files && !may_read(peer.record.seat) {
@@ -115,13 +140,28 @@ impl Rounds {
                 awaited.insert(writer, until);
             }
         }
-        self.open.push_back(Round { number: self.begun, begun_at: now, announced, awaited });
+        self.open.push_back(Round {
+            number: self.begun,
+            begun_at: now,
+            announced,
+            alerts,
+            awaited,
+        });
     }
 
     /// Ends the rounds that wait for nobody, and tells the writers whose news they carried.
-    pub(super) fn finish(&mut self, now: Moment, peers: &mut Peers) {
-        let is_over = |round: &mut Round| round.awaited.values().all(|until| now >= *until);
-        while let Some(round) = self.open.pop_front_if(is_over) {
+    pub(super) fn finish(&mut self, now: Moment, peers: &mut Peers, renewal: &Renewal) {
+        // A mount needs a read lease to find out what to tell its kernel. So it is not given up for
+        // the time in which it could get none.
+        let has_had_time = renewal.has_served_for(now, timing::READ_LEASE);
+        let is_over = |round: &Round, peers: &Peers| {
+            round.awaited.iter().all(|(writer, until)| {
+                let is_present =
+                    peers.get(*writer).is_some_and(|it| it.standing == Standing::Present);
+                now >= *until && (has_had_time || !round.alerts.has_alerts() || !is_present)
+            })
+        };
+        while let Some(round) = self.open.pop_front_if(|round| is_over(round, peers)) {
             if !round.awaited.is_empty() {
                 tracing::debug!("previews have waited out a mount that did not answer");
             }

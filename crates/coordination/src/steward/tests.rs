@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tarn_format::{Epoch, Head, Key, Manifest, VolumeId};
+use tarn_format::{Epoch, Head, Ino, Key, Manifest, VolumeId};
 use tarn_host::Link;
 use tarn_store::Version;
 
@@ -14,6 +14,7 @@ use crate::election::enrol;
 use crate::head::Swap;
 use crate::lease::{self, Mode, Turn};
 use crate::message::{Heartbeat, Join, Receiver, ToMount, ToSteward, split};
+use crate::previews::News;
 use crate::timing::{DRIFT, GRACE, HICCUP, LEASE, READ_LEASE, TRIP};
 
 const PREDECESSOR: WriterId = WriterId(1);
@@ -78,7 +79,7 @@ impl Rig {
             writer: Some(writer),
             address: writer.to_string(),
             epoch: Epoch(2),
-            number: 1,
+            number: self.steward.links_opened + 1,
             may_store: true,
             heartbeat: self.heartbeat(),
             segments,
@@ -118,6 +119,36 @@ impl Rig {
         let (_, receiver) = self.links.get_mut(&writer).unwrap();
         let messages = std::iter::from_fn(|| receiver.next().now_or_never().flatten());
         messages.filter(|message| matches!(message, ToMount::Grant { .. })).count() > 0
+    }
+
+    /// All have joined, and one announces a commit. Only that one and `LATE` have yet to answer.
+    fn with_alert() -> Self {
+        let mut rig = Self::taking_over();
+        rig.join(PREDECESSOR);
+        rig.join(LATE);
+        rig.run(2 * READ_LEASE);
+        let news = News { files: vec![Ino::ROOT], ..News::default() };
+        rig.handle(vec![rig.said(PROMPT, ToSteward::Announce { sequence: 1, news })]);
+        rig.run(TRIP);
+        [HOST, PREDECESSOR].into_iter().for_each(|writer| rig.answer_alerts(writer));
+        rig
+    }
+
+    fn messages(&mut self, writer: WriterId) -> Vec<ToMount> {
+        let (_, receiver) = self.links.get_mut(&writer).unwrap();
+        std::iter::from_fn(|| receiver.next().now_or_never().flatten()).collect()
+    }
+
+    fn answer_alerts(&mut self, writer: WriterId) {
+        for message in self.messages(writer) {
+            if let ToMount::Preview { round, .. } = message {
+                self.handle(vec![self.said(writer, ToSteward::Previewed { round })]);
+            }
+        }
+    }
+
+    fn is_announced(&mut self) -> bool {
+        self.messages(PROMPT).iter().any(|message| matches!(message, ToMount::Announced { .. }))
     }
 
     fn handle(&mut self, events: Vec<Event>) {
@@ -232,4 +263,26 @@ fn nobody_is_sealed_for_the_time_that_the_store_was_down() {
         rig.run(HICCUP);
         assert!(rig.sealed_at.keys().eq([&LATE]));
     }
+}
+
+#[test]
+fn the_wait_for_a_kernel_does_not_run_out_while_the_store_is_down() {
+    let mut rig = Rig::with_alert();
+    rig.is_store_down = true;
+    rig.run(LEASE);
+    rig.is_store_down = false;
+    rig.run(GRACE);
+    assert!(!rig.is_announced());
+    rig.run(READ_LEASE);
+    assert!(rig.is_announced());
+}
+
+#[test]
+fn a_mount_that_joins_again_must_still_tell_its_kernel() {
+    let mut rig = Rig::with_alert();
+    rig.join(LATE);
+    rig.run(TRIP);
+    assert!(!rig.is_announced());
+    rig.answer_alerts(LATE);
+    assert!(rig.is_announced());
 }

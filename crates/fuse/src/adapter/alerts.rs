@@ -1,14 +1,21 @@
 //! Passing other mounts' commits on to the kernel, for the calls that it answers without asking.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use tarn_format::Ino;
 use tarn_fs::{Alert, Alerts};
+use tokio::time::{sleep, timeout};
 
 use super::listing::Listings;
 use super::open_files::OpenFiles;
 use crate::dentry::NodeId;
-use crate::kernel_cache::KernelCache;
+use crate::kernel_cache::{KernelCache, REVOCATION_TIME};
+
+/// How long catching up may take before cruder means are used, well within the wait of another mount's close.
+const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(300);
 
 pub(super) async fn heed_alerts(
     cache: &'static KernelCache,
@@ -22,20 +29,62 @@ pub(super) async fn heed_alerts(
     }
 }
 
+/// Keeps a read lease while files are being read, and revokes their pages whenever it is about to run
+/// out, since alerts may then no longer arrive. A running program's own file is left alone: that is not
+/// changed in place, and its program can use no other bytes.
+pub(super) async fn watch_read_lease(cache: &'static KernelCache, files: &'static OpenFiles) {
+    let filesystem = &cache.filesystem;
+    loop {
+        let being_read = files.being_read();
+        if !being_read.is_empty() {
+            filesystem.keep_read_lease();
+        }
+        let mut renewal = pin!(filesystem.next_renewal());
+        let left = filesystem.read_lease_left();
+        if left > REVOCATION_TIME {
+            sleep(left - REVOCATION_TIME).await;
+            continue;
+        }
+        being_read.into_iter().for_each(|ino| cache.revoke(ino));
+        if timeout(left, &mut renewal).await.is_err() {
+            // What has been opened or looked at in the meantime is no better.
+            files.being_read().into_iter().for_each(|ino| cache.nodes.note_stale(ino));
+            renewal.await;
+        }
+        for ino in files.inodes().into_iter().filter(|ino| cache.nodes.is_stale(*ino)) {
+            tokio::spawn(cache.catch_up(ino.into(), None));
+        }
+    }
+}
+
 async fn heed(cache: &'static KernelCache, open: &OpenFiles, listings: &Listings, alert: Alert) {
     let files: BTreeSet<_> = match &alert.files {
         Some(files) => files.iter().copied().collect(),
         None => open.inodes(),
     };
+    // A lapse takes nothing from a running program's file without changing its version.
+    let lost = if alert.files.is_some() { &files } else { &open.being_read() };
+    lost.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
     let being_read = files.into_iter().filter(|ino| cache.nodes.is_open_to_read(*ino));
     let given_away = alert.given_away.iter().flat_map(|ino| {
         let file = cache.nodes.is_open(*ino).then_some(NodeId::from(*ino));
         listings.open_nodes_of(*ino).into_iter().chain(file)
     });
-    // If the steward cannot be reached, there is another alert when it can.
     tokio::join!(
-        join_all(being_read.map(|ino| cache.catch_up(ino.into(), None))),
+        join_all(being_read.map(|ino| tell_kernel(cache, ino, alert.files.is_some()))),
         join_all(given_away.map(|node| cache.impose_owner(node))),
     );
     drop(alert);
+}
+
+/// If this fails, the file is stale, and is caught up with when the read lease is back.
+async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
+    let mut catching_up = pin!(cache.catch_up(ino.into(), None));
+    if timeout(CATCHING_UP_PATIENCE, &mut catching_up).await.is_err() {
+        match has_changed {
+            true => cache.revoke(ino),
+            false => cache.nodes.note_stale(ino),
+        }
+        let _ = join(cache.raise_size(ino, 0..0), catching_up).await;
+    }
 }

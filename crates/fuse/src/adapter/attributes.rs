@@ -11,7 +11,7 @@ use super::set_id::SetId;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::nodes::{Nodes, Unconditional};
+use crate::nodes::{Access, Nodes, ReplyMark, Unconditional, Unsent};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
 use crate::permissions::{Check, SET_GROUP, SET_USER};
@@ -39,7 +39,7 @@ impl InodeAttributes {
         files: &'static OpenFiles,
         set_id: &'static SetId,
     ) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
+        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
         Self { cache, filesystem, nodes, notifier, own_calls, namespace, replay, files, set_id }
     }
 
@@ -57,6 +57,7 @@ impl InodeAttributes {
             self.nodes.tell_since(node, &stat, mark);
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
+            self.cache.keep_size_for_setattr(&stat);
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
@@ -64,6 +65,10 @@ impl InodeAttributes {
         let access = handle.and_then(|handle| self.files.get(handle).ok()).map(|file| file.access);
         if access.is_some_and(|access| access.is_direct || !access.reads) {
             self.nodes.copy(node, |copy| copy.note_lock_taken(node));
+        }
+        if access.is_some_and(Access::executes) {
+            // `execve` would turn a failure into ENOEXEC, which is untrue of the file.
+            Box::pin(self.filesystem.outlast_silence()).await;
         }
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.namespace.sightings.note_stat(thread, node).await;
@@ -130,6 +135,7 @@ impl InodeAttributes {
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
+        let mark = self.nodes.mark();
         let stat = match is_own || is_chown || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await?,
             false => set().await?,
@@ -140,16 +146,37 @@ impl InodeAttributes {
         if may_run && self.nodes.take_closed_by(ino, thread) {
             self.filesystem.handles.settle_inode(ino).await?;
         }
-        self.nodes.tell_by(node, &unsent, &stat);
+        let stat = self.tell_latest(node, &unsent, stat, mark).await;
+        self.cache.outlast_raising(ino).await;
         self.nodes.copy(node, |copy| copy.note_size_imposed());
         self.nodes.copy(node, |copy| copy.note_set());
         // The kernel writes no page back during a truncation, so an attempt to drop a dirty page
         // would wait for ever.
         if !is_truncation {
             drop(holding);
-            self.cache.drop_outgrown_pages(&stat).await;
-            self.cache.raise_size_first(node, (!is_own).then_some(thread)).await;
+            self.cache.raise_size_first(&stat).await;
         }
         Ok(Unconditional(stat, unsent))
+    }
+
+    /// Returns the attributes for a SETATTR's reply: `stat`, which was read after `mark`, unless the file
+    /// has been seen to grow since. The kernel would take the old size for a truncation.
+    async fn tell_latest(
+        &self,
+        node: NodeId,
+        unsent: &Unsent,
+        mut stat: Stat,
+        mut mark: ReplyMark,
+    ) -> Stat {
+        while self.nodes.tell_by_unless_outgrown(node, unsent, &stat, mark) {
+            mark = self.nodes.mark();
+            let Ok(later) = Box::pin(self.filesystem.inodes.stat(stat.ino)).await else {
+                // The change has been made, so the call must succeed.
+                self.nodes.tell_by(node, unsent, &stat);
+                break;
+            };
+            stat = later;
+        }
+        stat
     }
 }

@@ -159,12 +159,13 @@ impl Handles {
         let stage = async {
             let opened = self.filesystem.handles.open(ino, mode).await?;
             self.filesystem.writes.drop_privileges(opened.0, lost)?;
-            self.nodes.copy(ino, |copy| copy.resize(|_| 0));
+            self.nodes.note_emptied(ino);
             Ok(opened)
         };
         let drop_pages = async {
             // Whoever has a page locked may be waiting for the turn.
             drop(turn);
+            self.cache.outlast_raising(ino).await;
             if self.nodes.may_be_dirty(ino) {
                 self.cache.notifier.drop_pages_at_once(ino.into(), 0..i64::MAX as u64).await;
             }

@@ -60,7 +60,7 @@ impl Locks {
         let proof = Proof::Thread(thread);
         if let Locking::Unlock = locking {
             self.unlock(&file, request, proof).await?;
-            self.filesystem.commits.await_alerts(file.ino).await;
+            self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
         let request = self.sqlite.confine_to_one_mount(file.ino, request);

@@ -82,6 +82,13 @@ impl OpenFiles {
         self.files.lock().values().map(|file| file.ino).collect()
     }
 
+    /// The files that are open for reading, other than to be run.
+    pub(super) fn being_read(&self) -> BTreeSet<Ino> {
+        let files = self.files.lock();
+        let readers = files.values().filter(|file| file.access.reads && !file.access.executes());
+        readers.map(|file| file.ino).collect()
+    }
+
     /// Runs `commit`, which may commit the file's staged writes, at a moment when no `write()` call
     /// is half-way through.
     pub(super) async fn committing<T>(

@@ -54,7 +54,7 @@ pub(crate) struct Reads {
 
 impl Reads {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
+        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
         Self {
             cache,
             filesystem,
@@ -67,9 +67,14 @@ impl Reads {
         }
     }
 
-    pub(crate) async fn read(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+    pub(crate) async fn read(
+        &'static self,
+        handle: Handle,
+        thread: Thread,
+        read: Read,
+    ) -> Result<Bytes> {
         let Read { offset, length, caller } = read;
-        let ino = self.files.get(handle)?.ino;
+        let (ino, access) = self.files.get(handle).map(|file| (file.ino, file.access))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
@@ -85,12 +90,31 @@ impl Reads {
             return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
+        let fill = async {
+            match access.executes() {
+                // A failure would kill the program, or make `execve` give ENOEXEC.
+                true => self.filesystem.outlast_silence().await,
+                false => self.cache.await_right_to_pages(ino, thread).await,
+            }
+            self.fill_pages(handle, ino, read).await
+        };
+        self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
+    }
+
+    async fn fill_pages(&'static self, handle: Handle, ino: Ino, read: Read) -> Result<Bytes> {
+        let Read { offset, length, .. } = read;
         self.nodes.note_pages_made(ino);
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
+        let mut has_size_risen = false;
         loop {
             let mark = self.nodes.mark();
             let bytes = self.excerpt(handle, read).await?.bytes;
+            // Catching up waits for these pages, so a `sendfile` would cut the new bytes off at the old size.
+            if self.nodes.is_stale(ino) && !std::mem::replace(&mut has_size_risen, true) {
+                self.cache.raise_size(ino, offset..offset + u64::from(length)).await?;
+                continue;
+            }
             let end = offset + bytes.len() as u64;
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end, mark);

@@ -75,7 +75,9 @@ impl Writes {
         if write.is_from_mapping {
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;
-            if let Err(errno) = self.write_back((handle, &file), offset, data).await {
+            let write_back = Box::pin(self.write_back((handle, &file), offset, data));
+            let end = offset + u64::from(length);
+            if let Err(errno) = self.cache.holding_pages(file.ino, end, write_back).await {
                 // The kernel drops the stores either way, and would tell whoever next reads or closes the file.
                 self.filesystem.writes.note_refused(handle, errno)?;
             }

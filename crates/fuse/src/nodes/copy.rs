@@ -56,6 +56,8 @@ pub(crate) struct UnconditionalReply {
     pub(crate) lock: NodeId,
     /// The change that it shows, once it has been computed.
     change: Option<u64>,
+    /// The size that it shows then.
+    size: u64,
     /// Whether another unconditional reply was on its way too. The kernel may take either one last.
     has_rival: bool,
     makes_inode: bool,
@@ -104,11 +106,12 @@ impl KernelCopy {
     }
 
     pub(super) fn note_told_by(&mut self, Unsent(unsent): &Unsent) {
+        let size = self.size_told();
         let told = self
             .unconditional_replies
             .iter_mut()
             .find(|it| it.unsent.as_ptr() == Arc::as_ptr(unsent));
-        told.into_iter().for_each(|reply| reply.change = Some(self.changes));
+        told.into_iter().for_each(|reply| (reply.change, reply.size) = (Some(self.changes), size));
     }
 
     /// Records that the kernel has evicted the inode. It may now build a new copy from any old
@@ -221,6 +224,11 @@ impl KernelCopy {
         self.has(self.changes) && self.told.is_some_and(|told| told.size == size)
     }
 
+    /// Whether the kernel may yet take an unconditional reply that shows less than `size`.
+    pub(crate) fn may_be_set_below(&self, size: u64) -> bool {
+        self.unconditional_replies.iter().any(|reply| reply.change.is_some() && reply.size < size)
+    }
+
     /// Whether a request is waiting for the copy to be brought up to date.
     pub(crate) fn is_awaited(&self) -> bool {
         self.turn.as_ref().is_some_and(|turn| turn.try_lock().is_err())
@@ -292,6 +300,7 @@ impl KernelCopy {
             thread,
             lock,
             change: None,
+            size: 0,
             has_rival,
             makes_inode: false,
             unsent: weak,

@@ -1,7 +1,6 @@
-"""After a close has failed in a long outage and its writes have been discarded, a mapping that was already there goes on showing them.
-No other mount has those bytes, and they will never be stored.
+"""After a close has failed in a long outage and its writes have been discarded, a mapping that was already there no longer shows them.
 
-Discarding staged writes does not drop the kernel's pages of the file, which it should. The outage must outlast both the close and the release, 40 s each.
+The outage must outlast both the close and the release, 40 s each.
 """
 import contextlib
 import mmap

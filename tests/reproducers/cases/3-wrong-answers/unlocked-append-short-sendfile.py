@@ -1,8 +1,4 @@
-"""After two mounts' appends have raced, sendfile can end a record early if this mount's append was committed by an unlock.
-
-The kernel's size misses the length of an append if an alert raises it during the call. A close or an fsync corrects that, and an unlock does not.
-It is a race, so the case may hold.
-"""
+"""After two mounts' appends have raced, sendfile sends every committed byte, even if this mount's append was committed by an unlock."""
 import fcntl
 import os
 import random

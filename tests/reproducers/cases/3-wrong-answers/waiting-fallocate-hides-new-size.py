@@ -1,8 +1,4 @@
-"""While a fallocate is held up for seconds on one mount, sendfile there stops at the size from before another mount's close. A stat waits, and is right.
-
-Cause: the kernel takes no size from a reply while a call may be changing it, and a close waits for an alert for only a few seconds.
-Fix: raise the size with a STORE notification while the FALLOCATE is still unanswered, or have the close go on waiting for a mount that is alive.
-"""
+"""While a fallocate is held up for seconds on one mount, sendfile there reaches the end of what another mount has closed."""
 import os
 import threading
 import time

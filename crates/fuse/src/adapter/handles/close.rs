@@ -32,14 +32,16 @@ impl Handles {
         let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
-            return self.filesystem.handles.settle_later(handle);
+            self.filesystem.handles.settle_later(handle)?;
+        } else {
+            if file.access.writes {
+                self.nodes.note_closed_by(file.ino, thread);
+            }
+            self.filesystem.handles.settle(handle).await?;
         }
+        // Even a close that does not wait for the store is seen everywhere once it returns.
         if file.access.writes {
-            self.nodes.note_closed_by(file.ino, thread);
-        }
-        self.filesystem.handles.settle(handle).await?;
-        if file.access.writes {
-            self.cache.correct_size(file.ino, thread).await;
+            self.cache.show_commits(file.ino, thread).await;
         }
         Ok(())
     }

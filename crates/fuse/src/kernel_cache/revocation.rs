@@ -1,0 +1,112 @@
+//! Taking a file's pages away when the kernel cannot be brought up to date in time.
+//!
+//! Catching up needs a lease, and can need a lock that a program holds. Other mounts wait for that only
+//! so long. The notifications here need neither, and leave the kernel to ask for every page again.
+
+use std::future::pending;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::param::page_size;
+use tarn_format::Ino;
+use tarn_fs::Result;
+use tokio::time::{sleep, timeout};
+
+use super::{KernelCache, LOOK_INTERVAL};
+use crate::threads::Thread;
+
+/// How long before the end of a read lease the pages go. Dirty ones are written back first, which needs
+/// that lease.
+pub(crate) const REVOCATION_TIME: Duration = Duration::from_millis(200);
+const RAISING_PATIENCE: Duration = Duration::from_millis(250);
+const END: u64 = i64::MAX as u64;
+
+impl KernelCache {
+    /// Begins to drop all of a file's pages.
+    pub(crate) fn revoke(&'static self, ino: Ino) {
+        self.nodes.note_stale(ino);
+        if self.nodes.note_revoked(ino) {
+            tokio::spawn(self.notifier.drop_pages_at_once(ino.into(), 0..END));
+            self.revocations.notify_waiters();
+        }
+    }
+
+    /// Does the `work` of a request that holds pages up to `end`. The kernel drops pages in order and
+    /// waits for those, so if the file is revoked meanwhile, the ones behind them are dropped apart.
+    pub(crate) async fn holding_pages<T>(
+        &self,
+        ino: Ino,
+        end: u64,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let drop_the_rest = async {
+            loop {
+                let revocation = self.revocations.notified();
+                if self.nodes.has_lost_pages(ino) {
+                    break;
+                }
+                revocation.await;
+            }
+            let rest = end.next_multiple_of(page_size() as u64).min(END - 1)..END;
+            Box::pin(self.notifier.drop_pages_at_once(ino.into(), rest)).await;
+            pending().await
+        };
+        tokio::select! { biased; outcome = work => outcome, never = drop_the_rest => never }
+    }
+
+    /// Waits until the kernel may be given pages of a file. Those of a read lease's last moments would
+    /// outlive it.
+    ///
+    /// A fault that fails kills its program, so pages that were revoked are waited for without limit,
+    /// unless `caller` is in a call that can fail.
+    pub(crate) async fn await_right_to_pages(&self, ino: Ino, caller: Thread) {
+        let is_ending = |left: Duration| !left.is_zero() && left <= REVOCATION_TIME;
+        while is_ending(self.filesystem.read_lease_left()) {
+            sleep(LOOK_INTERVAL).await;
+        }
+        if self.nodes.has_lost_pages(ino) {
+            Box::pin(async {
+                tokio::select! {
+                    biased;
+                    () = self.filesystem.outlast_silence() => {}
+                    true = async { caller.waiting_call().await.is_some_and(|call| call.splices()) } => {}
+                }
+            })
+            .await;
+        }
+    }
+
+    /// Raises the kernel's size to the file's. The caller has the pages in `held` locked, and fills them
+    /// afterwards.
+    pub(crate) async fn raise_size(&self, ino: Ino, held: Range<u64>) -> Result<()> {
+        let mark = self.nodes.mark();
+        let stat = self.filesystem.inodes.stat(ino).await?;
+        let size = stat.attributes.size;
+        let least_size = self.nodes.copy(ino, |copy| copy.least_size());
+        if least_size >= size || self.nodes.is_raised(&stat) {
+            return Ok(());
+        }
+        let padded = self.nodes.pages_end(ino).unwrap_or(size)..size;
+        let parts =
+            [padded.start..padded.end.min(held.start), padded.start.max(held.end)..padded.end];
+        let parts = parts.into_iter().filter(|part| !part.is_empty());
+        let drops = parts.map(|part| self.notifier.drop_pages_at_once(ino.into(), part));
+        // Whoever holds one of those may be waiting for the caller's.
+        if timeout(RAISING_PATIENCE, join_all(drops)).await.is_ok() {
+            self.note_replies_taken(ino.into());
+            if let Some(_raising) = self.nodes.begin_raising(&stat, mark) {
+                self.notifier.raise_size(ino.into(), least_size..size).await;
+                self.nodes.note_raised(&stat);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call this before a reply that sets the size, which a late notification would otherwise undo.
+    pub(crate) async fn outlast_raising(&self, ino: Ino) {
+        while self.nodes.is_being_raised(ino) {
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# A mount that was cut off went on showing its kernel's old pages
+
+**How it showed.** After another mount's close, a mapping and `sendfile` on a mount that was cut off or paused gave the old bytes.
+
+**Cause.** Only an alert dropped pages, and nobody waits for a silent mount beyond its read lease. An idle mount had no read lease at all.
+
+**Fix.** Pages last no longer than the read lease. A mount keeps one while a file is open for reading, revokes the pages 200 ms before it ends, and
+gives out none in that time. The kernel drops pages in order and waits for a locked one, so each request that holds pages drops those behind them.
+The first page that is read afterwards raises the size first, or `sendfile` would cut the new bytes off at the old end. A fault on a revoked page
+waits without limit, since `SIGBUS` would kill programs that used to outlive an outage. A running program's own file keeps its pages.
+
+**Cost.** While a file is open for reading, the head is swapped every 0.6 s, not every 6 s. In an outage, a program stops at its next touch of a
+mapping or a shared library on the mount, where it used to run on from cached pages. No message has changed.
+
+**Why no fix is possible** for the rest. *A frozen daemon:* a page has no term. `filemap_fault` and `filemap_splice_read` (`mm/filemap.c`) use any page that
+is up to date, FUSE's timeouts cover only attributes and names, and a page that is mapped is read without entering the kernel. So only a running process can drop one. A
+watchdog process could stand in for a daemon that alone has been sent `SIGSTOP`, but a paused container or machine freezes it too, and we have not built one.
+*The old end:* `filemap_splice_read` and `fuse_direct_IO` (`fs/fuse/file.c`) return 0 at the kernel's size, with no request. Raising that size would make them
+ask, but `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC` and the offset of an append take it as it is, and would give one that the file never had. The true size is what
+a mount that is cut off cannot know, so every value is wrong for some call. We keep the one that was true.
+
+**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page` and `outage-spares-mappings`. `stale-pages-after-pause` and `old-end-on-a-cut-off-mount` are expected to fail.

@@ -1,0 +1,13 @@
+# `statx` with `AT_STATX_DONT_SYNC` shows old attributes
+
+**How it showed.** On a descriptor, it showed the mode from before another mount's `chmod` and fsync.
+
+**Cause.** The flag tells the kernel to answer from what it has, and `statx(2)` warns that the answer may then be inaccurate.
+
+**Why no fix is possible.** `fuse_update_get_attr` (`fs/fuse/dir.c`) tests the flag before it looks at whether its copy has expired or been invalidated, and sends no request. So the daemon
+can neither answer the call nor delay it. It could only push each change into every kernel beforehand, and that fails for a mount that is stalled. Nor does it know of
+a descriptor that was opened with `O_PATH`, so every change would wait for every mount that has ever looked the file up, to give a caller what it has declined.
+
+**What holds.** With a path, the call's own lookup fetches the attributes. On a descriptor that is open for reading, the size is current once another mount's close has returned.
+
+**Test.** `statx-dont-sync-is-stale` checks those two as its control, and is expected to fail.
