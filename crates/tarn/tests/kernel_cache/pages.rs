@@ -207,6 +207,9 @@ fn a_change_of_attributes_does_not_zero_what_another_mount_has_added() {
         copy.read_exact_at(&mut bytes, 0).unwrap();
         if bytes.len() == grown.len() && bytes.contains(&0) {
             spoiled.lock().unwrap().insert(round.load(SeqCst));
+            let padding = SMALL as usize..(SMALL as usize).next_multiple_of(page_size());
+            let stray = (0..bytes.len()).find(|at| bytes[*at] == 0 && !padding.contains(at));
+            assert_eq!(stray, None, "a zero outside the old last page");
         }
     };
     let touch = || fchown(&file, None, None).unwrap();
@@ -220,6 +223,31 @@ fn a_change_of_attributes_does_not_zero_what_another_mount_has_added() {
     let spoiled = spoiled.into_inner().unwrap().len() as u64;
     // A caller that is held up with the old last page in hand may still send its padding, but rarely.
     assert!(spoiled < ROUNDS / 20, "zeros in {spoiled} rounds of {ROUNDS}");
+}
+
+/// A reader that begins at the old end never has the padded page in hand, and a file that only grows is
+/// never cleared by a truncation. So nothing is left to excuse a single zero.
+#[test]
+fn nor_does_it_ever_for_a_reader_that_begins_at_the_old_end() {
+    const SMALL: usize = 3_000;
+    let testbed = Testbed::with_volume(TARN);
+    let (here, elsewhere) = (testbed.mount(), testbed.mount());
+    let added = vec![7; 10_000];
+    for name in (0..500).map(|round| round.to_string()) {
+        fs::write(elsewhere.join(&name), [7; SMALL]).unwrap();
+        let written = File::options().write(true).open(elsewhere.join(&name)).unwrap();
+        let file = File::open(here.join(&name)).unwrap();
+        let send = || {
+            let (mut reader, pipe) = io::pipe().unwrap();
+            let sent = sendfile(&pipe, &file, Some(&mut (SMALL as u64)), added.len()).unwrap();
+            let mut bytes = vec![0; sent];
+            reader.read_exact(&mut bytes).unwrap();
+            assert!(!bytes.contains(&0), "zeros among {sent} bytes of file {name}");
+        };
+        let touch = || fchown(&file, None, None).unwrap();
+        let grow = || written.write_all_at(&added, SMALL as u64).and_then(|()| written.sync_all());
+        amid(touch, || amid(send, || grow().unwrap()));
+    }
 }
 
 /// A direct write goes around the page that a mapping has, and which is later written back whole.
