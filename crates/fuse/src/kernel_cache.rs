@@ -55,7 +55,8 @@ impl KernelCache {
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
     ) -> Self {
-        Self { filesystem, nodes: Nodes::new(), notifier, own_calls, revocations: Notify::new() }
+        let nodes = Nodes::new(!notifier.can_prune());
+        Self { filesystem, nodes, notifier, own_calls, revocations: Notify::new() }
     }
 
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and

@@ -90,6 +90,7 @@ impl Shared {
         self.in_use.forfeit_stakes();
         state.alert_to_loss(None);
         state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
+        state.lost_own.extend(state.writer.iter().flat_map(|writer| writer.outbox.redo.inodes()));
         self.start_afresh(state);
     }
 
