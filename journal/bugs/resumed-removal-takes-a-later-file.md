@@ -11,8 +11,7 @@ a name from such a file, or moving such a directory, is a conflict (`mount/redo/
 Touching those inodes' attributes would have needed no message, but every unsaved create in those directories would then have conflicted.
 
 **Cost.** Protocol version 12. While a writer is absent, which is 30 s after a crash, each mount reports each inode that it uses once. Those
-conflicts lapse the mount that resumes. If the steward has changed meanwhile, what the mounts that have gone had written is unknown, so a lost
-move of a directory always conflicts.
+conflicts lapse the mount that resumes. A change of steward [no longer does](steward-change-lapses-without-conflict.md).
 
 **Test.** `resumed-removal-takes-a-later-file`, and `tools/simulator/src/tests/absences.rs`.
 

@@ -12,6 +12,6 @@ anything below it. One that takes a name from a file that has been opened confli
 
 **Test.** `resumed-swap-takes-a-later-file`, `resumed-removal-takes-a-held-lock`.
 
-**Attacked.** With locks on a directory, below a moved directory and on a file that was opened before the stall. Each still gets two holders (`resumed-change-takes-the-path-of-a-lock`).
-A link that was only read, an absolute link that merely ends like a path in the volume, and a lock from before the removal each lapse the mount needlessly (`read-link-or-old-lock-lapses-stalled-mount`).
+**Attacked.** With locks below a moved directory and on a file that was opened before the stall, which got two holders. A link that was only read, and a lock from before
+the removal, lapsed the mount needlessly. Those are [mended](read-link-or-old-lock-lapses-stalled-mount.md). An absolute link that merely ends like a path in the volume still does that.
 The fix stays, since those lapses are reported and the losses were silent.

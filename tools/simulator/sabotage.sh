@@ -216,7 +216,7 @@ without "a lost change undoes nothing that was written meanwhile" is_not_taken_a
 without "a name that came and went is a conflict" has_made_and_removed \
     coordination 's/(Some(Part::Entry(_)), Some(was_untouched)) => was_untouched/(Some(Part::Entry(_)), Some(_)) => true/'
 without "a resuming mount confirms its locks" a_lock_is_lost_only_if \
-    coordination 's/if !is_held {/if false \&\& !is_held {/'
+    coordination 's/Ok(!own.is_empty())/Ok(true)/'
 without "an fsync waits for what is made again" whose_put_lost_to_a_seal \
     coordination 's/else if state.is_finding_its_changes()/else if false \&\& state.is_finding_its_changes()/'
 without "fix for a recovery without the fast log" a_successor_that_is_cut_off_from_the_fast_log \

@@ -101,10 +101,7 @@ pub(crate) fn is_leased(key: &Key) -> bool {
 /// that it had been used. A lock file that is made and removed is the case that matters. Attributes
 /// cannot come back, since every change to them sets their time.
 pub(crate) fn leaves_no_trace((key, value): &Change) -> bool {
-    match key.part() {
-        Some(Part::Entry(_)) => value.is_none(),
-        part => part == Some(Part::Locks),
-    }
+    matches!(key.part(), Some(Part::Entry(_))) && value.is_none()
 }
 
 pub(crate) fn overlap(left: &KeyRange, right: &KeyRange) -> bool {

@@ -23,6 +23,7 @@ mod head;
 mod lane;
 mod lease;
 mod message;
+mod missed;
 mod mount;
 mod previews;
 mod status;

@@ -20,17 +20,20 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
-use tarn_format::{DurableBatch, Epoch, Ino, Key, LooseBatch, Manifest, ObjectId, Seat, WriterId};
+use tarn_format::{
+    DurableBatch, Epoch, Ino, Key, LooseBatch, Manifest, ObjectId, Place, Seat, WriterId,
+};
 use tarn_host::Link;
 
 use crate::MountError;
 use crate::lease::{Claim, Lease, Surrender, Turn};
+use crate::missed::Missed;
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
@@ -82,12 +85,37 @@ pub(crate) struct Join {
     pub(crate) heartbeat: Heartbeat,
     /// Present from when the mount resumes until it is no longer absent, as in [`Absence`].
     pub(crate) resumed_after: Option<u64>,
-    /// The inodes that the mount has used for writing during each absence that it knows of.
-    pub(crate) written: Vec<(WriterId, Vec<Ino>)>,
+    pub(crate) testimony: Testimony,
     /// Present if the mount knows that it has been suspended, in which case it brings no leases or
     /// batches and asks to resume. The value is the last slot that it knew its lane to hold.
     #[serde(deserialize_with = "or_default")]
     pub(crate) suspended_at: Option<u64>,
+}
+
+/// A mount's copy of what its last steward knew about the absent writers, and its own uses since.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// The runs of the last index that the mount was told of. `None` if it has never been welcomed.
+    pub(crate) index: Option<Vec<Place>>,
+    /// For each writer, the last batch whose publication the mount has heard of.
+    pub(crate) published: BTreeMap<WriterId, u64>,
+    /// The writers that were then at work.
+    pub(crate) members: Vec<WriterId>,
+    /// One for each writer that was then absent.
+    pub(crate) accounts: Vec<Account>,
+}
+
+/// What other mounts have done during one writer's absence.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub(crate) absent: WriterId,
+    /// Reads are left out, since there can be very many. A writer that may have missed some takes
+    /// everything to have been read.
+    pub(crate) uses: Vec<(Ino, Use)>,
+    /// The writers whose uses may be lacking. `None` if anybody's may.
+    pub(crate) unheard: Option<BTreeSet<WriterId>>,
+    /// `None` if they are not all known.
+    pub(crate) missed: Option<Missed>,
 }
 
 /// How far a mount's view has got, so that it can be sent only the rest.
@@ -234,11 +262,16 @@ pub(crate) enum ToMount {
     /// The steward is leaving, and this is its successor.
     Redirect(Whereabouts),
     Goodbye,
-    /// Other mounts have used these inodes while the receiver was absent.
-    Used(Vec<(Ino, Use)>),
+    /// Mounts have used these inodes while that writer was absent. Only it is told of reads.
+    Used {
+        absent: WriterId,
+        uses: Vec<(Ino, Use)>,
+    },
     Shown(Shown),
     /// Some mount's link has broken, so a [`Shown`] of its may never have arrived.
     Unheard,
+    /// All that is known so far about another writer's absence, for the next steward's benefit.
+    Account(Account),
 }
 
 /// A read has shown a file's appended bytes up to `end` (see `mount/shown.rs`).
@@ -264,6 +297,10 @@ pub(crate) struct Welcome {
     pub(crate) previews: Vec<Preview>,
     pub(crate) roster: Roster,
     pub(crate) share_lane: bool,
+    /// How far each writer's batches have been published.
+    pub(crate) published: Vec<Watermark>,
+    /// For a mount that is absent: whether that began under this steward, which alone hears of reads.
+    pub(crate) knows_reads: bool,
     /// For a mount that resumes: the keys that [left no trace](crate::lease::leaves_no_trace) when
     /// others changed them during its suspension. `None` if the steward does not know them all.
     #[serde(deserialize_with = "or_default")]
@@ -295,6 +332,15 @@ pub(crate) struct Roster {
     /// still rely on their locks and caches.
     pub(crate) has_strays: bool,
     pub(crate) absent: Vec<Absence>,
+    /// The absent writers that cannot yet be told of all the writes that they have missed.
+    pub(crate) gaps: BTreeMap<WriterId, Gap>,
+}
+
+impl Testimony {
+    /// What tells the index of `manifest` from any other.
+    pub(crate) fn index_of(manifest: &Manifest) -> Vec<Place> {
+        manifest.runs.iter().map(|run| run.contents).collect()
+    }
 }
 
 impl Roster {
@@ -313,6 +359,14 @@ pub(crate) struct Absence {
     pub(crate) has_lapsed: bool,
 }
 
+/// Why the uses during an absence are incomplete: some were reported only to an earlier steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Gap {
+    /// Those who made them are suspended, and will report them again if they come back.
+    Awaited,
+    Lost,
+}
+
 /// How a program has used an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Use {
@@ -320,6 +374,10 @@ pub enum Use {
     Read,
     /// It has opened the file for writing, or is writing somewhere below the directory.
     Write,
+    /// It has followed the symbolic link, in a call that may lead to a write.
+    Follow,
+    /// It has taken a lock on this file, which is the inode or lies below it.
+    Lock(Ino),
 }
 
 /// For a field that earlier builds do not send.

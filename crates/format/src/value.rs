@@ -142,7 +142,7 @@ impl Tally {
 }
 
 /// The kinds of lock, which do not see each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockFamily {
     /// `flock`.
     Whole,
@@ -153,7 +153,7 @@ pub enum LockFamily {
 }
 
 /// An advisory lock. It stands in nobody's way while its writer's lane is ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileLock {
     /// The mount that holds it.
     pub writer: WriterId,
@@ -179,5 +179,16 @@ impl FileLock {
         let count = previous.last().filter(|last| last.writer == writer).map_or(0, |it| it.owner);
         let (owner, family) = (count.wrapping_add(1), LockFamily::Queued);
         Self { writer, owner, pid: 0, family, exclusive: false, first: 0, last: 0 }
+    }
+
+    /// The entry which records that this lock was held as of `counter`. It belongs to no writer, and so
+    /// excludes nobody. Its `pid` is the writer that held the lock.
+    pub fn trace(self, counter: &Self) -> Self {
+        Self { pid: self.writer.0, writer: counter.writer, owner: counter.owner, ..self }
+    }
+
+    /// Whether this is such an entry.
+    pub fn is_trace(&self) -> bool {
+        self.writer == WriterId::default() && self.family != LockFamily::Queued
     }
 }

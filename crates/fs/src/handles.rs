@@ -91,6 +91,9 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
+        if let Some(directory) = self.rebuildable.directory_of(ino) {
+            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
+        }
         if mode.truncate {
             self.writes
                 .truncate(handle, 0)

@@ -21,10 +21,10 @@ use tokio::time::timeout;
 
 pub use self::table::LockRequest;
 use self::table::Locks;
-use crate::Result;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
+use crate::{Result, uses};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -210,6 +210,8 @@ impl FileLocks {
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
                 locks.within_limit(Locks::add_requested)?;
+                let directory = self.context.open.file(ino).and_then(|it| *it.found_in.lock());
+                uses::note_lock(transaction, ino, directory)?;
                 return self.store_locks(transaction, ino, locks).map(|()| None);
             };
             if (manners.queues && locks.enqueue()) | has_overtaken {

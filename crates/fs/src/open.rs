@@ -21,6 +21,8 @@ pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
     /// The mount's hearing when the first of them was opened.
     pub(crate) hearing: Hearing,
+    /// The directory in which it was found for its latest open, if that is known.
+    pub(crate) found_in: Mutex<Option<Ino>>,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     /// Whoever holds it must not use [`OpenFiles`], whose lock comes first.
     pub(crate) staged: Mutex<Staged>,
@@ -168,6 +170,7 @@ impl OpenFiles {
             Arc::new(OpenFile {
                 ino,
                 hearing,
+                found_in: Mutex::default(),
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),

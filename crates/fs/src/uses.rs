@@ -10,12 +10,26 @@ use crate::limits::ANCESTORS_MAX;
 const RECENT_FILES: u64 = 1024;
 
 /// Notes that something is being written in `directory`, so that no late rename carries it off.
-pub(crate) fn note_write_in(transaction: &mut Transaction<'_>, mut directory: Ino) -> Result<()> {
+pub(crate) fn note_write_in(transaction: &mut Transaction<'_>, directory: Ino) -> Result<()> {
+    note_below(transaction, directory, Use::Write)
+}
+
+/// Notes a new lock on `file`, which was found in `directory`, so that no late change takes it from its path.
+pub(crate) fn note_lock(
+    transaction: &mut Transaction<'_>,
+    file: Ino,
+    directory: Option<Ino>,
+) -> Result<()> {
+    transaction.note_use(file, Use::Lock(file));
+    note_below(transaction, directory.unwrap_or(Ino::ROOT), Use::Lock(file))
+}
+
+fn note_below(transaction: &mut Transaction<'_>, mut directory: Ino, how: Use) -> Result<()> {
     for _ in 0..ANCESTORS_MAX {
         if directory == Ino::ROOT || !transaction.is_anybody_absent() {
             break;
         }
-        transaction.note_use(directory, Use::Write);
+        transaction.note_use(directory, how);
         // The caller's path has just led through these, so they need no lease of their own.
         let attributes: Option<Attributes> = transaction.glimpse(&Key::first_of(directory))?;
         directory = attributes.map_or(Ino::ROOT, |it| it.parent);

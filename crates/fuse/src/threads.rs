@@ -311,6 +311,21 @@ impl SystemCall {
         }
     }
 
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub(crate) fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
     /// Whether it opens a file, and is numbered as the daemon's own calls are.
     pub(crate) fn opens_file(&self) -> bool {
         use libc::*;

@@ -141,11 +141,12 @@ pub(crate) async fn chunks_in(
 }
 
 /// A sealed writer may rely on its locks for as long as it has a read lease, and looks at them
-/// again if it resumes, which it can for as long as it is listed.
+/// again if it resumes, which it can for as long as it is listed. It then needs the traces too, and
+/// the head does not show when it is done with them.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
     !head.stray_read_lease
         && head.members.iter().all(|member| member.end.is_none_or(|end| !end.sealed))
-        && locks.iter().all(|lock| head.member(lock.writer).is_none())
+        && locks.iter().all(|lock| head.member(lock.writer).is_none() && !lock.is_trace())
 }
 
 impl Compacted {

@@ -109,10 +109,15 @@ impl Shared {
             }
             ToMount::Checkpointed { manifest, watermarks } => {
                 writer.note_checkpointed(&watermarks, &self.setup);
+                state.uses.note_index(&manifest);
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
-            ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
+            ToMount::Used { absent, uses } if absent == writer.id => {
+                writer.outbox.redo.meanwhile.note_uses(uses)
+            }
+            ToMount::Used { absent, uses } => state.uses.note_reported(absent, uses),
+            ToMount::Account(account) => state.uses.note_account(account),
             ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
                 self.condemn_unless_held(state, orphans);
@@ -185,6 +190,7 @@ impl Shared {
     fn handle_publish(self: &Arc<Self>, state: &mut State, batches: &[DurableBatch]) {
         let Some(writer) = &mut state.writer else { return };
         state.taps.retain(|tap| tap.pass(batches));
+        state.uses.note_published(batches);
         let mut was_awaited = false;
         for durable in batches {
             state.view.apply_durable(durable);

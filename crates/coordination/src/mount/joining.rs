@@ -82,7 +82,7 @@ impl Shared {
             may_store: self.setup.may_store,
             heartbeat,
             resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
-            written: state.uses.writes(),
+            testimony: state.uses.testimony(&state.roster),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
@@ -101,6 +101,7 @@ impl Shared {
         state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
+        state.uses.note_welcome(&welcome);
         state.alert(None, Vec::new());
         self.in_use.begin_hearing();
         match welcome.keeps_view {
@@ -115,8 +116,9 @@ impl Shared {
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
         if writer.is_suspended {
             writer.resume(&mut state.view, &welcome, &self.in_use.locked());
-        } else if writer.outbox.redo.is_pending() {
-            writer.outbox.redo.meanwhile.note_gap();
+        }
+        if writer.outbox.redo.is_pending() && !welcome.knows_reads {
+            writer.outbox.redo.meanwhile.note_unknown_reads();
         }
         state.view.add_previews(welcome.previews);
         writer.note_checkpointed(&welcome.watermarks, &self.setup);
@@ -183,9 +185,6 @@ impl Writer {
         let missed = welcome.missed.as_ref().filter(|_| !self.outbox.redo.is_pending());
         self.outbox.restart(BatchId { writer: self.id, sequence: sequence + 1 });
         self.outbox.redo.resume(self.id, sequence, locked);
-        if missed.is_none() {
-            self.outbox.redo.meanwhile.note_gap();
-        }
         view.missed =
             missed.filter(|_| self.outbox.redo.is_pending()).map(|it| it.iter().cloned().collect());
         self.unannounced.retain(|(announced, _)| *announced <= sequence);

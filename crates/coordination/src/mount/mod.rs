@@ -21,6 +21,7 @@ mod joining;
 mod life_cycle;
 mod listeners;
 mod liveness;
+mod lock_traces;
 mod losses;
 mod outbox;
 mod own_lane;

@@ -5,6 +5,7 @@
 //! ones again, in order and before anything else, under ordinary leases. If the premises still
 //! hold, the result is as if the calls had been slow. If one does not, the mount lapses.
 
+mod locks;
 mod meanwhile;
 pub(super) mod replay;
 mod ties;
@@ -12,10 +13,9 @@ mod ties;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{
-    BatchId, Entry, FileLock, Ino, Key, KeyRange, LockFamily, Part, Seat, Value, WriterId,
-};
+use tarn_format::{BatchId, Entry, Ino, Key, KeyRange, Part, Seat, Value, WriterId};
 
+use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
 use super::record::Record;
 use super::view::View;
@@ -45,10 +45,7 @@ type Tallies = Vec<(Key, Bytes)>;
 
 enum Step {
     /// Finds out whether the writer still has its locks on this file.
-    ConfirmLocks {
-        ino: Ino,
-        will_change: bool,
-    },
+    ConfirmLocks(Ino),
     /// Removes the writer's locks on this file, all of which its programs have given up.
     DropLocks(Ino),
     Repeat(Change),
@@ -175,7 +172,7 @@ impl Redo {
             match step {
                 Step::Repeat(change) => lost.push(change),
                 Step::DropLocks(ino) => _ = dropped.insert(ino),
-                Step::ConfirmLocks { .. } => {}
+                Step::ConfirmLocks(_) => {}
             }
         }
         // Locks that were given up before anything else was lost have nothing left to protect.
@@ -202,10 +199,7 @@ impl Redo {
         self.pending.extend(dropped.iter().copied().map(Step::DropLocks));
         lost.retain(is_needed);
         // All the locks are checked before any change that was made under them is made again.
-        let changed = files(&lost);
-        for &ino in held.difference(&dropped) {
-            self.pending.push_back(Step::ConfirmLocks { ino, will_change: changed.contains(&ino) });
-        }
+        self.pending.extend(held.difference(&dropped).copied().map(Step::ConfirmLocks));
         self.pending.extend(lost.into_iter().map(Step::Repeat));
     }
 
@@ -243,6 +237,11 @@ impl Change {
         names.map(move |(key, value)| (key, entry(self.found(key)), entry(value.as_ref())))
     }
 
+    /// Whether this gives `entry` a new name.
+    fn moves(&self, entry: Entry) -> bool {
+        self.names().any(|(_, _, new)| new == Some(entry))
+    }
+
     /// If this changes a file's locks and nothing else: the file, and its locks before and after.
     fn lock_change(&self) -> Option<(Ino, &Option<Bytes>, &Option<Bytes>)> {
         let (key, after) = self.record.changes.first_key_value()?;
@@ -253,20 +252,6 @@ impl Change {
         let is_lock = key.part() == Some(Part::Locks) && self.record.changes.len() == 1;
         is_lock.then_some((key.ino(), before, after))
     }
-}
-
-/// The locks in a value of [`Part::Locks`], without the queue.
-fn held(value: &Option<Bytes>) -> Vec<FileLock> {
-    let locks = value.as_ref().and_then(|bytes| Vec::<FileLock>::decode(bytes).ok());
-    locks.into_iter().flatten().filter(|lock| lock.family != LockFamily::Queued).collect()
-}
-
-fn locks_of(writer: WriterId, value: &Option<Bytes>) -> Vec<FileLock> {
-    held(value).into_iter().filter(held_by(writer)).collect()
-}
-
-fn held_by(writer: WriterId) -> impl Fn(&FileLock) -> bool {
-    move |lock| lock.writer == writer && lock.family != LockFamily::Queued
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

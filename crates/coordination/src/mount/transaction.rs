@@ -5,8 +5,7 @@
 
 use bytes::Bytes;
 use tarn_format::{
-    BatchId, ChunkId, FileLock, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value,
-    WriterId,
+    ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
 };
 use tarn_index::Miss;
 use tokio::sync::oneshot;
@@ -288,17 +287,6 @@ impl Transaction<'_> {
         let (sender, receiver) = oneshot::channel();
         self.effects.watches.push((key, sender));
         async { _ = receiver.await }
-    }
-
-    /// The entry that ends a file's list of locks, when that replaces `previous`.
-    ///
-    /// A compaction removes a list that holds no lock, and a suspended mount may remember any count that
-    /// it had. So a new list starts its count at a number that stands for this writer and batch.
-    pub fn lock_counter_after(&self, previous: &[FileLock]) -> FileLock {
-        let BatchId { writer, sequence } = self.writer.outbox.open_id();
-        let start = (u64::from(writer.0) << 32 ^ sequence).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let counter = FileLock::counter_after(previous);
-        if previous.is_empty() { FileLock { owner: start, ..counter } } else { counter }
     }
 
     /// This mount's id.

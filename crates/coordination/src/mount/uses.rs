@@ -6,40 +6,61 @@
 //!
 //! A use is reported before the lease under which it was made is given back. So the absent writer has
 //! heard of it by the time that it is granted the inode.
+//!
+//! The mount also keeps a copy of what the steward knows about each absence, for the next steward
+//! (`steward/witnesses.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use tarn_format::{Ino, Key, KeyRange, WriterId};
+use tarn_format::{DurableBatch, Ino, Key, KeyRange, Manifest, Place, WriterId};
+use tarn_host::Link;
 
 use super::writer::Writer;
-use crate::message::{Roster, Sender, ToSteward, Use};
+use crate::message::{Account, Roster, Sender, Testimony, ToSteward, Use, Welcome};
+use crate::missed::Missed;
+
+/// The most removed names that a join brings, which leaves room in its message for the rest.
+const MISSED_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 8;
 
 /// The uses that each absent writer must hear of. Operations that only read add to it side by side.
 #[derive(Default)]
-pub(super) struct Uses(Mutex<BTreeMap<WriterId, Noted>>);
+pub(super) struct Uses {
+    by_absent: Mutex<BTreeMap<WriterId, Noted>>,
+    /// How far the copies go, as in [`Testimony`].
+    index: Option<Vec<Place>>,
+    published: BTreeMap<WriterId, u64>,
+}
 
 struct Noted {
     /// The inodes that this mount has made since, of which the absent writer knows nothing.
     unknown: KeyRange,
     all: BTreeSet<(Ino, Use)>,
     unreported: Vec<(Ino, Use)>,
+    /// As in [`Account`].
+    unheard: Option<BTreeSet<WriterId>>,
+    missed: Option<Missed>,
 }
 
 impl Uses {
     /// Starts afresh for each writer that has become absent, and forgets those that no longer are.
     pub(super) fn follow(&self, roster: &Roster, own: &Writer) {
-        let mut before = self.0.lock();
+        let mut before = self.by_absent.lock();
         let awaited = roster.absent.iter().filter(|it| it.writer != own.id && !it.has_lapsed);
-        let fresh =
-            || Noted { unknown: own.fresh_keys(), all: BTreeSet::new(), unreported: vec![] };
+        let fresh = || {
+            let (all, unreported, unheard, missed) = Default::default();
+            Noted { unknown: own.fresh_keys(), all, unreported, unheard, missed }
+        };
         let now = awaited.map(|it| (it.writer, before.remove(&it.writer).unwrap_or_else(fresh)));
         *before = now.collect();
+        for (_, noted) in before.iter_mut().filter(|(it, _)| !roster.gaps.contains_key(it)) {
+            noted.unheard.iter_mut().for_each(BTreeSet::clear);
+        }
     }
 
     pub(super) fn note(&self, uses: &[(Ino, Use)]) {
         for &(ino, how) in uses {
-            for noted in self.0.lock().values_mut() {
+            for noted in self.by_absent.lock().values_mut() {
                 if !noted.unknown.contains(&Key::first_of(ino)) && noted.all.insert((ino, how)) {
                     noted.unreported.push((ino, how));
                 }
@@ -48,7 +69,7 @@ impl Uses {
     }
 
     pub(super) fn report(&self, sender: &Sender) {
-        for (&absent, noted) in self.0.lock().iter_mut() {
+        for (&absent, noted) in self.by_absent.lock().iter_mut() {
             if !noted.unreported.is_empty() {
                 sender
                     .send(&ToSteward::Used { absent, uses: std::mem::take(&mut noted.unreported) });
@@ -56,12 +77,60 @@ impl Uses {
         }
     }
 
-    /// What a new steward must be told again. Reads are left out, since there can be very many, and a
-    /// writer that may have missed some takes everything to have been read.
-    pub(super) fn writes(&self) -> Vec<(WriterId, Vec<Ino>)> {
-        let written = |noted: &Noted| {
-            noted.all.iter().filter(|(_, how)| *how == Use::Write).map(|(ino, _)| *ino).collect()
+    /// The copies lack what has happened since the last link broke, until the steward sends its accounts.
+    pub(super) fn note_welcome(&mut self, welcome: &Welcome) {
+        self.note_index(&welcome.manifest);
+        self.published = welcome.published.iter().map(|it| (it.writer, it.sequence)).collect();
+        for noted in self.by_absent.get_mut().values_mut() {
+            (noted.unheard, noted.missed) = (None, None);
+        }
+    }
+
+    pub(super) fn note_index(&mut self, manifest: &Manifest) {
+        self.index = Some(Testimony::index_of(manifest));
+    }
+
+    pub(super) fn note_account(&mut self, Account { absent, uses, unheard, missed }: Account) {
+        if let Some(noted) = self.by_absent.get_mut().get_mut(&absent) {
+            noted.all.extend(uses);
+            (noted.unheard, noted.missed) = (unheard, missed);
+        }
+    }
+
+    pub(super) fn note_reported(&mut self, absent: WriterId, uses: Vec<(Ino, Use)>) {
+        if let Some(noted) = self.by_absent.get_mut().get_mut(&absent) {
+            noted.all.extend(uses);
+        }
+    }
+
+    pub(super) fn note_published(&mut self, batches: &[DurableBatch]) {
+        self.published.extend(batches.iter().map(|it| (it.batch.id.writer, it.batch.id.sequence)));
+        for (&absent, noted) in self.by_absent.get_mut() {
+            noted.missed.take_if(|missed| !missed.note(absent, batches));
+        }
+    }
+
+    pub(super) fn testimony(&self, roster: &Roster) -> Testimony {
+        let mut bytes = 0;
+        let mut fits = |missed: &&Missed| {
+            bytes += missed.bytes();
+            bytes <= MISSED_BYTES_MAX
         };
-        self.0.lock().iter().map(|(absent, noted)| (*absent, written(noted))).collect()
+        let by_absent = self.by_absent.lock();
+        let account = |absent| match by_absent.get(&absent) {
+            Some(noted) => Account {
+                absent,
+                uses: noted.all.iter().copied().filter(|(_, how)| *how != Use::Read).collect(),
+                unheard: noted.unheard.clone(),
+                missed: noted.missed.as_ref().filter(&mut fits).cloned(),
+            },
+            None => Account { absent, uses: Vec::new(), unheard: None, missed: None },
+        };
+        Testimony {
+            index: self.index.clone(),
+            published: self.published.clone(),
+            members: roster.members.iter().map(|(writer, _)| *writer).collect(),
+            accounts: roster.absent.iter().map(|it| it.writer).map(account).collect(),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Following a writer from its suspension until it has stored again all that it lost.
 //!
 //! The roster lists it as absent for that long. The other mounts then report which inodes their programs
-//! use, and the steward passes that on (`mount/uses.rs`).
+//! use, and the steward passes that on (`mount/uses.rs`). It sends them a copy too, which outlasts its term.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,9 @@ use tarn_format::{Ino, WriterId};
 
 use super::Steward;
 use super::peer::{Peer, Standing};
-use crate::message::{Absence, Join, ToMount, Use};
+use super::peers::Peers;
+use crate::lane::RESUMPTION_GAP;
+use crate::message::{Absence, Account, Gap, Join, Message, ToMount, Use};
 
 /// The most uses in one message.
 const USES_MAX: usize = 100_000;
@@ -20,6 +22,17 @@ pub(super) struct Backlog {
     resumed_after: Option<u64>,
     pub(super) has_lapsed: bool,
     uses: BTreeSet<(Ino, Use)>,
+    /// Present if the absence may have begun under an earlier steward.
+    pub(super) inheritance: Option<Inheritance>,
+}
+
+/// What a backlog lacks because the steward has changed.
+#[derive(Default)]
+pub(super) struct Inheritance {
+    /// As in [`Account`].
+    pub(super) unheard: Option<BTreeSet<WriterId>>,
+    /// Where this steward first sealed the writer's lane, if it has.
+    pub(super) sealed_at: Option<u64>,
 }
 
 impl Peer {
@@ -36,31 +49,72 @@ impl Peer {
     /// Sends all the uses so far to a writer that has just been welcomed.
     pub(super) fn send_uses(&mut self) {
         let uses: Vec<_> = self.backlog.uses.iter().copied().collect();
-        uses.chunks(USES_MAX).for_each(|uses| self.send(&ToMount::Used(uses.to_vec())));
+        let absent = self.record.writer;
+        for uses in uses.chunks(USES_MAX) {
+            self.send(&ToMount::Used { absent, uses: uses.to_vec() });
+        }
+    }
+
+    /// What the other mounts are to keep about its absence, if it may yet make changes again.
+    pub(super) fn account(&self) -> Option<ToMount> {
+        self.absence().filter(|absence| !absence.has_lapsed)?;
+        let Backlog { uses, inheritance, .. } = &self.backlog;
+        Some(ToMount::Account(Account {
+            absent: self.record.writer,
+            uses: uses.iter().copied().filter(|(_, how)| *how != Use::Read).collect(),
+            unheard: inheritance.as_ref().map_or(Some(BTreeSet::new()), |it| it.unheard.clone()),
+            missed: self.missed.clone(),
+        }))
+    }
+}
+
+impl Peers {
+    pub(super) fn gap_of(&self, absent: &Peer) -> Option<Gap> {
+        absent.absence()?;
+        let may_return = |writer: &WriterId| {
+            let peer = self.get(*writer).filter(|peer| !peer.is_gone);
+            peer.is_some_and(|peer| peer.is_out_of_touch() && !peer.backlog.has_lapsed)
+        };
+        match &absent.backlog.inheritance.as_ref()?.unheard {
+            Some(unheard) if unheard.is_empty() => None,
+            Some(unheard) if unheard.iter().all(may_return) => Some(Gap::Awaited),
+            _ => Some(Gap::Lost),
+        }
     }
 }
 
 impl Steward {
-    /// Takes in what a join says of absences, its own mount's and others'.
-    pub(super) fn note_absences(&mut self, writer: WriterId, join: &Join) {
+    /// Takes in what a join says of its own mount's absence.
+    pub(super) fn note_absence(&mut self, writer: WriterId, join: &Join) {
         let survived = join.suspended_at.map(|_| self.ledger.watermark(writer).sequence);
         let backlog = &mut self.peers[writer].backlog;
         match join.resumed_after.or(survived) {
             None => *backlog = Backlog::default(),
             resumed_after => backlog.resumed_after = resumed_after,
         }
-        for (absent, written) in &join.written {
-            self.handle_uses(*absent, written.iter().map(|ino| (*ino, Use::Write)).collect());
-        }
+        let began_here = |it: &mut Inheritance| {
+            let slots = it.sealed_at.zip(join.suspended_at);
+            join.resumed_after.is_none()
+                && slots.is_some_and(|(sealed_at, slot)| sealed_at < slot + RESUMPTION_GAP)
+        };
+        backlog.inheritance.take_if(began_here);
     }
 
     pub(super) fn handle_uses(&mut self, absent: WriterId, mut uses: Vec<(Ino, Use)>) {
         // Until a writer has joined this steward, it may turn out to be in the middle of redoing.
-        let may_be_absent = |peer: &&mut Peer| peer.absence().is_some() || !peer.accounted_for;
+        let may_be_absent = |peer: &&mut Peer| {
+            peer.absence().is_some() || !peer.accounted_for || peer.is_out_of_touch()
+        };
         let Some(peer) = self.peers.get_mut(absent).filter(may_be_absent) else { return };
         uses.retain(|it| peer.backlog.uses.insert(*it));
+        let copied: Vec<_> = uses.iter().copied().filter(|(_, how)| *how != Use::Read).collect();
         if !uses.is_empty() {
-            peer.send(&ToMount::Used(uses));
+            peer.send(&ToMount::Used { absent, uses });
+        }
+        if !copied.is_empty() {
+            let message = ToMount::Used { absent, uses: copied }.encode();
+            let others = self.peers.iter_mut().filter(|peer| peer.record.writer != absent);
+            others.for_each(|peer| peer.defer(message.clone()));
         }
     }
 

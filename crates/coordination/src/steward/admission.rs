@@ -4,32 +4,35 @@ use tarn_format::{BatchId, DurableBatch, WriterId};
 use tarn_host::Link;
 
 use super::job::{Applicant, Job};
-use super::missed::Missed;
 use super::outgoing::Outgoing;
 use super::peer::{Peer, PeerLink, Standing};
 use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
+use crate::missed::Missed;
 use crate::timing;
 
 /// The most metadata that a welcome may bring, which leaves room in its message for the rest.
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
 
 impl Steward {
-    pub(super) fn handle_applicant(&mut self, applicant: Applicant) -> Result<(), End> {
+    pub(super) fn handle_applicant(&mut self, mut applicant: Applicant) -> Result<(), End> {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
         let Join { writer, epoch, number, suspended_at, .. } = applicant.join;
+        let is_superseded = |peer: &Peer| number <= peer.last_join;
+        if epoch < self.renewal.head().epoch
+            || writer.and_then(|writer| self.peers.get(writer)).is_some_and(is_superseded)
+        {
+            // Since sending this join, the mount may have taken leases or stored batches that it does
+            // not mention.
+            tracing::debug!("ignoring a stale join");
+            return Ok(());
+        }
+        self.hear_witness(&mut applicant.join);
         let peer = writer.and_then(|writer| self.peers.get(writer));
         match writer {
-            // This join is out of date. Since sending it, the mount may have taken leases or stored
-            // batches that it does not mention.
-            _ if epoch < self.renewal.head().epoch
-                || peer.is_some_and(|peer| number <= peer.last_join) =>
-            {
-                tracing::debug!("ignoring a stale join");
-            }
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
             None => self.lobby.push_back(applicant),
             Some(_) if peer.is_none_or(|peer| peer.standing == Standing::Ended) => {
@@ -73,7 +76,7 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
-        self.note_absences(writer, &join);
+        self.note_absence(writer, &join);
         self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, now) = (self.links_opened, self.now);
@@ -144,6 +147,8 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
+            published: self.ledger.watermarks(),
+            knows_reads: self.peers[writer].backlog.inheritance.is_none(),
             missed,
             read_lease_max: Some(
                 timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
@@ -154,6 +159,9 @@ impl Steward {
         self.peers[writer].heard_at = self.now;
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
         self.peers[writer].send_uses();
+        let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
+        let accounts: Vec<_> = others.filter_map(Peer::account).collect();
+        accounts.iter().for_each(|account| self.peers[writer].send(account));
         self.answer_heartbeat(writer);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
     }

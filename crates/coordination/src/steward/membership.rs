@@ -5,12 +5,13 @@ use std::time::Duration;
 use tarn_format::{LaneEnd, WriterId};
 use tarn_host::Moment;
 
-use super::missed::Missed;
+use super::absence::Inheritance;
 use super::peer::{Peer, Standing};
 use super::recovery::Recovery;
 use super::{End, Steward};
 use crate::election::Succession;
 use crate::message::ToMount;
+use crate::missed::Missed;
 use crate::timing;
 
 impl Steward {
@@ -30,6 +31,7 @@ impl Steward {
                     Succession::Crash | Succession::Desertion | Succession::Abandonment
                 );
             peer.is_long_silent = succession == Succession::Abandonment;
+            peer.backlog.inheritance = Some(Inheritance::default());
             self.peers.insert(peer);
             if let Some(end) = end {
                 self.peers[writer].standing =
@@ -48,10 +50,13 @@ impl Steward {
     /// after all that its writer had seen.
     fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.iter().all(|peer| peer.accounted_for);
-        if let Some(Recovery { mut durable, offers, .. }) = self.recovery.take_if(|_| is_complete) {
+        if let Some(Recovery { mut durable, offers, testimonies, .. }) =
+            self.recovery.take_if(|_| is_complete)
+        {
             tracing::debug!(batches = durable.len(), "every lane is accounted for");
             durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(durable)?;
+            self.inherit_backlogs(&testimonies);
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.traffic.shares_lane() {
                 // Busy mounts have a backlog after a recovery, so they get a moment without a
@@ -143,10 +148,15 @@ impl Steward {
                 .map(|end| Missed::since(end.last_slot)),
             ..Peer::new(peer.record.clone(), peer.heard_at)
         };
-        let seat = peer.record.seat;
+        if let Some(inheritance) = &mut peer.backlog.inheritance {
+            inheritance.sealed_at =
+                inheritance.sealed_at.or(peer.record.end.map(|it| it.last_slot));
+        }
+        let (seat, account) = (peer.record.seat, peer.account());
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);
         self.previews.retain(|batch| batch.writer != writer);
         self.broadcast_roster();
+        account.iter().for_each(|account| self.peers.broadcast(account));
     }
 }

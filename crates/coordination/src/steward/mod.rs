@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and what it has [`missed`] |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over |
 //! | Leases | the [`table`], and its [`contention`] |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -29,7 +29,6 @@ mod handover;
 mod job;
 mod ledger;
 mod membership;
-mod missed;
 mod offers;
 mod outgoing;
 mod peer;
@@ -46,6 +45,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod witnesses;
 
 use std::collections::VecDeque;
 

@@ -8,11 +8,11 @@ use tarn_host::Moment;
 
 use super::absence::Backlog;
 use super::job::{Applicant, Running};
-use super::missed::Missed;
 use super::offers::Dependencies;
 use super::outgoing::Outgoing;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, Stored, ToMount};
+use crate::missed::Missed;
 use crate::timing;
 
 pub(super) struct Peer {

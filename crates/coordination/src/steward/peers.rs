@@ -99,6 +99,9 @@ impl Peers {
                 .collect(),
             has_strays,
             absent: self.iter().filter_map(Peer::absence).collect(),
+            gaps: (self.iter())
+                .filter_map(|peer| Some((peer.record.writer, self.gap_of(peer)?)))
+                .collect(),
         }
     }
 

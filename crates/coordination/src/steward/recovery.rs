@@ -10,6 +10,7 @@ use std::time::Duration;
 use tarn_format::{DurableBatch, LooseBatch, WriterId};
 use tarn_host::Moment;
 
+use crate::message::Testimony;
 use crate::timing;
 
 /// The batches that a recovery has found so far.
@@ -22,12 +23,14 @@ pub(super) struct Recovery {
     pub(super) durable: Vec<DurableBatch>,
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
     pub(super) offers: Vec<(WriterId, Vec<LooseBatch>)>,
+    /// Those of the mounts that know the present index.
+    pub(super) testimonies: Vec<Testimony>,
 }
 
 impl Recovery {
     pub(super) fn new(now: Moment, silent_since: Moment) -> Self {
-        let (durable, offers) = Default::default();
-        Self { began: now, silent_since, last_answered_at: None, durable, offers }
+        let (durable, offers, testimonies) = Default::default();
+        Self { began: now, silent_since, last_answered_at: None, durable, offers, testimonies }
     }
 
     /// How long a mount has to answer its summons after the last steward has fallen silent.

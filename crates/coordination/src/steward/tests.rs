@@ -88,7 +88,7 @@ impl Rig {
             lapse,
             suspended_at,
             resumed_after: None,
-            written: Vec::new(),
+            testimony: Default::default(),
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

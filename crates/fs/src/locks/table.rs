@@ -1,7 +1,7 @@
 //! The list of a file's locks: which conflict, how their ranges split and join, and who is next.
 
 use tarn_coordination::Transaction;
-use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
+use tarn_format::{FileLock, Ino, Key, LockFamily, Part, WriterId};
 
 use crate::Result;
 use crate::errno::require;
@@ -33,8 +33,10 @@ pub(super) struct Locks {
     queue: Vec<FileLock>,
     /// Suspended mounts' locks, which they get back unless one has stood in somebody's way.
     dormant: Vec<FileLock>,
-    /// Tells a mount that resumes that the locks have been used, though they may look the same.
-    counter: FileLock,
+    /// The entries of no writer, which tell a mount that resumes how the locks have been used.
+    history: Vec<FileLock>,
+    /// What the requested lock keeps from other mounts, once it has been added.
+    taken: Option<FileLock>,
     requested: FileLock,
     excludes_other_mounts: bool,
 }
@@ -47,8 +49,7 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        let counter = transaction.lock_counter_after(&all);
-        all.retain(|lock| lock.writer != counter.writer);
+        let history = all.extract_if(.., |lock| lock.writer == WriterId::default()).collect();
         let mut dormant: Vec<_> =
             all.extract_if(.., |lock| !transaction.is_member(lock.writer)).collect();
         dormant.retain(|it| it.family != LockFamily::Queued && transaction.is_suspended(it.writer));
@@ -60,7 +61,8 @@ impl Locks {
             queue,
             excludes_other_mounts,
             dormant,
-            counter,
+            history,
+            taken: None,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -74,7 +76,8 @@ impl Locks {
     }
 
     pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        let all = [&self.held[..], &self.dormant, &self.queue, &[self.counter]].concat();
+        let end = transaction.end_of_locks(&self.history, self.taken.as_slice());
+        let all = [&self.held[..], &self.dormant, &self.queue, &end].concat();
         transaction.put(Key::new(ino, Part::Locks), &all);
     }
 
@@ -153,6 +156,10 @@ impl Locks {
         self.remove_requested();
         let mut new = self.requested;
         self.dequeue(&new);
+        self.taken = Some(match self.excludes_other_mounts {
+            true => FileLock { exclusive: true, first: 0, last: u64::MAX, ..new },
+            false => new,
+        });
         // A mount that resumes checks only that it has some lock on the file, so it loses all.
         let is_in_the_way = |lock: &&FileLock| {
             lock.family == new.family && (self.excludes_other_mounts || clash(lock, &new))
@@ -192,8 +199,6 @@ fn clash(left: &FileLock, right: &FileLock) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tarn_format::WriterId;
-
     use super::*;
 
     fn lock(owner: u64, exclusive: bool) -> FileLock {
@@ -213,7 +218,8 @@ mod tests {
             held,
             queue: Vec::new(),
             dormant: Vec::new(),
-            counter: FileLock::counter_after(&[]),
+            history: Vec::new(),
+            taken: None,
             requested: lock(2, true),
             excludes_other_mounts: false,
         };

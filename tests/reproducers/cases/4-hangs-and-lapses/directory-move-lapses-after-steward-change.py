@@ -1,10 +1,6 @@
-"""A mount that stalls for a few seconds lapses, if it has an unsaved move of a directory and the steward changes meanwhile.
+"""A mount that stalls for a few seconds with an unsaved move of a directory carries on, also if the steward changes meanwhile.
 
-No other mount writes anything. The move is lost, and the mount refuses every write. If the steward stays, it carries on, which is the control.
-A pause of all the mounts at once has the same effect, since the first steward to follow it is usually replaced at once.
-Cause: crates/coordination/src/mount/redo/meanwhile.rs. The record of what was written below a directory dies with the steward, and then every
-move of an older directory counts as a conflict.
-Fix: have each mount keep its own record of uses while a writer is suspended, and repeat it to a new steward.
+No other mount writes anything. In the control, the steward stays.
 """
 import os
 import signal

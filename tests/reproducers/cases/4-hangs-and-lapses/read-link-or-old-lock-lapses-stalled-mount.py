@@ -1,8 +1,7 @@
-"""A mount that stalls for some seconds lapses, though its swap of a link or its removal of a file would have undone nobody's work.
+"""A mount that stalls for some seconds carries on, if its swap of a link or its removal of a file undoes nobody's work.
 
 Another mount has only read the link, as `ls -l` does, and has written below its target by another path. Or it has read a file on which it
-had a lock since before the removal. The kernel sends the same request to read a link as to follow it, and a lock has no date. Possible fix:
-ask which system call wants the link, where the caller can be inspected, and report a new lock as a use of its own kind.
+had a lock since before the removal.
 """
 import fcntl
 import os

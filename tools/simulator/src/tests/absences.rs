@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::{assert_sound, make_file, mount};
 use crate::client::Finish;
 use crate::history::{Call, Data, Edit, Fact, Name};
+use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
@@ -45,8 +46,95 @@ fn a_name_is_not_taken_again_from_a_file_that_has_been_opened_for_writing() {
                 world.leave(&world.node(steward.process.id).unwrap()).await;
             }
             victim.process.resume();
-            let conflicts = writes || (moves_directory && steward_leaves);
-            assert_eq!(workload::sync(&victim).await.is_err(), conflicts, "case {case}");
+            assert_eq!(workload::sync(&victim).await.is_err(), writes, "case {case}");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The mount that does something is the steward, and it has gone before the stalled mount is back. So has
+/// its successor, in some cases, and then only a newcomer is left.
+#[test]
+fn what_happens_during_an_absence_is_remembered_through_changes_of_steward() {
+    for case in 0..24 {
+        let [is_killed, all_leave] = [1, 2].map(|bit| case & bit != 0);
+        let (below, name) = [(true, "new"), (false, "lock"), (false, "unrelated")][case / 4 % 3];
+        let idles = Duration::from_secs(if case < 12 { 1 } else { 12 });
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let (steward, victim, other) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
+            workload::sync(&victim).await.unwrap();
+            let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
+            victim.call(rename).await.unwrap();
+            victim.call(Call::Make(root("lock"), Kind::File)).await.unwrap();
+            chronicle::record(victim.process.id, Fact::Harmed);
+            victim.process.pause();
+
+            steward.call(Call::Lookup(root("outer"))).await.unwrap();
+            let name = (if below { outer } else { Ino::ROOT }, name.to_owned());
+            steward.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            steward.call(Call::Unlink(name)).await.unwrap();
+            workload::sync(&steward).await.unwrap();
+            sleep(idles).await;
+            let node = world.node(steward.process.id).unwrap();
+            match is_killed {
+                true => world.kill(&node),
+                false => world.leave(&node).await,
+            }
+            other.call(Call::List(Ino::ROOT)).await.unwrap();
+            if all_leave {
+                mount(world).await;
+                world.leave(&world.node(other.process.id).unwrap()).await;
+            }
+            victim.process.resume();
+            assert_eq!(workload::sync(&victim).await.is_ok(), case / 4 % 3 == 2, "case {case}");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The steward writes below the directory when nobody hears it any more. Only it can tell where it wrote.
+#[test]
+fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
+    for case in 0..4 {
+        let [is_below, returns] = [1, 2].map(|bit| case & bit != 0);
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let (steward, victim, other) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let _spare = mount(world).await;
+            let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
+            workload::sync(&victim).await.unwrap();
+            let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
+            victim.call(rename).await.unwrap();
+            chronicle::record(victim.process.id, Fact::Harmed);
+            victim.process.pause();
+
+            steward.call(Call::Lookup(root("outer"))).await.unwrap();
+            let own = steward.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
+            let name = (if is_below { outer } else { own }, "file".to_owned());
+            steward.call(Call::Lookup(name.clone())).await.unwrap_err();
+            workload::sync(&steward).await.unwrap();
+            chronicle::record(steward.process.id, Fact::Harmed);
+            let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+            world.switch.cut(cut);
+            steward.call(Call::Make(name, Kind::File)).await.unwrap();
+            sleep(Duration::from_millis(900)).await;
+            steward.process.pause();
+            other.call(Call::List(Ino::ROOT)).await.unwrap();
+            victim.process.resume();
+            let comeback = async {
+                sleep(Duration::from_secs(5)).await;
+                world.switch.mend(cut);
+                match returns {
+                    true => steward.process.resume(),
+                    false => world.kill(&world.node(steward.process.id).unwrap()),
+                }
+            };
+            let synced = futures::join!(workload::sync(&victim), comeback).0;
+            assert_eq!(synced.is_ok(), returns && !is_below, "case {case}");
             sleep(Duration::from_secs(2)).await;
         });
         assert_sound(&outcome);

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Time, Value};
+use tarn_format::{Attributes, Ino, Key, Kind, Part, Time, Value};
 
 use super::Change;
 use crate::message::Use;
@@ -16,8 +16,8 @@ use crate::mount::record::Record;
 #[derive(Default)]
 pub(in crate::mount) struct Meanwhile {
     uses: BTreeSet<(Ino, Use)>,
-    /// Whether a steward that knew of some uses has gone, or they were lost on their way.
-    is_incomplete: bool,
+    /// Whether a steward that knew of some reads has gone.
+    has_unknown_reads: bool,
     /// The inodes that have been made again. Nobody else can have used them.
     remade: BTreeSet<Ino>,
     /// The names under which others have read what is no longer there.
@@ -31,22 +31,38 @@ impl Meanwhile {
         self.uses.extend(uses);
     }
 
-    pub(in crate::mount) fn note_gap(&mut self) {
-        self.is_incomplete = true;
+    pub(in crate::mount) fn note_unknown_reads(&mut self) {
+        self.has_unknown_reads = true;
     }
 
     /// Whether `change` would take away what another mount has written, or is about to.
     pub(super) fn is_undone_by(&self, change: &Change) -> bool {
-        let is_moved = |entry: Entry| change.names().any(|(_, _, new)| new == Some(entry));
         change.names().filter_map(|(_, old, _)| old).any(|old| match old.kind {
-            Kind::Directory => is_moved(old) && self.may_have_had(old.ino, Use::Write),
+            Kind::Directory => change.moves(old) && self.was_written(old.ino),
             // A commit shows in the premises, and a mount that still has the file open tells each steward.
             _ => self.was_written(old.ino),
         })
     }
 
+    /// Whether `change` could undo writes of which nothing is known. Only a move of a directory can.
+    pub(super) fn needs_all_writes(&self, change: &Change) -> bool {
+        let mut old = change.names().filter_map(|(_, old, _)| old);
+        old.any(|it| {
+            it.kind == Kind::Directory && change.moves(it) && !self.remade.contains(&it.ino)
+        })
+    }
+
     pub(super) fn was_written(&self, ino: Ino) -> bool {
         self.uses.contains(&(ino, Use::Write))
+    }
+
+    pub(super) fn was_followed(&self, link: Ino) -> bool {
+        self.uses.contains(&(link, Use::Follow))
+    }
+
+    pub(super) fn locked_at_or_below(&self, ino: Ino) -> impl Iterator<Item = Ino> {
+        let uses = self.uses.range((ino, Use::Lock(Ino(0)))..=(ino, Use::Lock(Ino(u64::MAX))));
+        uses.filter_map(|(_, how)| if let Use::Lock(file) = how { Some(*file) } else { None })
     }
 
     pub(super) fn is_redated(&self, ino: Ino) -> bool {
@@ -84,7 +100,7 @@ impl Meanwhile {
             let after = change.record.changes.get(&key).and_then(Option::as_ref);
             let is_rewritten =
                 change.found(&key).is_some_and(|it| stamp(it) != after.and_then(stamp));
-            (is_rewritten && self.may_have_had(ino, Use::Read))
+            (is_rewritten && self.may_have_been_read(ino))
                 || self.stale_names_of(change).any(|(_, successor)| successor == Some(ino))
         })
     }
@@ -97,12 +113,13 @@ impl Meanwhile {
         let stale = change.names().filter(|(name, old, _)| {
             // That a name is absent is learnt by listing its directory.
             let seen = old.map_or(name.ino(), |entry| entry.ino);
-            self.stale_names.contains(name) || self.may_have_had(seen, Use::Read)
+            self.stale_names.contains(name) || self.may_have_been_read(seen)
         });
         stale.map(|(name, _, new)| (name, new.filter(|it| it.kind == Kind::File).map(|it| it.ino)))
     }
 
-    pub(super) fn may_have_had(&self, ino: Ino, how: Use) -> bool {
-        self.uses.contains(&(ino, how)) || (self.is_incomplete && !self.remade.contains(&ino))
+    fn may_have_been_read(&self, ino: Ino) -> bool {
+        self.uses.contains(&(ino, Use::Read))
+            || (self.has_unknown_reads && !self.remade.contains(&ino))
     }
 }

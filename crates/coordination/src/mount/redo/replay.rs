@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Attributes, BatchId, FileLock, Ino, Key, Part, Seat, Tally, Time, Value};
+use tarn_format::{Attributes, BatchId, Ino, Key, Part, Seat, Tally, Time, Value};
 use tokio::time::sleep;
 
-use super::{Change, Premise, Redo, Step, held, held_by, locks_of, tallies_of, without_seat};
+use super::locks::{self, held};
+use super::{Change, Premise, Redo, Step, tallies_of, without_seat};
 use crate::Unavailable;
+use crate::message::Gap;
 use crate::mount::doubts::Fate;
 use crate::mount::record::Record;
 use crate::mount::shared::Shared;
@@ -21,7 +23,7 @@ use crate::timing::{COMPLAINT, MOMENT};
 enum Setback {
     /// The mount must lapse, for this reason.
     Conflict(&'static str),
-    /// The step is built on a change that an absent writer has yet to make again.
+    /// The step needs something from another absent writer: a change made again, or word of its uses.
     Early {
         is_maker_back: bool,
     },
@@ -30,6 +32,8 @@ enum Setback {
 
 const BASIS_CHANGED: &str = "another mount has changed what its unsaved changes were based on";
 const CHANGED: Setback = Setback::Conflict(BASIS_CHANGED);
+const WRITES_UNKNOWN: Setback =
+    Setback::Conflict("a mount that has gone may have written below a directory that it had moved");
 const LOCK_LOST: Setback = Setback::Conflict("a lock that it held has been given to another mount");
 
 /// Takes the steps that each suspension leaves, while every other operation waits.
@@ -69,29 +73,20 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
 impl Redo {
     /// Takes the next step in `transaction`. If that succeeds, [`Self::finish_step`] must follow.
     fn step(&self, transaction: &mut Transaction<'_>, now: Time) -> Result<(), Setback> {
-        let writer = transaction.writer();
         match self.pending.front() {
             None => {}
-            Some(Step::ConfirmLocks { ino, will_change: true }) => {
-                let locks = transaction.get_bytes(&Key::new(*ino, Part::Locks))?;
-                if locks_of(writer, &locks).is_empty() {
-                    return Err(LOCK_LOST);
-                }
+            Some(Step::ConfirmLocks(ino)) => {
+                locks::confirm(transaction, *ino)?.then_some(()).ok_or(LOCK_LOST)?
             }
-            Some(Step::ConfirmLocks { ino, will_change: false }) => {
-                // Another suspended mount may have taken this lock and not stored that. Raising the
-                // lock's counter tells that mount, when it resumes in turn, that the lock has been
-                // in use meanwhile.
-                let mut is_held = false;
-                edit_locks(transaction, *ino, |locks| is_held = locks.iter().any(held_by(writer)))?;
-                if !is_held {
-                    return Err(LOCK_LOST);
-                }
-            }
-            Some(Step::DropLocks(ino)) => {
-                edit_locks(transaction, *ino, |locks| locks.retain(|it| it.writer != writer))?
-            }
+            Some(Step::DropLocks(ino)) => locks::give_up(transaction, *ino)?,
             Some(Step::Repeat(change)) => {
+                if let Some(lock_change) = change.lock_change() {
+                    if locks::repeat(transaction, lock_change)? {
+                        return Ok(());
+                    }
+                    let awaited = |premise| self.awaited_for(premise, transaction);
+                    return Err(change.premises.iter().find_map(awaited).unwrap_or(LOCK_LOST));
+                }
                 // The transaction runs to its end even if a premise fails, so that all its leases
                 // are asked for at once.
                 let (mut holds, mut early) = (true, None);
@@ -105,9 +100,15 @@ impl Redo {
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
                 if !holds || self.meanwhile.is_undone_by(change) {
-                    return Err(if change.lock_change().is_some() { LOCK_LOST } else { CHANGED });
+                    return Err(CHANGED);
                 }
                 early.map_or(Ok(()), Err)?;
+                let gap = transaction.roster.gaps.get(&transaction.writer());
+                match gap.filter(|_| self.meanwhile.needs_all_writes(change)) {
+                    Some(Gap::Awaited) => return Err(Setback::Early { is_maker_back: false }),
+                    Some(Gap::Lost) => return Err(WRITES_UNKNOWN),
+                    None => {}
+                }
             }
         }
         Ok(())
@@ -181,8 +182,7 @@ impl Redo {
         let now = reader.get_bytes(key)?;
         let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
         Ok(match (key.part(), was_untouched) {
-            // Only this writer's own steps can have changed the queue or the counter.
-            (Some(Part::Locks), Some(was_untouched)) => was_untouched && held(&now) == held(then),
+            (Some(Part::Locks), _) => held(&now) == held(then),
             (Some(Part::Attributes), _) if self.may_be_redated(key, reader) => {
                 without_times(&now) == without_times(then)
             }
@@ -215,19 +215,4 @@ impl From<Unavailable> for Setback {
 fn without_times(value: &Option<Bytes>) -> Option<Attributes> {
     let attributes = Attributes::decode(value.as_ref()?).ok()?;
     Some(Attributes { modified: 0, changed: 0, ..attributes })
-}
-
-fn edit_locks(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    edit: impl FnOnce(&mut Vec<FileLock>),
-) -> Result<(), Incomplete> {
-    let key = Key::new(ino, Part::Locks);
-    let mut locks: Vec<FileLock> = transaction.get(&key)?.unwrap_or_default();
-    let counter = transaction.lock_counter_after(&locks);
-    locks.retain(|lock| lock.writer != counter.writer);
-    edit(&mut locks);
-    locks.push(counter);
-    transaction.put(key, &locks);
-    Ok(())
 }

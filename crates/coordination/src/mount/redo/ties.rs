@@ -1,15 +1,15 @@
 //! What ties another mount's program to a name, though it has not written to the inode of that name.
 //!
-//! It may have written through a symbolic link, or hold a lock through a descriptor that only reads.
-//! Either way, a change that takes the name late would undo its work.
+//! It may have written through a symbolic link, or have taken a lock, there or below, through a descriptor
+//! that only reads. Either way, a change that takes the name late would undo its work.
 
 use std::collections::VecDeque;
 
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
 
+use super::Change;
+use super::locks::held;
 use super::meanwhile::Meanwhile;
-use super::{Change, held};
-use crate::message::Use;
 use crate::mount::transaction::{Incomplete, Transaction};
 
 /// The most links that Linux follows in one path.
@@ -24,13 +24,16 @@ impl Meanwhile {
     ) -> Result<bool, Incomplete> {
         let mut is_broken = false;
         for (name, old, _) in change.names() {
-            let Some(old) = old.filter(|it| self.may_have_had(it.ino, Use::Read)) else { continue };
-            is_broken |= match old.kind {
-                Kind::File => is_locked_by_another(old.ino, reader)?,
-                Kind::Symlink => (destinations(name.ino(), old.ino, reader)?.into_iter())
-                    .any(|destination| self.was_written(destination)),
-                _ => false,
-            };
+            let Some(old) = old else { continue };
+            // A directory that is removed is empty, so whatever was locked in it has been judged.
+            let is_empty = old.kind == Kind::Directory && !change.moves(old);
+            for file in self.locked_at_or_below(old.ino).filter(|_| !is_empty) {
+                is_broken |= is_locked_by_another(file, reader)?;
+            }
+            if self.was_followed(old.ino) {
+                is_broken |= (destinations(name.ino(), old.ino, reader)?.into_iter())
+                    .any(|destination| self.was_written(destination));
+            }
         }
         Ok(is_broken)
     }

@@ -1,0 +1,18 @@
+# A redo mistook which links and locks other mounts relied on
+
+**How it showed.** A stalled mount lapsed over a swapped link that another had only listed, or a removed file that another had locked long before. And it missed a lock
+that was taken below a directory that it moved, or through a descriptor from before the stall, so that two programs held one exclusive lock.
+
+**Cause.** [Both ties](resumed-swap-takes-a-later-file.md) were guessed from the report of a read.
+
+**Fix.** Each is a use of its own. A new lock is reported for its file and for every directory above where that was opened, and ties those names for as long as it is held.
+A link counts as followed unless its caller is seen to be in `readlink`, `stat` or the like, which leave it no hold on the target.
+
+**Cost.** While a writer is absent, each request for a link's target reads its caller's system call from `/proc`. A program that resolves a link by itself, as `realpath` does, and
+then writes to what it found, no longer stops a late swap. It looks the same as `ls -l` and a write by another path, and its bytes are at the path that it opened.
+
+**Test.** `read-link-or-old-lock-lapses-stalled-mount`, `resumed-change-takes-the-path-of-a-lock`.
+
+**Why no fix is possible** for a lock on a directory (`resumed-removal-takes-a-locked-directory`). FUSE's operations for directories (`fuse_dir_operations` in `fs/fuse/dir.c`) have
+neither `flock` nor `lock`, so the kernel keeps such a lock to itself. The daemon sees only an open directory, as for any `ls` or watcher, and must not lapse a mount for that.
+Such a lock excludes no other mount in any case.

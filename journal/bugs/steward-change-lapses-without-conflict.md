@@ -1,0 +1,18 @@
+# A change of steward lapsed a stalled mount that had no conflict
+
+**How it showed.** A mount stalled with an unsaved create, or an unsaved move of a directory, and the steward changed before it was back. It lapsed. A pause of all
+the mounts at once did that too, to three of twelve in the checker's `long-stalls` with seed 754291.
+
+**Cause.** Only the steward knew which names had been removed during the absence, and below which directories others had written. Without that, the redo had to assume the worst.
+
+**Fix.** Every mount keeps a copy, and brings it to the next steward with the last batch of each writer that it had seen published (`mount/uses.rs`, `steward/witnesses.rs`).
+The recovery finds all the later batches, which complete the list of names. A writer of such a batch is *unheard* until it joins and tells its own uses.
+A lost move waits for an unheard writer that may come back, and conflicts if that has gone.
+
+**Cost.** Protocol version 13. During an absence each write's use goes to every mount, with the batches that it is sent anyway, and each mount keeps up to 100,000 removed names
+for each absent writer. A resuming mount with a lost move may wait for up to 30 s, where it used to lapse.
+
+**Still conservative.** A move conflicts if a mount died with the steward and had stored a batch that nobody had heard of, since a commit does not show which directory its file is in.
+The old rules also apply if no mount that joins knew the present index, as when all had left. Reads are not copied, so every redone save is still dated afresh.
+
+**Test.** `steward-change-lapses-without-conflict`, `directory-move-lapses-after-steward-change`, and `tools/simulator/src/tests/absences.rs`, which also has the true conflicts.
