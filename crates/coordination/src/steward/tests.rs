@@ -89,7 +89,7 @@ impl Rig {
             lapse,
             suspended_at,
             resumed_after: None,
-            written: Vec::new(),
+            testimony: Default::default(),
             next_report: None,
             unheard: Vec::new(),
         };
