@@ -15,4 +15,7 @@ data. To withhold the room would keep `server > huge.log` from freeing anything 
 **Cost.** A volume can be left over its limit, and a user who sets out to can reach twice the limit. It then refuses all growth. If open files have lent more than a
 whole quota, the rest counts as used. A reservation has a new form under a new key, which earlier builds ignore. Overwrites are now reserved as growth is.
 
+**Attacked.** Two mounts could each use the room of one file's old bytes, at different offsets, and so double it without end. Neither can know that when it
+writes. So a commit that adds more than its writes were admitted for is a conflict, if it would take the volume beyond twice its limit (`quota-evaded-by-merging-rewrites`).
+
 **Test.** `rewrite-finds-its-room-taken`, `quota-evaded-by-racing-rewrites`, and for the bound, `quota-evaded-by-borrowing-again-and-again`.

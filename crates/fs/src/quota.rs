@@ -2,7 +2,7 @@
 //!
 //! What is committed is counted by the transaction that commits it, in its seat's tally. What a
 //! file in use holds beyond that, because it is only staged or has lost its last name, is that file's *charge*.
-//! A write is refused before it is staged, so a close never fails for want of room, and nothing is
+//! A write is refused before it is staged, so that its close need not be, and nothing is
 //! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
 //! of this takes a lease, so mounts that fill a volume together can overshoot a little.
 //!
@@ -25,13 +25,13 @@ use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
 use self::charges::bytes_after;
-pub(crate) use self::charges::{Account, Removal};
+pub(crate) use self::charges::{Account, Allowance, Removal};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
-use crate::staged::Position;
+use crate::staged::{Position, Staged};
 use crate::{Errno, Handle, Result, inode, usage};
 
 /// A volume's quota, and how much of it is taken.
@@ -188,10 +188,11 @@ impl Quotas {
             let account = &mut *file.account.lock();
             let bytes = bytes_after(staged, committed, (position, length));
             let charge = account.charge_for(committed, bytes, staged.data_bytes() + length);
-            if bytes > account.entitlement(committed) {
+            if bytes > account.entitlement(committed, staged.allowance) {
                 let after = Count { charge: count.charge - account.charge() + charge, ..count };
                 require(count.quota.allows_bytes(after.space().bytes), libc::EDQUOT)?;
             }
+            staged.allowance.get_or_insert_default().add(account, committed, bytes);
             account.set_charge(&self.charges, charge);
             account.last_write = length;
             Ok(())
@@ -208,18 +209,19 @@ impl Quotas {
         rewriter: Option<Handle>,
     ) {
         // If this fails, the room is free at the commit.
-        let _ = self
-            .with_committed(file.ino, |transaction, committed| {
-                let mut staged = file.staged.lock();
-                staged.removal.add(transaction, (file.ino, committed), range.clone())?;
-                drop(staged);
-                if let Some(handle) = rewriter {
-                    file.account.lock().begin_rewrite(handle, committed);
-                }
-                self.charge_as_staged(file, committed, 0);
-                Ok(())
-            })
-            .await;
+        let noted = self.with_committed(file.ino, |transaction, committed| {
+            let mut staged = file.staged.lock();
+            staged.removal.add(transaction, (file.ino, committed), range.clone())?;
+            if let Some(handle) = rewriter {
+                file.account.lock().begin_rewrite(handle, committed, staged.allowance);
+            }
+            let bytes = bytes_after(&mut staged, committed, (Position::End, 0));
+            staged.allowance.iter_mut().for_each(|it| it.shrink(committed, bytes));
+            drop(staged);
+            self.charge_as_staged(file, committed, 0);
+            Ok(())
+        });
+        let _ = noted.await;
         self.trim_reservation_soon();
     }
 
@@ -243,15 +245,14 @@ impl Quotas {
             return;
         }
         // No commit can fall within a glimpse, so this needs no turn, which a writer may hold for long.
-        let _ = self
-            .with_committed(file.ino, |_, committed| {
-                // That writer's write may have been admitted, and not yet staged.
-                let turn = file.turn.try_lock();
-                let unstaged = if turn.is_ok() { 0 } else { file.account.lock().last_write };
-                self.charge_as_staged(file, committed, unstaged);
-                Ok(())
-            })
-            .await;
+        let charged = self.with_committed(file.ino, |_, committed| {
+            // That writer's write may have been admitted, and not yet staged.
+            let is_writing = file.turn.try_lock().is_err();
+            let unstaged = if is_writing { file.account.lock().last_write } else { 0 };
+            self.charge_as_staged(file, committed, unstaged);
+            Ok(())
+        });
+        let _ = charged.await;
         self.trim_reservation_soon();
     }
 
@@ -271,10 +272,13 @@ impl Quotas {
 
     /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which the file
     /// may take back, the other mounts must hear of both at once.
+    ///
+    /// Two mounts can each replace a file's bytes in such a way that both are kept, and so double it. Neither
+    /// can know that before the later commit, which is refused if it would break the bound on lending.
     pub(crate) fn prepare_commit(
         &self,
         transaction: &mut Transaction<'_>,
-        file: &OpenFile,
+        (file, staged): (&OpenFile, &Staged),
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
         let (quota, account) = (usage::quota(transaction)?, file.account.lock());
@@ -282,6 +286,14 @@ impl Quotas {
             return Ok(None);
         }
         let change = account.charge_after_commit(&old, &new) - account.charge();
+        if staged.allowance.is_some_and(|it| !it.covers(&old, &new))
+            && let Some(Count { quota, tallied, charge }) = self.count_in(transaction)?
+        {
+            let growth = (new.allocated - old.allocated) as i64;
+            let utmost =
+                tallied.bytes.saturating_add((charge + change).utmost).saturating_add(growth);
+            require(quota.allows_bytes((utmost.max(0) as u64).div_ceil(2)), libc::EDQUOT)?;
+        }
         let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
         let reservation = has_grown.then(|| self.put_reservation(transaction, change));
         Ok(Some(Settlement { old, new, reservation }))

@@ -18,7 +18,7 @@ use crate::filler::Filler;
 use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
-use crate::quota::Removal;
+use crate::quota::{Allowance, Removal};
 use crate::spilled::{MemoryShare, Upload};
 
 #[derive(Default)]
@@ -52,6 +52,8 @@ pub(crate) struct Staged {
     pub(crate) replaced: Replaced,
     /// Kept only under a quota.
     pub(crate) removal: Removal,
+    /// `None` until a quota has admitted one of them.
+    pub(crate) allowance: Option<Allowance>,
     pub(crate) savepoint: Option<Savepoint>,
     pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,

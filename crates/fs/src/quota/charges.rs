@@ -41,6 +41,36 @@ pub(crate) struct Removal {
     version: Option<u64>,
 }
 
+/// What a file's staged writes were admitted for.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Allowance {
+    /// The most that the file has held, for them to replace.
+    former_bytes: u64,
+    /// What they were given room to add.
+    growth: u64,
+}
+
+impl Allowance {
+    /// Takes in a write that leaves the file with `bytes`.
+    pub(super) fn add(&mut self, account: &Account, committed: &Attributes, bytes: u64) {
+        self.former_bytes = self.former_bytes.max(account.former_bytes).max(committed.allocated);
+        if bytes > account.entitlement(committed, Some(*self)) {
+            self.growth = self.growth.max(bytes - committed.allocated);
+        }
+    }
+
+    /// Gives up the growth that a removal, which leaves the file with `bytes`, has undone.
+    pub(super) fn shrink(&mut self, committed: &Attributes, bytes: u64) {
+        self.growth = self.growth.min(bytes.saturating_sub(committed.allocated));
+    }
+
+    /// Whether it accounts for a commit that turns `old` into `new`. It does unless another mount has
+    /// put the file's old bytes somewhere else, so that both mounts have used the same room.
+    pub(super) fn covers(self, old: &Attributes, new: &Attributes) -> bool {
+        new.allocated <= self.former_bytes.max(old.allocated).saturating_add(self.growth)
+    }
+}
+
 impl Account {
     pub(super) fn charge(&self) -> Charge {
         self.charge
@@ -52,8 +82,10 @@ impl Account {
     }
 
     /// How many bytes the file may hold without asking for room.
-    pub(super) fn entitlement(&self, committed: &Attributes) -> u64 {
-        let admitted = committed.allocated.saturating_add(self.charge.expected.max(0) as u64);
+    pub(super) fn entitlement(&self, committed: &Attributes, allowance: Option<Allowance>) -> u64 {
+        // Other mounts' commits change the charge, but give no room.
+        let growth = allowance.map_or(0, |it| it.growth.min(self.charge.expected.max(0) as u64));
+        let admitted = committed.allocated.saturating_add(growth);
         admitted.max(self.former_bytes)
     }
 
@@ -89,9 +121,15 @@ impl Account {
     }
 
     /// Notes a truncation through `handle`, before the charge is worked out again.
-    pub(super) fn begin_rewrite(&mut self, handle: Handle, committed: &Attributes) {
-        if self.charge.expected > 0 {
-            self.former_bytes = self.entitlement(committed);
+    pub(super) fn begin_rewrite(
+        &mut self,
+        handle: Handle,
+        committed: &Attributes,
+        allowance: Option<Allowance>,
+    ) {
+        let entitlement = self.entitlement(committed, allowance);
+        if entitlement > committed.allocated {
+            self.former_bytes = entitlement;
         }
         self.rewriters.insert(handle);
         self.last_write = 0;
@@ -170,10 +208,12 @@ pub(super) fn bytes_after(
         Position::At(offset) | Position::InDoubt(offset) => size.max(offset + length),
         Position::End => size.saturating_add(length),
     };
-    staged.removal.bytes = staged.removal.bytes.min(committed.allocated);
+    let has_changed = staged.removal.version.is_some_and(|it| it != committed.version);
+    // What another mount has committed may lie anywhere, and a hole removes only what is in its range.
+    let removable = if has_changed && staged.cut.is_none() { 0 } else { committed.allocated };
+    staged.removal.bytes = staged.removal.bytes.min(removable);
     let kept = committed.allocated - staged.removal.bytes;
     let bytes = kept.saturating_add(staged.data_bytes() + length);
     // A truncation spares what other mounts have written since, so the file may end up larger.
-    let has_changed = staged.removal.version.is_some_and(|it| it != committed.version);
     if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
 }
