@@ -33,6 +33,10 @@ enum Fault {
     BreakLink(usize),
     /// For long enough to be suspended, if anybody waits for it.
     Cut(usize, CutKind),
+    /// What the reader has said for a moment is lost, with its link or with its process.
+    LoseWords {
+        dies: bool,
+    },
 }
 
 impl Fault {
@@ -46,6 +50,16 @@ impl Fault {
                 let cut = Cut { process: mounts[role].process.id, kind };
                 world.switch.cut(cut);
                 sleep(Duration::from_secs(5)).await;
+                world.switch.mend(cut);
+            }
+            Self::LoseWords { dies } => {
+                let cut = Cut { process: mounts[READER].process.id, kind: CutKind::Mute };
+                world.switch.cut(cut);
+                sleep(Duration::from_millis(200)).await;
+                world.switch.break_connections(cut.process, 1.0);
+                if dies {
+                    world.kill(&node(READER));
+                }
                 world.switch.mend(cut);
             }
         }
@@ -139,9 +153,14 @@ fn appends_that_nobody_has_read_still_move_after_a_fault() {
 }
 
 #[test]
-fn appends_that_have_been_read_move_after_no_fault() {
+fn appends_that_have_been_read_stay_whatever_fails() {
     use Fault::*;
-    let of_reader = [BreakLink(READER), Cut(READER, CutKind::Mute), Kill(READER), Leave(READER)];
+    let of_reader = [
+        LoseWords { dies: false },
+        LoseWords { dies: true },
+        Cut(READER, CutKind::Mute),
+        Leave(READER),
+    ];
     let of_others = [Leave(STEWARD), Kill(STEWARD), BreakLink(WRITER), Cut(WRITER, CutKind::Deaf)];
     let alone = of_reader.iter().chain(&of_others).map(|fault| vec![*fault]);
     let paired = of_reader.iter().flat_map(|one| of_others.map(|other| vec![*one, other]));
