@@ -17,4 +17,4 @@ else has closed, synced or written to the file. To keep every call whose thread 
 **Cost.** One more file in `/proc` is read for each piece but a call's last. A program with threads that is killed while its buffer cannot be paged
 in now leaves part of its call.
 
-**Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`.
+**Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`. `spoilt-buffer-takes-a-write-back` shows what is left.

@@ -14,6 +14,7 @@ mod intent;
 mod piece;
 mod queued;
 mod returns;
+mod saved;
 mod unfinished;
 
 use std::future::ready;
@@ -28,6 +29,7 @@ pub(crate) use self::intent::{Intent, Placement, Sought};
 use self::piece::Sequel;
 pub(crate) use self::piece::{Piece, is_short_piece};
 use self::returns::Returns;
+use self::saved::Saved;
 use self::unfinished::Unfinished;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
@@ -48,6 +50,7 @@ pub(crate) struct WriteCalls {
     locking: Mutex<()>,
     /// Set up for the first synchronous piece whose call cannot be seen.
     returns: OnceLock<Returns>,
+    saved: parking_lot::Mutex<Option<Saved>>,
 }
 
 /// While a turn is held, the file's other writes and commits wait.
@@ -146,6 +149,31 @@ impl WriteCalls {
                 false => Sequel::Unknown,
             };
         }
+    }
+
+    /// The next piece of the call that is under way, from the memory of its caller, who must be waiting
+    /// for our reply.
+    pub(crate) async fn fetch_sequel(&self) -> Option<Vec<u8>> {
+        let last = self.last_piece().await?;
+        let Sequel::More(call) = last.sequel else { return None };
+        call.fetch(last.writer.thread).await
+    }
+
+    /// Notes that the call which begins with `piece` has been saved up to `end`, and must go no further.
+    pub(crate) fn note_saved(&self, piece: Piece, end: u64, is_whole: bool) {
+        *self.saved.lock() = Saved { piece, end, is_whole }.if_awaited();
+    }
+
+    /// The answer to `piece`, if its call has been saved. Call it for every piece that the kernel sends.
+    pub(crate) fn saved_already(&self, piece: Piece) -> Option<Result<u32>> {
+        let mut saved = self.saved.lock();
+        let call = saved.take().filter(|call| piece.may_continue(&call.piece))?;
+        *saved = Saved { piece, ..call }.if_awaited();
+        Some(match piece.bytes().end.min(call.end) - piece.bytes().start {
+            // This makes the call return the count that was saved.
+            0 => Err(Errno(libc::EINTR)),
+            length => Ok(length as u32),
+        })
     }
 
     /// Keeps the call of `piece` from going on, now that it has been committed and synced. Its caller

@@ -2,6 +2,7 @@
 
 mod copy;
 mod meaning;
+mod synchronous;
 mod write_back;
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
 
-use self::meaning::Meaning;
+use self::meaning::{Meaning, Syncing};
 use super::logs::Logs;
 use super::open_files::{OpenFile, OpenFiles};
 use super::read::Reads;
@@ -81,17 +82,34 @@ impl Writes {
             }
             return Ok(length);
         }
-        let outcome = self.write_piece((handle, &file), write).await;
+        let meaning = self.meaning_of((handle, &file), &write).await;
+        if let Some(outcome) = file.write_calls.saved_already(meaning.piece) {
+            let length = outcome?;
+            // The kernel raises its size for these bytes now, whatever it has been told since they were saved.
+            let end = write.offset + u64::from(length);
+            self.nodes.copy(file.ino, |copy| copy.begin_write(end));
+            self.nodes.end_write(file.ino, false);
+            self.note_written_to(write.caller.thread, file.ino, end);
+            return Ok(length);
+        }
+        let outcome = match meaning.syncing {
+            Syncing::Call => Box::pin(self.save_call((handle, &file), write, meaning)).await,
+            Syncing::Piece | Syncing::No => self.write_piece((handle, &file), write, meaning).await,
+        };
         if outcome.is_err() {
             file.write_calls.note_refusal().await;
         }
         outcome
     }
 
-    async fn write_piece(&self, (handle, file): (Handle, &OpenFile), write: Write) -> Result<u32> {
+    async fn write_piece(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        write: Write,
+        meaning: Meaning,
+    ) -> Result<u32> {
         let (ino, thread) = (file.ino, write.caller.thread);
-        let Meaning { piece, position, call_length, needs_sync } =
-            self.meaning_of((handle, file), &write).await;
+        let Meaning { piece, position, call_length, syncing } = meaning;
         let Write { caller, offset, mut data, drops_privileges, .. } = write;
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
@@ -138,7 +156,7 @@ impl Writes {
             self.nodes.note_appended(ino);
             self.logs.note_append(handle, file);
         }
-        if needs_sync {
+        if syncing == Syncing::Piece {
             self.sync(handle, thread).await?;
             if piece.may_have_sequel() {
                 Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))

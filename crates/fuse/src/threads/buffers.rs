@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use tarn_format::Ino;
+use zerocopy::IntoBytes;
 
 use super::{LOOK_INTERVAL, SystemCall, Thread, field};
 
@@ -158,10 +159,13 @@ impl Thread {
     pub(crate) fn has_in_memory(self, parts: &[Range<u64>]) -> bool {
         let Some(Ok(table)) = self.path_of("pagemap").map(File::open) else { return false };
         let size = rustix::param::page_size() as u64;
-        parts.iter().flat_map(|part| part.start / size..part.end.div_ceil(size)).all(|page| {
-            let mut entry = [0; size_of::<u64>()];
-            table.read_exact_at(&mut entry, page * size_of::<u64>() as u64).is_ok()
-                && u64::from_ne_bytes(entry) & PAGE_IS_PRESENT != 0
+        parts.iter().all(|part| {
+            let pages = part.start / size..part.end.div_ceil(size);
+            let mut entries = vec![0_u64; (pages.end - pages.start) as usize];
+            table
+                .read_exact_at(entries.as_mut_bytes(), pages.start * size_of::<u64>() as u64)
+                .is_ok()
+                && entries.iter().all(|entry| entry & PAGE_IS_PRESENT != 0)
         })
     }
 

@@ -13,6 +13,7 @@ use tarn_format::Ino;
 
 use super::intent::Source;
 use crate::kernel_cache::KernelCache;
+use crate::requests::WRITE_BYTES_MAX;
 use crate::threads::{SystemCall, Thread};
 
 /// Flags of a thread in `/proc`, and a bit in its set of pending signals.
@@ -73,15 +74,32 @@ impl Unfinished {
     /// Whether the bytes that come next can be read, if that can be seen. If they cannot, the call is kept.
     /// `writer` must be waiting for our reply.
     pub(super) async fn can_go_on(self, writer: Thread) -> Option<bool> {
-        // The kernel gives up a whole page's worth if it copies them through its cache.
-        let start = self.total - self.rest;
-        let next = start..self.total.min(start + rustix::param::page_size() as u64);
-        // A look that waits for a page keeps the call even if we have given up on it by then.
+        // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
+        // for a page keeps the call even if we have given up on it by then.
         let runtime = tokio::runtime::Handle::current();
-        let read = move |parts: &[Range<u64>]| {
+        let keep = move || {
             let _entered = runtime.enter();
-            writer.read_memory(parts).ok_or_else(|| self.keep()).is_ok()
+            self.keep();
         };
+        Some(self.read_next(writer, rustix::param::page_size(), keep).await?.is_some())
+    }
+
+    /// The bytes of the next piece. `writer` must be waiting for our reply.
+    pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
+        self.read_next(writer, WRITE_BYTES_MAX, || ()).await?
+    }
+
+    /// Tries to read up to `length` of the bytes that come next, and runs `if_bad` if that fails.
+    /// Gives `None` if no outcome is known in time.
+    async fn read_next(
+        self,
+        writer: Thread,
+        length: usize,
+        if_bad: impl FnOnce() + Send + 'static,
+    ) -> Option<Option<Vec<u8>>> {
+        let start = self.total - self.rest;
+        let next = start..self.total.min(start + length as u64);
+        let read = move |parts: &[Range<u64>]| writer.read_memory(parts).ok_or_else(if_bad).ok();
         let look = move || {
             let parts = writer.addresses_of(self.source.buffers, next)?;
             Some(match writer.has_in_memory(&parts) {
@@ -90,7 +108,7 @@ impl Unfinished {
             })
         };
         match writer.look_apart(look).await? {
-            Break(is_good) => Some(is_good),
+            Break(bytes) => Some(bytes),
             Continue(look) => writer.look_paging_in(look).await,
         }
     }

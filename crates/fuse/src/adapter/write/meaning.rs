@@ -20,7 +20,17 @@ pub(super) struct Meaning {
     pub(super) position: Position,
     /// The length of the whole call, if this is the first of several pieces.
     pub(super) call_length: Option<u64>,
-    pub(super) needs_sync: bool,
+    pub(super) syncing: Syncing,
+}
+
+/// What must be durable before a piece is answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Syncing {
+    No,
+    /// The piece, which is made the last of its call.
+    Piece,
+    /// The whole call, with the pieces that are yet to come.
+    Call,
 }
 
 impl Writes {
@@ -57,13 +67,18 @@ impl Writes {
             Placement::Unknown if piece.may_append => Position::InDoubt(offset),
             _ => Position::At(offset),
         };
-        let call_length = if needs_sync {
+        let syncing = match needs_sync {
+            true if piece.intent.is_certain() && !piece.is_surely_last() => Syncing::Call,
+            true => Syncing::Piece,
+            false => Syncing::No,
+        };
+        let call_length = if syncing == Syncing::Piece {
             piece.end_call(has_flag(libc::O_DIRECT));
             None
         } else {
             piece.measure(last, self.cache, ino).await
         };
-        Meaning { piece, position, call_length, needs_sync }
+        Meaning { piece, position, call_length, syncing }
     }
 
     /// The error for a direct write in doubt at `offset` that could not be staged.

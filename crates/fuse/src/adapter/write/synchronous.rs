@@ -1,0 +1,40 @@
+//! A direct, synchronous call of several pieces.
+//!
+//! To commit each piece would let a crash tear the call. To commit at the last could be too late, since
+//! the kernel returns the earlier pieces' count if that one fails. So the rest of the call is fetched from
+//! its caller's memory, and all of it is saved before the first piece is answered.
+
+use bytes::Bytes;
+use tarn_fs::{Handle, Result};
+
+use super::meaning::Meaning;
+use super::{Write, Writes};
+use crate::adapter::open_files::OpenFile;
+
+impl Writes {
+    /// Saves the call that begins with `first`, or as much of it as can be fetched and staged.
+    pub(super) async fn save_call(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        first: Write,
+        meaning: Meaning,
+    ) -> Result<u32> {
+        let (piece, thread) = (meaning.piece, first.caller.thread);
+        let open_flags = first.open_flags & !libc::O_DSYNC;
+        let template = Write { data: Bytes::new(), open_flags, ..first };
+        let length = self.write_piece((handle, file), first, meaning).await?;
+        let (mut end, mut is_whole) = (piece.bytes().end, !piece.may_have_sequel());
+        while let Some(data) = file.write_calls.fetch_sequel().await {
+            let next = Write { offset: end, data: data.into(), ..template };
+            let meaning = self.meaning_of((handle, file), &next).await;
+            let piece = meaning.piece;
+            if self.write_piece((handle, file), next, meaning).await.is_err() {
+                break;
+            }
+            (end, is_whole) = (piece.bytes().end, !piece.may_have_sequel());
+        }
+        self.sync(handle, thread).await?;
+        file.write_calls.note_saved(piece, end, is_whole);
+        Ok(length)
+    }
+}

@@ -1,0 +1,21 @@
+//! A call that has been saved before the kernel has sent all its pieces.
+
+use super::piece::Piece;
+
+#[derive(Clone, Copy)]
+pub(super) struct Saved {
+    /// The last piece that the kernel has sent.
+    pub(super) piece: Piece,
+    /// Where the saved bytes end.
+    pub(super) end: u64,
+    /// The call has no others.
+    pub(super) is_whole: bool,
+}
+
+impl Saved {
+    /// `None` if the kernel will send no further piece. A short count ends a call.
+    pub(super) fn if_awaited(self) -> Option<Self> {
+        let sent = self.piece.bytes().end;
+        (sent < self.end || sent == self.end && !self.is_whole).then_some(self)
+    }
+}

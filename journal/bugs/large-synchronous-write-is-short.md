@@ -1,0 +1,17 @@
+# A large synchronous write returned a short count
+
+**How it showed.** A `write` of 5 MiB returned 1,016 KiB if its descriptor had `O_SYNC` with `O_RDWR` or `O_APPEND`, or if it had `RWF_DSYNC`. A `writev` of 1,000 small buffers was cut
+short too. A program that ignores the count lost the rest.
+
+**Cause.** The kernel follows no direct write with an FSYNC. So each piece was synced, and made the last of its call, lest a crash tear it.
+
+**Fix.** The daemon fetches the rest of the call from its program's memory, and stages and syncs all of it before it answers the first piece. The later pieces are only acknowledged
+(`write/synchronous.rs`). To sync at the last piece would be simpler, but if that failed, `fuse_direct_io` would return the earlier pieces' count, and so confirm bytes that were not saved.
+Where the buffer cannot be read, the call is saved up to there and returns that count.
+
+**Why no fix is possible for the rest.** If the caller cannot be inspected, nothing shows whether a piece is its call's last. It must then be synced before it is answered, and to let
+the call go on after that would tear it.
+
+**Cost.** Such a call's bytes are copied twice. If another thread unmaps the buffer during the call, the file can have more of it than the call returns.
+
+**Test.** `large-synchronous-write-is-short`. `unseen-synchronous-write-is-short` shows what is left.

@@ -1,0 +1,39 @@
+"""A `write` that returned a short count is taken back, if another thread spoilt its buffer just after the daemon had looked at it, and its thread and its program then end.
+
+Cause: once the thread is gone, nothing tells such a call from a killed one.
+Fix: none that does not tear the killed calls of programs with threads (journal/bugs/many-failed-buffers-take-a-write-back.md).
+"""
+import subprocess
+
+WRITER = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#define MIB (1 << 20)
+int file;
+char *buffer;
+void *spoil(void *unused) { for (;;) mprotect(buffer + MIB, 4096, PROT_NONE), usleep(1), mprotect(buffer + MIB, 4096, PROT_READ), usleep(1); }
+void *fill(void *unused) { return (void *)(long)printf("%zd\n", write(file, buffer, 2 * MIB)); }
+int main(int count, char **words) {
+    pthread_t thread;
+    file = open(words[1], O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
+    buffer = memset(mmap(0, 2 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 'n', 2 * MIB);
+    setbuf(stdout, 0), pthread_create(&thread, 0, spoil, 0);
+    pthread_create(&thread, 0, fill, 0), pthread_join(thread, 0), usleep(10000);
+    return execl("/bin/true", "true", NULL);
+}
+"""
+
+
+def run(rig):
+    rig.start(latency="0")
+    a, program = rig.mount("a"), rig.compile(WRITER)
+    for number in range(100):
+        path = a / str(number)
+        count = int(subprocess.run([program, path], check=True, stdout=subprocess.PIPE).stdout)
+        size = path.stat().st_size
+        if not rig.expect(size == max(count, 0), f"a write that returned {count} left {size} bytes"):
+            return
