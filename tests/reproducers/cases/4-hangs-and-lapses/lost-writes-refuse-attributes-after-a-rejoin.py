@@ -19,11 +19,17 @@ def run(rig):
                              stdin=subprocess.PIPE, text=True)
     file = os.open(a / "file", os.O_WRONLY)
     os.write(file, b"new")
-    fcntl.flock(os.open(a / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    held = os.open(a / "lock", os.O_RDWR)
+    fcntl.flock(held, fcntl.LOCK_EX)
     rig.pause("a")
     lock = os.open(b / "lock", os.O_RDWR)
     fcntl.flock(lock, fcntl.LOCK_EX), os.write(lock, b"taken"), os.close(lock)
     rig.resume("a")
+    while "has lapsed" not in rig.log("a"):
+        time.sleep(0.1)
+    # Nothing can be changed under a lock that has been lost.
+    with contextlib.suppress(OSError):
+        os.close(held)
     while True:
         with contextlib.suppress(OSError):
             (a / "probe").write_bytes(b"x")

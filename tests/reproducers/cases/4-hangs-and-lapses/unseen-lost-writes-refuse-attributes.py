@@ -22,13 +22,19 @@ def run(rig):
     cutter = subprocess.Popen([*rig.host("a"), "sh", "-c", 'read rules; nft "$rules"; echo; read rules; nft "$rules"'],
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     os.write(os.open(a / "file", os.O_WRONLY), b"new")
-    fcntl.flock(os.open(a / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    held = os.open(a / "lock", os.O_RDWR)
+    fcntl.flock(held, fcntl.LOCK_EX)
     cutter.stdin.write(b"table ip cut { chain i { type filter hook input priority 0; iifname eth0 drop; }; "
                        b"chain o { type filter hook output priority 0; oifname eth0 drop; }; }\n")
     cutter.stdout.readline()
     lock = os.open(b / "lock", os.O_RDWR)
     fcntl.flock(lock, fcntl.LOCK_EX), os.write(lock, b"taken"), os.close(lock)
     cutter.communicate(b"flush ruleset\n")
+    while "has lapsed" not in rig.log("a"):
+        time.sleep(0.1)
+    # Nothing can be changed under a lock that has been lost.
+    with contextlib.suppress(OSError):
+        os.close(held)
     while True:
         with contextlib.suppress(OSError):
             (a / "probe").write_bytes(b"x")
