@@ -9,22 +9,22 @@
 
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::{Life, Stake, Transaction};
+use tarn_coordination::{Call, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
 
 pub use self::table::LockRequest;
 use self::table::Locks;
-use crate::Result;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
+use crate::{Result, uses};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -124,6 +124,17 @@ impl FileLocks {
         self.held.lock().contains_key(&(ino, owner))
     }
 
+    /// The files on which somebody here believes that they hold a lock which a lapse has ended, if
+    /// this mount may rejoin. Whoever does must be kept from changing anything.
+    pub fn lost(&self) -> BTreeSet<Ino> {
+        if self.context.options.rejoin { self.context.mount.lost_locks() } else { BTreeSet::new() }
+    }
+
+    /// To be kept throughout a call that [`Self::lost`] has let pass, in case a lock is lost meanwhile.
+    pub fn begin_call(&self) -> Option<Call> {
+        self.context.options.rejoin.then(|| self.context.mount.begin_call())
+    }
+
     /// Whether somebody here believes that they hold a lock on `ino` which a lapse has ended.
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
         let held = self.held.lock();
@@ -210,6 +221,8 @@ impl FileLocks {
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
                 locks.within_limit(Locks::add_requested)?;
+                let directory = self.context.open.file(ino).and_then(|it| *it.found_in.lock());
+                uses::note_lock(transaction, ino, directory)?;
                 return self.store_locks(transaction, ino, locks).map(|()| None);
             };
             if (manners.queues && locks.enqueue()) | has_overtaken {

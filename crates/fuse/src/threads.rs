@@ -115,6 +115,11 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
+    /// Whether it is in a deep sleep, as for a locked page.
+    pub(crate) fn awaits_page(self) -> bool {
+        self.state() == Some('D')
+    }
+
     /// How much processor time the thread has had, or `None` if it is not runnable.
     pub(crate) fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;
@@ -168,6 +173,14 @@ impl Thread {
         let status = self.read("status")?;
         let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
         Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
+    }
+
+    pub(crate) fn parent(self) -> Option<Self> {
+        field(&self.read("status")?, "PPid:")?
+            .parse()
+            .ok()
+            .map(Self)
+            .filter(|it| !it.is_anonymous())
     }
 
     /// The size beyond which its process may not write to a file, if there is one.
@@ -272,6 +285,16 @@ impl Thread {
         Some(info)
     }
 
+    /// The same for all its descriptors, if the daemon may inspect them.
+    pub(crate) fn descriptor_infos(self) -> Option<impl Iterator<Item = String>> {
+        let thread = self.or_survivor();
+        // Root may list them even if it may not read them. This link is guarded as they are.
+        fs::read_link(thread.path_of("root")?).ok()?;
+        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
+        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
+    }
+
     fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {
         self.path_of(&format!("fd/{descriptor}")).map(fs::read_link)
     }
@@ -311,6 +334,21 @@ impl SystemCall {
         }
     }
 
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub(crate) fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
     /// Whether it opens a file, and is numbered as the daemon's own calls are.
     pub(crate) fn opens_file(&self) -> bool {
         use libc::*;
@@ -321,6 +359,11 @@ impl SystemCall {
             SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
+    }
+
+    /// Whether it hands a file's pages on, and so reports a failure to read them as its own.
+    pub(crate) fn splices(&self) -> bool {
+        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }
 
     /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.

@@ -285,6 +285,8 @@ impl Shared {
         if let Some(shown) = effects.shown {
             self.in_use.note_shown(shown);
             session.sender.send(&ToSteward::Shown(shown));
+            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
+            state.reporting.note_said(shown.ino, self.setup.host.now());
         }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);
@@ -354,7 +356,7 @@ impl Shared {
         Waiting(self)
     }
 
-    fn note_use(&self, now: Moment) {
+    pub(super) fn note_use(&self, now: Moment) {
         if self.liveness.lock().note_use(now) {
             self.rearm.notify_one();
             self.quicken.notify_one();
