@@ -84,7 +84,7 @@ without "the head passes on a stray read lease" the_head_passes_on \
 without "a seal is never deleted" a_seal_is_never_deleted \
     coordination 's/last_slot + 2\.\./last_slot + 1../'
 without "a stale join is ignored" a_join_for_an_earlier \
-    coordination 's/_ if epoch < self.renewal.head().epoch\n *|| /_ if epoch.0 == u64::MAX \&\& /'
+    coordination 's/if epoch < self.renewal.head().epoch\n *|| /if epoch.0 == u64::MAX \&\& /'
 without "only a listed id is sealed" no_seal_is_made \
     coordination 's/_ if !is_recorded || /_ if /'
 without "a newcomer waits to be listed" no_seal_is_made \

@@ -12,6 +12,7 @@ use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 
 use super::doubts::Opening;
+use super::losses::Loss;
 use super::outbox::Pending;
 use super::pacing::Role;
 use super::shared::{Mount, Shared};
@@ -100,7 +101,7 @@ impl Mount {
     /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
     pub async fn settle(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if state.lost.contains(&ino) {
+            if state.lost.get(&ino).is_some_and(|loss| *loss > Loss::Lock) {
                 return Err(Unavailable::Lapsed);
             }
             let Some(writer) = &state.writer else { return Ok(None) };
@@ -121,7 +122,8 @@ impl Mount {
     /// Like [`Self::settle`], for a caller that answers only for this mount's own changes to `ino`. A lapse
     /// fails it only if it has taken one. A revival hides that, so the caller must check its life afterwards.
     pub async fn settle_own(&self, ino: Ino) -> Result<(), Unavailable> {
-        let has_lost_any = || self.shared.with_state(|state| state.lost_own.contains(&ino));
+        let has_lost_any =
+            || self.shared.with_state(|state| state.lost.get(&ino) == Some(&Loss::Own));
         match self.settle(ino).await {
             Err(Unavailable::Lapsed) if !has_lost_any() => Ok(()),
             settled => settled,

@@ -15,6 +15,16 @@ use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 
+/// What kind of change to an inode a lapse has taken, from the slightest to the gravest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// One to its locks, which leaves the inode as it was.
+    Lock,
+    /// Another mount's, which that mount has most likely stored.
+    Carried,
+    Own,
+}
+
 impl Shared {
     /// Gives up the link, or stops polling. What is not durable now goes to this mount's own lane.
     pub(super) fn disconnect(&self, state: &mut State) {
@@ -89,8 +99,9 @@ impl Shared {
         state.lapse = Some(reason.into());
         self.in_use.forfeit_stakes();
         state.alert_to_loss(None);
-        state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
-        state.lost_own.extend(state.writer.iter().flat_map(|writer| writer.outbox.redo.inodes()));
+        for (ino, loss) in state.writer.iter().flat_map(|writer| writer.outbox.losses()) {
+            state.lost.entry(ino).and_modify(|known| *known = loss.max(*known)).or_insert(loss);
+        }
         self.start_afresh(state);
     }
 

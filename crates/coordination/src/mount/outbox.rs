@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
+use super::losses::Loss;
 use super::record::Record;
 use super::redo::Redo;
 use crate::lease::is_leased;
@@ -223,12 +224,15 @@ impl Outbox {
         changes.filter(|(key, _)| matches!(key.part(), Some(Part::Attributes | Part::Entry(_))))
     }
 
-    /// The inodes that have changes here, other than to their locks.
-    pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
+    /// What each inode that has changes here would lose with them. An inode may come several times.
+    pub(super) fn losses(&self) -> impl Iterator<Item = (Ino, Loss)> {
         let closed =
             self.closed.iter().flat_map(|pending| &pending.loose.batch.changes).map(|(key, _)| key);
-        let keys = self.open.changes.keys().chain(closed);
-        keys.filter(|key| key.part() != Some(Part::Locks)).map(Key::ino).chain(self.redo.inodes())
+        let all = self.open.changes.keys().chain(closed).map(|key| (key, Loss::Carried));
+        let own = self.redo.keys().map(|key| (key, Loss::Own));
+        all.chain(own).map(|(key, loss)| {
+            (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
+        })
     }
 }
 

@@ -115,10 +115,9 @@ impl Redo {
         self.changes().any(|change| change.lock_change().is_none())
     }
 
-    /// The inodes that those changes concern, other than by their locks.
-    pub(super) fn inodes(&self) -> impl Iterator<Item = Ino> {
-        let keys = self.changes().flat_map(|change| change.record.changes.keys());
-        keys.filter(|key| key.part() != Some(Part::Locks)).map(Key::ino)
+    /// The keys that those changes write.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.changes().flat_map(|change| change.record.changes.keys())
     }
 
     fn changes(&self) -> impl Iterator<Item = &Change> {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use tarn_format::Ino;
 
 use super::in_use::{Call, Registry};
+use super::losses::Loss;
 use super::shared::Mount;
 use super::state::State;
 use super::writer::Life;
@@ -49,8 +50,9 @@ impl State {
         if self.may_revive && !in_use.has_misled_calls() && self.lapse.take().is_some() {
             tracing::warn!("this mount writes again, but not through files opened before now");
             self.life.0 += 1;
-            self.lost_earlier.append(&mut self.lost);
-            self.lost_own.clear();
+            let lost = std::mem::take(&mut self.lost).into_iter();
+            self.lost_earlier
+                .extend(lost.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino));
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
+use super::losses::Loss;
 use super::session::Session;
 use super::shown::Reporting;
 use super::uses::Uses;
@@ -45,10 +46,8 @@ pub(super) struct State {
     pub(super) changed_at: Option<Moment>,
     /// Why this mount may no longer write.
     pub(super) lapse: Option<String>,
-    /// The inodes whose changes were lost to the lapse.
-    pub(super) lost: BTreeSet<Ino>,
-    /// Those that this mount had changed itself. It was only carrying the changes to the others.
-    pub(super) lost_own: BTreeSet<Ino>,
+    /// The inodes whose changes were lost to the lapse, each with the gravest.
+    pub(super) lost: BTreeMap<Ino, Loss>,
     pub(super) may_revive: bool,
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
@@ -104,8 +103,7 @@ impl State {
             shares_lane: false,
             changed_at: None,
             lapse: None,
-            lost: BTreeSet::new(),
-            lost_own: BTreeSet::new(),
+            lost: BTreeMap::new(),
             may_revive: false,
             life: Life::default(),
             lost_earlier: BTreeSet::new(),
