@@ -74,7 +74,7 @@ All with seed 754291, once each, on a machine with three to fifteen times as muc
 The first two cases hold at ae38934. All three failures are reported to the program, and lose nothing that was confirmed.
 
 `lost-batches` passes at 1d336bd with seed 864008. At 2a89353 the simulator passes 4,000 seeds with a fast log from 732900000, and all but one of 20,000 from 732000000.
-That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, which is expected to fail.
+That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, and has since been mended.
 At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from 815900000.
 
 ## Rules that changed

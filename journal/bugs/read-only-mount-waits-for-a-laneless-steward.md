@@ -1,12 +1,13 @@
-# A read-only mount waits for a steward that cannot write its lane (open)
+# A read-only mount waited for a steward that could not write its lane
 
 **How it showed.** In the simulator's seed 732008935, a listing on a read-only mount that no fault had touched took 18 s.
 
 **Cause.** The store took the steward's swaps of the head, but none of its segments. A read-only mount shows only what is durable, and cannot store
 the batches that it carries. The other writers could have stored them, but none had asked for their keys.
 
-**Fix.** None yet. The steward could have a writer carry a batch that a read-only mount has long been waiting for.
+**Fix.** While a read-only mount is present, the steward has one more writer carry all the offers for each second that the oldest has waited (`steward/relay.rs`).
+A batch may be in any number of lanes, so nothing else changes.
 
-**Cost.** None.
+**Cost.** When no lane works, every writer ends up holding the offers, and stores them afterwards.
 
-**Test.** `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, which is expected to fail.
+**Test.** `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`.

@@ -1,5 +1,7 @@
 //! The steward's everyday work: passing leases, batches and news between mounts.
 
+use std::time::Duration;
+
 use tarn_format::{LooseBatch, WriterId};
 use tarn_host::Moment;
 
@@ -11,6 +13,7 @@ use super::{End, Steward};
 use crate::lease::{Claim, Mode, Turn};
 use crate::message::{Message, Stored, ToMount, ToSteward};
 use crate::previews::News;
+use crate::timing;
 
 impl Steward {
     pub(super) fn handle_message(
@@ -150,13 +153,23 @@ impl Steward {
     /// Sends the offers to a mount that will store them. That is normally the steward's own. But
     /// that mount may itself be waiting to resume, which it cannot do while any of its batches is
     /// on offer, so another is then used.
+    ///
+    /// A writer that needs an offer carries it, and so never waits for another's lane. A read-only mount
+    /// cannot, so for its sake one more writer is asked each time that the offers have waited for long.
     fn have_offers_stored(&mut self) {
+        let has_read_only_mounts = self.peers.iter().any(|peer| peer.is_live() && !peer.may_store);
+        let oldest = has_read_only_mounts.then(|| self.offers.oldest()).flatten();
+        let waited = oldest.map_or(Duration::ZERO, |since| self.renewal.waited(self.now, since));
+        let helpers = waited.div_duration_f32(timing::FLUSH) as usize;
         let host = self.peers.host;
         let can_store = |peer: &&mut Peer| peer.standing == Standing::Present && peer.may_store;
-        let storers = self.peers.iter_mut().filter(can_store);
-        if let Some(storer) = storers.max_by_key(|peer| Some(peer.record.writer) == host) {
-            let offers = self.offers.all_for(&mut storer.dependencies);
-            storer.carry(offers);
+        let mut storers: Vec<_> = self.peers.iter_mut().filter(can_store).collect();
+        storers.sort_by_key(|peer| Some(peer.record.writer) == host);
+        if !storers.is_empty() {
+            for storer in storers.into_iter().rev().take(1 + helpers) {
+                let offers = self.offers.all_for(&mut storer.dependencies);
+                storer.carry(offers);
+            }
         } else if !self.offers.is_empty()
             && self.peers.iter().all(|peer| peer.holds_nothing() || !peer.may_store)
         {

@@ -318,7 +318,6 @@ fn an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives
 
 /// Only a writer that carried the steward's batch could store it, and none has any use for it.
 #[test]
-#[should_panic(expected = "the read-only mount stalled")]
 fn a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane() {
     let mut has_answered = false;
     simulate(&Plan::calm(), 0, async |world| {
