@@ -201,6 +201,9 @@ impl Redo {
         // All the locks are checked before any change that was made under them is made again.
         self.pending.extend(held.difference(&dropped).copied().map(Step::ConfirmLocks));
         self.pending.extend(lost.into_iter().map(Step::Repeat));
+        if self.pending.is_empty() {
+            self.tallies.clear();
+        }
     }
 
     /// Returns the files whose bytes the step may have changed, if there was a step to take.

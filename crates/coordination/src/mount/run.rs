@@ -144,6 +144,11 @@ impl Shared {
                 }
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
+                    // A redo must be able to tell an outage from damage, since it outlasts the first.
+                    Err(ReadError::Store(error)) => {
+                        tracing::error!("{error}");
+                        return Err(Unavailable::Unreachable.into());
+                    }
                     Err(error) => self.recover_from(&error, generation).await?,
                 },
                 Lack::Grant { request, mut granted, .. } => {

@@ -141,6 +141,61 @@ fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
     }
 }
 
+/// Everybody else has left, so the blocks that the redo needs are only in the store.
+#[test]
+fn a_redo_outlasts_an_outage_of_the_store() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (other, victim) = (mount(world).await, mount(world).await);
+        let ino = make_file(&victim, "file").await;
+        victim.call(Call::SetMode(ino, 0o600)).await.unwrap();
+        chronicle::record(victim.process.id, Fact::Harmed);
+        victim.process.pause();
+        other.call(Call::Stat(ino)).await.unwrap();
+        make_file(&other, "unrelated").await;
+        world.leave(&world.node(other.process.id).unwrap()).await;
+        victim.process.resume();
+        chronicle::next_mention("resuming after the batches").await;
+        world.outage((None, Outage::Failing), Duration::from_secs(60)).await;
+        workload::sync(&victim).await.unwrap();
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("has made again all"), 1);
+}
+
+/// The first suspension loses nothing. In the second, no mount is left to say which names were removed.
+#[test]
+fn a_redo_does_not_compare_a_directory_with_what_it_was_at_an_earlier_suspension() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (other, victim) = (mount(world).await, mount(world).await);
+        let directory = victim.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
+        let make = |name: &str| Call::Make((directory, name.into()), Kind::File);
+        workload::sync(&victim).await.unwrap();
+        chronicle::record(victim.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((Some(victim.process.id), Outage::Unanswered));
+        victim.call(make("stored")).await.unwrap();
+        sleep(Duration::from_millis(900)).await;
+        victim.process.pause();
+        other.call(Call::List(directory)).await.unwrap();
+        world.bucket.outages.lock().clear();
+        victim.process.resume();
+        workload::sync(&victim).await.unwrap();
+        other.call(make("between")).await.unwrap();
+        workload::sync(&other).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+
+        victim.call(make("lost")).await.unwrap();
+        victim.process.pause();
+        other.call(Call::List(directory)).await.unwrap();
+        make_file(&other, "unrelated").await;
+        world.leave(&world.node(other.process.id).unwrap()).await;
+        victim.process.resume();
+        workload::sync(&victim).await.unwrap();
+    });
+    assert_sound(&outcome);
+    assert_eq!(outcome.mentions("resuming after the batches"), 2);
+    assert_eq!(outcome.mentions("has made again all"), 1);
+}
+
 /// A compaction removes the list of locks that the stalled mount had found, and the next holder leaves
 /// one just like it. The steward that knew better has gone.
 #[test]

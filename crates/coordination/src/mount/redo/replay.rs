@@ -16,7 +16,7 @@ use crate::mount::record::Record;
 use crate::mount::shared::Shared;
 use crate::mount::state::State;
 use crate::mount::transaction::{Incomplete, Transaction};
-use crate::timing::{COMPLAINT, MOMENT};
+use crate::timing::{COMPLAINT, MOMENT, RESPITE};
 
 /// Why a step was not taken.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +58,11 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
                 sleep(MOMENT).await;
                 continue;
             }
-            Ok(()) | Err(Setback::Unavailable(Unavailable::Unreachable)) => continue,
+            Ok(()) => continue,
+            Err(Setback::Unavailable(Unavailable::Unreachable)) => {
+                sleep(RESPITE).await;
+                continue;
+            }
             Err(Setback::Conflict(reason)) => reason,
             Err(Setback::Unavailable(_)) => "its unsaved changes could not be made again",
         };
