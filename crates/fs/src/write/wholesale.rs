@@ -49,7 +49,7 @@ impl Writes {
 
         let staged = &mut *file.staged.lock();
         staged.wholesale = Some(committed.version);
-        let ranges = RangeSet::from_iter([0..u64::MAX]);
+        let ranges = RangeSet::from_iter(std::iter::once(0..u64::MAX));
         staged.replaced = Replaced { ranges, fragments, ..Replaced::default() };
         Ok(staged.fit(Edit::Truncate(size), committed.size))
     }
