@@ -115,6 +115,11 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
+    /// Whether it is in a deep sleep, as for a locked page.
+    pub(crate) fn awaits_page(self) -> bool {
+        self.state() == Some('D')
+    }
+
     /// How much processor time the thread has had, or `None` if it is not runnable.
     pub(crate) fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;
@@ -329,6 +334,21 @@ impl SystemCall {
         }
     }
 
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub(crate) fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
     /// Whether it opens a file, and is numbered as the daemon's own calls are.
     pub(crate) fn opens_file(&self) -> bool {
         use libc::*;
@@ -339,6 +359,11 @@ impl SystemCall {
             SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
+    }
+
+    /// Whether it hands a file's pages on, and so reports a failure to read them as its own.
+    pub(crate) fn splices(&self) -> bool {
+        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }
 
     /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.
