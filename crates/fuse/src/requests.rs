@@ -176,7 +176,7 @@ impl Dispatcher {
                 self.answer_for_open_file(
                     id,
                     Operation::Read,
-                    adapter.reads.read(Handle(fh), Read { offset, length: size, caller }),
+                    adapter.reads.read(Handle(fh), thread, Read { offset, length: size, caller }),
                 )
             }
             FUSE_WRITE => {

@@ -114,7 +114,7 @@ impl Steward {
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);
         self.take_offers(writer, join.offers);
-        self.rounds.excuse(writer);
+        self.rounds.note_joined(writer);
         Ok(())
     }
 
@@ -171,6 +171,7 @@ impl Steward {
         let accounts: Vec<_> = others.filter_map(Peer::account).collect();
         accounts.iter().for_each(|account| self.peers[writer].send(account));
         self.answer_heartbeat(writer);
+        self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
     }
 }
