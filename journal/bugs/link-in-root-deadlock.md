@@ -7,7 +7,7 @@ root was locked meanwhile.
 which reached the file by a lookup in the root, and so waited for that lock.
 
 **Fix.** The daemon opens files by their node id, as it did directories, which takes no lock. That needs `CAP_DAC_READ_SEARCH`, so a daemon
-without root still makes the lookup, and still stalls.
+without root still makes the lookup, and [has another way round](unprivileged-link-in-root-stalls.md).
 
 **Cost.** None.
 

@@ -12,3 +12,7 @@ On top of that, each thread's heap keeps its own peak as a writer moves between 
 **Cost.** Over a thousand small unclosed files begin to spill sooner, and so wait sooner in an outage.
 
 **Test.** `small-files-pile-up-behind-uploads`.
+
+**Attacked.** Somebody who did not write the fix wrote incompressible bytes to up to 9,000 open files, 9 kB to 1 MB each, from 1 to 200 threads, plainly and with `O_APPEND`, to a store that took
+0.2 or 1 s. Memory levelled off every time: at 160 to 210 MiB for plain writes of up to 60 kB, and at 370 to 450 MiB for larger ones and for appends. A sample of the files read back right. Another file's close took
+at most 2 s, while one of the flood's own writes waited up to 34 s.

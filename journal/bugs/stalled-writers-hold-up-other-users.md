@@ -5,7 +5,7 @@
 **Cause.** The daemon has a thread wait for the kernel's lock on each such file, and the limit of 512 was for all users together.
 
 **Fix.** Such a thread counts against the writer's user, who has a share of 128 (`fuse/src/threads/shares.rs`). A user with four ids can still take
-them all (`many-user-ids-hold-up-other-users`, open).
+them all (`many-user-ids-hold-up-other-users`, [since fixed](many-user-ids-hold-up-other-users.md)).
 
 **Cost.** One read of `/proc` for each such thread. Callers that the daemon cannot see have one share between them.
 

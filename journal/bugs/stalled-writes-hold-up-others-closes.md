@@ -10,3 +10,6 @@ would leave the callers of a daemon in another pid namespace with one share betw
 **Cost.** A user's 129th such close waits for one of the others. Somebody with four user ids can still take all the threads.
 
 **Test.** `stalled-writes-hold-up-others-closes`.
+
+**Attacked.** Somebody who did not write the fix held up another user's close in two ways, under a daemon in a container: with [six ids](many-user-ids-hold-up-other-users.md), and with one id's
+stalled writes to [files that another mount had resized](stalled-listing-and-new-owner-hold-up-other-users.md). Both are fixed.

@@ -15,4 +15,4 @@ that is being written. Under a daemon in a container, root can get `ESTALE` from
 to a new parent is [referred to the kernel](sticky-directory-yields-to-repeated-calls.md), which can take 25 ms.
 
 **Test.** `unseen-root-is-taken-to-have-capabilities`, `unseen-root-misses-a-change-of-owner`, `unseen-namespace-root-races-to-touch-a-file`,
-`unseen-capability-refused-after-chown`, `former-owner-cannot-touch` and `new-owner-cannot-use-a-descriptor`.
+`unseen-capability-refused-after-chown`, `former-owner-cannot-touch` and `new-owner-cannot-use-a-descriptor`. `unseen-root-moves-busy-directories` guards the real root.

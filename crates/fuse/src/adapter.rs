@@ -23,7 +23,7 @@ mod xattrs;
 
 use std::sync::Arc;
 
-use tarn_fs::Filesystem;
+use tarn_fs::{Filesystem, Handle};
 
 use self::alerts::heed_alerts;
 use self::attributes::InodeAttributes;
@@ -100,6 +100,15 @@ impl Adapter {
             attributes: InodeAttributes::new(cache, namespace, replay, files, set_id),
             listings: Listings::new(cache),
             ioctls: Ioctls::new(cache, files),
+        }
+    }
+
+    /// Notes that the kernel has sent `handle`, and so has taken the reply that gave it.
+    pub(crate) fn note_handle_used(&self, handle: Handle) {
+        if let Ok(file) = self.files.get(handle)
+            && let Some(reply) = file.created_by.lock().take()
+        {
+            self.cache.nodes.copy(file.ino, |copy| copy.note_handle_used(&reply));
         }
     }
 

@@ -53,6 +53,11 @@ impl Errand {
         };
         (name, &PLACES[self as usize])
     }
+
+    /// Whether all its threads are taken.
+    pub(crate) fn is_crowded(self) -> bool {
+        self.threads().1.available_permits() == 0
+    }
 }
 
 /// Opens a second descriptor of the same connection, which unlike a `dup` closes independently of

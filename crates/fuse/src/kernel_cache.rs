@@ -6,6 +6,8 @@
 //! request, and never assumes that the kernel has caught up.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ use crate::threads::{Shares, Thread};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const PASSING_PATIENCE: Duration = Duration::from_millis(50);
+const DETOUR_DELAY: Duration = Duration::from_millis(20);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 const IMPOSING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
@@ -32,8 +35,6 @@ const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
 /// The threads that wait for the directory in which a file was made, whose lock a user can keep for as long
 /// as they like. They count against the file's owner, since its maker may not be visible.
 static DIRECTORY_LOCK_SHARES: Shares = Shares::of(64);
-/// The same for the threads that wait for an inode's own lock, to give the kernel its new owner.
-static NEW_OWNER_SHARES: Shares = Shares::of(16);
 
 /// What the kernel has cached of a filesystem, and the two means of changing that: notifications, and
 /// calls on our own mount.
@@ -76,6 +77,7 @@ impl KernelCache {
                 tokio::select! {
                     outcome = self.bring(node, change, caller) => outcome,
                     errno = self.deadlock(node) => Err(errno),
+                    never = self.follow_earlier_holders(node, caller) => match never {},
                 }
             })
             .await?;
@@ -110,8 +112,9 @@ impl KernelCache {
     /// waited for by one who has, so it waits only briefly.
     async fn outlast_appends(&'static self, ino: Ino, caller: Option<Thread>) {
         let Some(write_calls) = self.nodes.write_calls(ino) else { return };
+        let owner = self.nodes.copy(ino, |copy| copy.owner());
         let lock =
-            self.own_calls.lock_from(ino.into(), caller.unwrap_or_else(Thread::current), None);
+            self.own_calls.lock_from(ino.into(), caller.unwrap_or_else(Thread::current), owner);
         let pass = tokio::spawn(async move { write_calls.pass_lock(lock).await });
         let _ = timeout(PASSING_PATIENCE, pass).await;
     }
@@ -132,7 +135,7 @@ impl KernelCache {
         if !caller.is_visible() && self.nodes.copy(node, |copy| copy.has_former_owner()) {
             Box::pin(async {
                 tokio::select! {
-                    () = self.own_calls.impose_attributes(self.target(node), Some(caller)) => {}
+                    () = self.impose(node, Some(caller)) => {}
                     _ = self.deadlock(node) => {}
                 }
             })
@@ -146,18 +149,14 @@ impl KernelCache {
     /// So this waits only briefly, and the call of our own goes on. Giving up is safe: `permissions.rs`
     /// refuses what the kernel may have allowed by the old owner.
     pub(crate) async fn impose_owner(&'static self, node: NodeId) {
-        let impose = async {
-            let place = NEW_OWNER_SHARES.take_for(self.nodes.copy(node, |copy| copy.owner())).await;
-            let call = self.own_calls.impose_attributes(self.target(node), None);
-            tokio::spawn(async move { (call.await, drop(place)) }).await
-        };
+        let impose = tokio::spawn(timeout(IMPOSING_PATIENCE, self.impose(node, None)));
         // A call that waits for other mounts may have the lock, and its round may be behind this one.
         let is_in_the_way = async {
             while !self.filesystem.commits.is_alerting(self.nodes.ino(node)) {
                 sleep(LOOK_INTERVAL).await;
             }
         };
-        tokio::select! { biased; _ = timeout(IMPOSING_PATIENCE, impose) => {}, () = is_in_the_way => {} }
+        tokio::select! { _ = impose => {}, () = is_in_the_way => {} }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows
@@ -200,9 +199,7 @@ impl KernelCache {
     async fn bring(&'static self, node: NodeId, change: u64, caller: Option<Thread>) -> Result<()> {
         let turn = self.nodes.copy(node, |copy| copy.turn());
         let _turn = turn.lock().await;
-        let mut imposing = pin!(
-            async { self.own_calls.impose_attributes(self.target(node), caller).await }.fuse()
-        );
+        let mut imposing = pin!(self.impose(node, caller).fuse());
         loop {
             for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
                 if reply.is_sent() && reply.thread.has_run() {
@@ -220,7 +217,7 @@ impl KernelCache {
                 continue;
             }
             let target = self.target(node);
-            match self.own_calls.refresh_attributes(target.clone(), caller).await {
+            match self.refresh(node, target.clone(), caller).await {
                 Some(true) => {}
                 // While the file is being written, the kernel discards everything but an
                 // unconditional reply.
@@ -240,6 +237,52 @@ impl KernelCache {
             }
             self.nodes.note_taken(node, latest);
         }
+    }
+
+    /// Like [`OwnCalls::refresh_attributes`]. A daemon without privilege reaches a file through the root's
+    /// lock, which the `link` that waits for this may hold. That call keeps the file's own name cached, and
+    /// a cached name needs no lock. So that way is tried too if the first is slow.
+    async fn refresh(
+        &'static self,
+        node: NodeId,
+        target: Target,
+        caller: Option<Thread>,
+    ) -> Option<bool> {
+        let detour = async {
+            sleep(DETOUR_DELAY).await;
+            let path = self.nodes.last_path_of(node).filter(|_| caller.is_some())?;
+            self.own_calls.refresh_attributes(Target::FileAt(node, path), caller).await
+        };
+        tokio::select! {
+            is_kept = self.own_calls.refresh_attributes(target, caller) => is_kept,
+            Some(is_kept) = detour => Some(is_kept),
+        }
+    }
+
+    /// Keeps looking for proof that the lock's earlier holders have taken their replies, if `caller` has that
+    /// lock now. No call of ours can get it then, and those threads may be queueing for it in a deep sleep.
+    ///
+    /// The caller's call alone is no proof, since it may be on a filesystem that is stacked on ours. But a thread
+    /// that has had the reply to a SETATTR or a LINK takes the attributes in it before it next sleeps.
+    async fn follow_earlier_holders(&self, node: NodeId, caller: Option<Thread>) -> Infallible {
+        sleep(LOOK_INTERVAL).await;
+        let Some(caller) = caller else { return pending().await };
+        if !caller.waiting_call().await.is_some_and(|call| call.checks_under_lock()) {
+            return pending().await;
+        }
+        loop {
+            for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
+                if reply.lock == node && reply.is_sent() && reply.thread.is_blocked() {
+                    self.nodes.copy(node, |copy| copy.note_unconditional_taken(&reply));
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    async fn impose(&'static self, node: NodeId, caller: Option<Thread>) {
+        let owner = self.nodes.copy(node, |copy| copy.owner());
+        self.own_calls.impose_attributes(self.target(node), caller, owner).await;
     }
 
     fn target(&self, node: NodeId) -> Target {
@@ -270,7 +313,7 @@ impl KernelCache {
             if reply.lock == node {
                 // This call needs the inode's lock. If it gets that lock, its request reaches us,
                 // and any request made under the lock marks `reply` as taken.
-                self.own_calls.impose_attributes(self.target(node), caller).await;
+                self.impose(node, caller).await;
                 sleep(LOOK_INTERVAL).await;
             } else {
                 let owner = self.nodes.copy(node, |copy| copy.owner());

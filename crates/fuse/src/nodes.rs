@@ -17,10 +17,11 @@ use std::time::Instant;
 
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
+use rustix::thread::{CapabilitySet, capabilities};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Author, Stat, Tenure};
 
-pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
+pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
@@ -48,6 +49,7 @@ pub(crate) struct Nodes {
     directories: Mutex<Directories>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
+    keeps_last_names: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ struct Node {
     /// Where the kernel has the node. It is kept only for a directory, and for a file that is named
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
+    /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
+    last_name: Option<Box<Dentry>>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
@@ -127,8 +131,14 @@ pub(crate) struct Pinned<'a>(&'a Nodes, NodeId);
 
 impl Nodes {
     pub(crate) fn new() -> Self {
-        let nodes =
-            Self { nodes: sharded(), directories: Mutex::default(), clock: AtomicU64::new(0) };
+        let keeps_last_names = !capabilities(None)
+            .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH));
+        let nodes = Self {
+            nodes: sharded(),
+            directories: Mutex::default(),
+            clock: AtomicU64::new(0),
+            keeps_last_names,
+        };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
     }
@@ -155,6 +165,7 @@ impl Nodes {
         if stat.attributes.kind == Kind::File && (may_be_shared_memory || may_be_journal) {
             node.dentry = Some(Box::new(dentry.clone()));
         }
+        node.last_name = self.keeps_last_names.then(|| Box::new(dentry.clone()));
         (stat.ino.into(), self.name(&mut node, stat, mark))
     }
 
@@ -276,6 +287,13 @@ impl Nodes {
 
     pub(crate) fn dentry_of(&self, id: NodeId) -> Option<Dentry> {
         self.with(id, |node| node.dentry.as_deref().cloned())
+    }
+
+    /// Where the kernel last found `file`, where it has that directory, and so on up, if that is kept.
+    pub(crate) fn last_path_of(&self, file: NodeId) -> Option<Vec<Dentry>> {
+        let name = self.with(file, |node| node.last_name.as_deref().cloned())?;
+        let above = self.dentries_of(name.directory);
+        Some([vec![name], above].concat())
     }
 
     pub(crate) fn has(&self, id: NodeId) -> bool {

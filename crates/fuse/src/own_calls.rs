@@ -30,6 +30,8 @@ const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 
 /// The threads that wait for a writer's lock. It can keep that for as long as it likes.
 static LOCK_SHARES: Shares = Shares::of(128);
+/// Those that wait for any inode's lock, to impose its attributes. They count against its owner.
+static IMPOSING_SHARES: Shares = Shares::of(64);
 
 pub(crate) struct OwnCalls {
     pub(crate) mount: MountEntry,
@@ -77,18 +79,19 @@ impl OwnCalls {
     /// Takes the kernel's lock on a file that `writer` is writing to. Like the other calls here, it
     /// gives `None` if there is no way to reach the inode.
     pub(crate) async fn lock(&'static self, node: NodeId, writer: Caller) -> Option<FileLock> {
-        self.lock_from(node, writer.thread, Some(writer.user)).await
+        let user = writer.thread.namespace_owner().unwrap_or(writer.user);
+        self.lock_from(node, writer.thread, Some(user)).await
     }
 
-    /// The same for a file that `caller` is using, and that `writing_user` may be writing to.
+    /// The same for a file that `caller` is using, at the cost of `user`'s share of the threads.
     pub(crate) async fn lock_from(
         &'static self,
         node: NodeId,
         caller: Thread,
-        writing_user: Option<u32>,
+        user: Option<u32>,
     ) -> Option<FileLock> {
         let (locked, has_lock) = oneshot::channel();
-        let place = LOCK_SHARES.take_for(writing_user).await;
+        let place = LOCK_SHARES.take_for(user).await;
         let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
         let call = self
             .start(Errand::Lock, Target::FileToLock(node), Some(caller), Some(locked), make)
@@ -98,8 +101,15 @@ impl OwnCalls {
 
     /// Makes the kernel send a SETATTR, since it never discards the attributes in the reply to one.
     /// The kernel must take the inode's lock to send it.
-    pub(crate) async fn impose_attributes(&'static self, target: Target, caller: Option<Thread>) {
-        let _ = self.start(Errand::LockingCall, target, caller, None, touch).await.await;
+    pub(crate) async fn impose_attributes(
+        &'static self,
+        target: Target,
+        caller: Option<Thread>,
+        owner: Option<u32>,
+    ) {
+        let place = IMPOSING_SHARES.take_for(owner).await;
+        let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
+        let _ = self.start(Errand::LockingCall, target, caller, None, make).await.await;
     }
 
     /// Makes the kernel ask for the attributes, and returns whether it kept the reply. Either way,

@@ -174,6 +174,7 @@ impl Dispatcher {
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 let write = Write {
                     caller,
                     offset,
@@ -212,6 +213,7 @@ impl Dispatcher {
             }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 self.answer(
                     id,
                     Operation::Close,

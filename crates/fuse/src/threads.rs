@@ -48,7 +48,7 @@ pub(crate) struct Thread(pub(crate) u32);
 pub(crate) struct Process {
     /// Its first thread.
     pub(crate) leader: Thread,
-    /// Its real user id.
+    /// Whom it counts against: its real user id, unless it has a [`Thread::namespace_owner`].
     pub(crate) user: u32,
 }
 
@@ -160,7 +160,8 @@ impl Thread {
     pub(crate) fn process(self) -> Option<Process> {
         let status = self.read("status")?;
         let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
-        Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
+        let user = self.namespace_owner().or_else(|| number("Uid:"))?;
+        Some(Process { leader: Self(number("Tgid:")?), user })
     }
 
     /// The size beyond which its process may not write to a file, if there is one.
@@ -302,6 +303,20 @@ impl SystemCall {
             | SYS_rename | SYS_renameat => true,
             _ => false,
         }
+    }
+
+    /// Whether it checks an inode's permissions while it has that inode's lock.
+    pub(crate) fn checks_under_lock(&self) -> bool {
+        use libc::*;
+        let xattr_calls = [
+            SYS_setxattr,
+            SYS_lsetxattr,
+            SYS_fsetxattr,
+            SYS_removexattr,
+            SYS_lremovexattr,
+            SYS_fremovexattr,
+        ];
+        xattr_calls.contains(&self.number) || self.number == SYS_utimensat
     }
 
     /// Whether it opens a file, and is numbered as the daemon's own calls are.

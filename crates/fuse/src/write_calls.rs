@@ -31,6 +31,7 @@ use self::returns::Returns;
 use self::unfinished::Unfinished;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
+use crate::device::Errand;
 use crate::own_calls::{FileLock, OwnCalls};
 use crate::threads::Thread;
 
@@ -38,6 +39,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 /// The wait for a lull is bounded by a number of polls and not by a time, so that it does not run
 /// out while the daemon is paused.
 const LOOKS_MAX: usize = 1_000;
+const CROWD_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Tracks the `write()` calls on one file. Its writes and commits take turns.
 #[derive(Default)]
@@ -210,6 +212,7 @@ impl WriteCalls {
             turn = tokio::select! {
                 turn = self.outlast_call(lock) => turn,
                 turn = self.lull(), if matches!(proof, Proof::InTheWay) => turn,
+                turn = self.without_thread() => turn,
             };
         }
         if let Progress::After(piece) = *turn {
@@ -268,6 +271,23 @@ impl WriteCalls {
             }
         }
         self.progress.lock().await
+    }
+
+    /// Returns only while the threads that take the kernel's lock are all in use, which somebody with many
+    /// user ids can see to for as long as they like. It then waits for a lull, for as long as pieces keep coming.
+    async fn without_thread(&self) -> Turn<'_> {
+        loop {
+            sleep(CROWD_INTERVAL).await;
+            if !Errand::Lock.is_crowded() {
+                continue;
+            }
+            let before = self.last_piece().await.map(|piece| piece.bytes());
+            let turn = self.lull().await;
+            let is_moving = matches!(*turn, Progress::After(last) if Some(last.bytes()) != before && !last.looks_last());
+            if !is_moving && Errand::Lock.is_crowded() {
+                return turn;
+            }
+        }
     }
 
     /// The turn for a request whose caller holds the kernel's lock on the file.

@@ -105,6 +105,7 @@ impl Handles {
             self.filesystem.handles.note_rewriter(opened.handle);
         }
         self.nodes.tell_by(node, &unsent, &opened.stat);
+        *self.files.get(opened.handle)?.created_by.lock() = Some(unsent.watch());
         Ok(Unconditional(opened, unsent))
     }
 
@@ -187,7 +188,7 @@ impl Handles {
         let opened = self.open_handle(ino, open, (&write_calls, &bypass), proof).await;
         let (handle, stat) =
             opened.inspect_err(|_| self.nodes.release(ino, access, &write_calls))?;
-        let (lock_owners, is_commit_due) = Default::default();
+        let (lock_owners, is_commit_due, created_by) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
@@ -195,6 +196,7 @@ impl Handles {
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,
+            created_by,
             write_calls,
             bypass,
         };

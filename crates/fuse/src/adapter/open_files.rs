@@ -11,7 +11,7 @@ use tarn_fs::{Errno, Handle, Result};
 
 use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
-use crate::nodes::Access;
+use crate::nodes::{Access, Sending};
 use crate::own_calls::OwnCalls;
 use crate::write_calls::{Proof, WriteCalls};
 
@@ -25,6 +25,8 @@ pub(super) struct OpenFile {
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
+    /// The reply to the CREATE that gave the handle, until a request shows that the kernel has taken it.
+    pub(super) created_by: Mutex<Option<Sending>>,
     pub(super) write_calls: Arc<WriteCalls>,
     pub(super) bypass: Arc<Bypass>,
 }

@@ -320,6 +320,11 @@ impl KernelCopy {
         self.conclude(|it| it.unsent.ptr_eq(&reply.unsent));
     }
 
+    /// Records a request with a handle that came in `reply`. The kernel takes the attributes first.
+    pub(crate) fn note_handle_used(&mut self, Sending(reply): &Sending) {
+        self.conclude(|it| it.unsent.ptr_eq(reply));
+    }
+
     pub(crate) fn awaits(&self, reply: &UnconditionalReply) -> bool {
         self.unconditional_replies.iter().any(|it| it.unsent.ptr_eq(&reply.unsent))
     }

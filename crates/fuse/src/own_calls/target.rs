@@ -24,13 +24,18 @@ pub(crate) enum Target {
     /// A file that is to be locked. Nobody who holds the root's lock waits for that, so it needs no
     /// other way in than its made-up name.
     FileToLock(NodeId),
+    /// A file, with a dentry that it has had, and those of the directories above.
+    FileAt(NodeId, Vec<Dentry>),
     /// A directory, with its dentry, its parent's and so on up, as far as they are known.
     Directory(NodeId, Vec<Dentry>),
 }
 
 impl Target {
     pub(super) fn node(&self) -> NodeId {
-        let (Self::File(node) | Self::FileToLock(node) | Self::Directory(node, _)) = self;
+        let (Self::File(node)
+        | Self::FileToLock(node)
+        | Self::FileAt(node, _)
+        | Self::Directory(node, _)) = self;
         *node
     }
 
@@ -42,6 +47,7 @@ impl Target {
                 open_by_number(start.as_fd(), *node).or_else(|| open_by_name(start, *node))
             }
             Self::FileToLock(node) => open_by_name(start, *node),
+            Self::FileAt(node, dentries) => walk(start, *node, dentries),
             Self::Directory(node, dentries) => {
                 open_by_number(start.as_fd(), *node).or_else(|| walk(start, *node, dentries))
             }

@@ -1,6 +1,9 @@
 //! Each user's share of a kind of thread, so that none can take them all.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::iter::successors;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -41,5 +44,28 @@ impl Shares {
             users.insert(user, Arc::downgrade(&share));
             share
         })
+    }
+}
+
+impl Thread {
+    /// The user who made the outermost user namespace that it is in, unless that is root. All the ids of a
+    /// rootless container belong to that user, and have one share between them.
+    pub(crate) fn namespace_owner(self) -> Option<u32> {
+        if self.shares_user_namespace()? {
+            return None;
+        }
+        let parent = |namespace: &File| {
+            // SAFETY: it takes no argument, and gives a new descriptor.
+            unsafe {
+                let parent = libc::ioctl(namespace.as_raw_fd(), libc::NS_GET_PARENT);
+                (parent >= 0).then(|| File::from_raw_fd(parent))
+            }
+        };
+        // The last of these is the daemon's own.
+        let lineage = Vec::from_iter(successors(File::open(self.path_of("ns/user")?).ok(), parent));
+        let (outermost, mut owner) = (lineage.iter().nth_back(1)?, 0_u32);
+        // SAFETY: it writes one user id, and leaves it alone if it fails.
+        unsafe { libc::ioctl(outermost.as_raw_fd(), libc::NS_GET_OWNER_UID, &raw mut owner) };
+        (owner != 0).then_some(owner)
     }
 }

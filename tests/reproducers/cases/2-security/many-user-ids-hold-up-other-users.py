@@ -1,8 +1,4 @@
-"""A user who has many user ids, as with rootless containers, can hold up other users' closes by keeping hundreds of `write` calls stalled.
-
-Each id has a share of the threads that wait for a file's lock, and four shares are all that there are. The daemon would have to know whose
-ids they are. The threads that inspect callers and search for watches are shared out in the same way.
-"""
+"""A user who has many user ids cannot hold up other users' closes by keeping hundreds of `write` calls stalled."""
 import os
 import subprocess
 import threading

@@ -1,10 +1,4 @@
-"""`fsetxattr` now and then takes 9 s and fails with ESTALE, while other threads of the same mount write and truncate the file and set its mode.
-
-Cause (from reading): the kernel asks for the file's attributes while the caller holds its lock. The reply waits until the kernel is known to
-have the latest ones, and the call of our own that would see to that needs the same lock. Only `KernelCache::deadlock` ends the wait.
-
-Fix: learn from the GETATTR that its caller holds the file's lock, which itself proves that earlier SETATTRs and writes are over.
-"""
+"""`fsetxattr` succeeds while other threads of the same mount write and truncate the file and set its mode."""
 import os
 import random
 import time

@@ -1,8 +1,4 @@
-"""Under a daemon without CAP_DAC_READ_SEARCH, a hard link into the mount's root takes 8 to 10 s if another mount has changed the file's size.
-
-Cause: as in link-in-root-deadlock. Such a daemon cannot open a file by its node id, so its own call looks a made-up name up in the root, whose lock the link holds.
-Fix: make that lookup in a directory of the daemon's own, whose name the kernel has cached.
-"""
+"""Under a daemon without CAP_DAC_READ_SEARCH, a hard link into the mount's root is quick even if another mount has changed the file's size."""
 import os
 import time
 

@@ -1,10 +1,9 @@
-"""Under a daemon in a container, `link` takes 8 to 10 s on a file that this mount has just made and another has then changed.
-`fsetxattr` takes as long, and fails with ESTALE, if this mount last set the file's mode.
+"""Under a daemon in a container, `fsetxattr` takes 8 to 10 s and fails with ESTALE, if this mount last set the file's mode and another has then changed it.
 
-Cause: the daemon cannot see that a caller outside its container has taken the reply to a CREATE or a SETATTR. The only other proof is that the
+Cause: the daemon cannot see that a caller outside its container has taken the reply to a SETATTR. The only other proof is that the
 lock which that caller held has changed hands. The GETATTR that waits for it comes from a call that holds this very lock.
 
-Fix: get that proof before another mount can change the file, or learn from the GETATTR which locks its caller holds.
+Fix: get that proof before another mount can change the file (journal/bugs/unseen-makers-file-stalls-link.md). The `link` here is quick.
 """
 import os
 import subprocess

@@ -1,0 +1,16 @@
+# Somebody with many user ids could hold up others' closes
+
+**How it showed.** Six ids kept a hundred writes stalled each. Another user's `close` beside their own `write` then never returned.
+
+**Cause.** Such a close waits for a thread that takes the file's lock. Each id had a share of those, and four shares were all that there were.
+
+**Fix.** No close depends on such a thread any more. While all are taken, it goes ahead when the call's last piece has come, or when pieces have stopped coming. A call that turns
+out to have more is cut short, and so is not torn (`fuse/src/write_calls.rs`). And a process in a user namespace counts against the user who made the outermost one, for these threads
+and for those that inspect callers or search for watches.
+
+**Cost.** While all the threads are taken, a close can wait about 5 s, and an uninspected `write` that follows it can return a short count or `EINTR`. Each look at a process reads one more link.
+
+**What is left.** A daemon in a container cannot see whose ids they are, and no call only *tries* for an inode's lock. Where a refresh needs that lock, the only way to do without a thread would be
+to let the kernel go by an old mode. So eight ids can still make such a call fail (`stalled-listings-of-many-ids-fail-others-calls`, which is expected to fail).
+
+**Test.** `many-user-ids-hold-up-other-users`, `stalled-writes-of-many-ids-hold-up-unseen-closes` and `containers-ids-take-many-shares`.

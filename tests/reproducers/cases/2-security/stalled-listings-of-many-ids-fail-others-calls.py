@@ -1,0 +1,37 @@
+"""Under a daemon in a container, somebody with eight user ids can make another user's `stat` fail with ESTALE, after another mount's change.
+
+That takes a file whose attributes this mount has set too. Only a thread that takes the file's lock can then prove the kernel's copy right. Each id has a
+share of those threads, and keeps it waiting for a directory that it has locked. The daemon cannot see whose ids they are (journal/bugs/many-user-ids-hold-up-other-users.md).
+"""
+import ctypes
+import os
+import threading
+import time
+
+libc = ctypes.CDLL(None)
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a.chmod(0o1777)
+
+    def stall():
+        name = str(os.getuid())
+        (a / name).mkdir()
+        threading.Thread(target=libc.getdents64, args=[os.open(a / name, os.O_RDONLY), page, 4096]).start()
+        time.sleep(0.2)
+        os.chown(b / name, -1, os.getuid() + 1)
+        for _ in range(70):
+            threading.Thread(target=os.open, args=[a / name, os.O_RDONLY]).start()
+
+    for user in range(100000, 100009):
+        rig.tenant(user, stall)
+    time.sleep(1)
+    (a / "victim").touch()
+    os.chmod(a / "victim", 0o640), os.chmod(b / "victim", 0o600)
+    try:
+        os.stat(a / "victim")
+    except OSError as error:
+        rig.expect(False, f"another user's stat failed: {error.strerror}")
+    rig.kill("stalled")
