@@ -18,6 +18,7 @@ use crate::filler::Filler;
 use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
+use crate::quota::Removal;
 use crate::spilled::{MemoryShare, Upload};
 
 #[derive(Default)]
@@ -26,6 +27,8 @@ pub(crate) struct Staged {
     pub(crate) life: Life,
     /// The committed bytes from here on are cut off.
     pub(crate) cut: Option<u64>,
+    /// If that cuts off too many fragments to list, the version of the file that it applies to.
+    pub(crate) wholesale: Option<u64>,
     /// The committed file as they found it. Appends alone need none.
     pub(crate) baseline: Option<Baseline>,
     /// The last of them could not find out what other mounts had committed.
@@ -47,6 +50,8 @@ pub(crate) struct Staged {
     /// The packs that were started for these writes, whether or not any of them is still used.
     pub(crate) uploads: Vec<Upload>,
     pub(crate) replaced: Replaced,
+    /// Kept only under a quota.
+    pub(crate) removal: Removal,
     pub(crate) savepoint: Option<Savepoint>,
     pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,

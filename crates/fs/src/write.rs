@@ -3,6 +3,7 @@
 mod crowding;
 mod mapped;
 mod survey;
+mod wholesale;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -142,6 +143,7 @@ impl Writes {
     async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
+        open.losses.lock().check_write()?;
         self.edit_in_turn(&open, edit, is_in_doubt).await
     }
 
@@ -153,23 +155,32 @@ impl Writes {
     ) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
-        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
-        if let Edit::Truncate(_) = edit {
-            self.quotas.note_truncation(file).await?;
-        }
-        self.admit_edit(file, edit.replaces()).await?;
         // In a file that has been emptied, an append has a fixed offset like any other write.
         let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
-        let edit = self.survey(open, edit, is_in_doubt).await?;
+        let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
+        let surveyed = match self.admit_edit(file, edit.replaces()).await {
+            Ok(()) => self.survey(open, edit, is_in_doubt).await,
+            Err(errno) => Err(errno),
+        };
+        let edit = match (surveyed, cut) {
+            (Err(Errno(libc::EFBIG)), Some(size)) => {
+                Box::pin(self.survey_wholesale(file, size)).await?
+            }
+            (surveyed, _) => surveyed?,
+        };
         if is_in_doubt {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
+        let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_)).then(|| edit.replaces());
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
+        if let Some(range) = removed {
+            Box::pin(self.quotas.note_removal(file, range, cut.map(|_| open.handle))).await;
+        }
         self.spiller.bound_memory(file)
     }
 }

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
 use tarn_format::Ino;
+use tarn_fs::CallerId;
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Buffers, Mapping, Reading};
@@ -58,6 +59,12 @@ pub(crate) struct SystemCall {
     pub(crate) arguments: [u64; 6],
     /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
     pub(crate) is_made: bool,
+}
+
+impl From<Thread> for CallerId {
+    fn from(thread: Thread) -> Self {
+        Self(thread.0)
+    }
 }
 
 impl Thread {
@@ -164,6 +171,14 @@ impl Thread {
         Some(Process { leader: Self(number("Tgid:")?), user })
     }
 
+    pub(crate) fn parent(self) -> Option<Self> {
+        field(&self.read("status")?, "PPid:")?
+            .parse()
+            .ok()
+            .map(Self)
+            .filter(|it| !it.is_anonymous())
+    }
+
     /// The size beyond which its process may not write to a file, if there is one.
     pub(crate) fn file_size_limit(self) -> Option<u64> {
         field(&self.read("limits")?, "Max file size")?.split(' ').next()?.parse().ok()
@@ -264,6 +279,16 @@ impl Thread {
             file.take(LINE_BYTES_MAX).read_to_string(&mut info).ok()?;
         }
         Some(info)
+    }
+
+    /// The same for all its descriptors, if the daemon may inspect them.
+    pub(crate) fn descriptor_infos(self) -> Option<impl Iterator<Item = String>> {
+        let thread = self.or_survivor();
+        // Root may list them even if it may not read them. This link is guarded as they are.
+        fs::read_link(thread.path_of("root")?).ok()?;
+        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
+        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
     }
 
     fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {

@@ -48,11 +48,12 @@ impl Writes {
             && !matches!(edit, Edit::Truncate(0))
             && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
         {
-            match merge.is_conflict {
-                true => self.commits.refuse(file),
-                false => Box::pin(self.commits.commit_in_turn(file)).await?,
+            if merge.is_conflict {
+                self.commits.refuse(file);
+                open.losses.lock().check_write()?;
+            } else {
+                Box::pin(self.commits.commit_in_turn(file)).await?;
             }
-            open.losses.lock().check_write()?;
             survey = self.look(file, &edit, is_in_doubt).await?;
         }
         let staged = &mut *file.staged.lock();
@@ -62,6 +63,9 @@ impl Writes {
             return Ok(edit);
         };
         require(!is_misplaced, libc::EIO)?;
+        if let (Edit::Truncate(0), Some(version)) = (&edit, &mut staged.wholesale) {
+            *version = committed.version;
+        }
         let supersedes = staged.is_superseded_by(&edit);
         let baseline = staged.baseline.get_or_insert_default();
         if supersedes {
@@ -123,6 +127,7 @@ impl Survey {
         let merge = Merge::of(transaction, ino, &committed, staged)?;
         // What is beyond a staged truncation has been noted already, unless this one takes its place.
         let end = match staged.is_superseded_by(edit) {
+            _ if staged.wholesale.is_some() => 0,
             true => committed.size,
             false => staged.kept(committed.size),
         };
