@@ -18,10 +18,11 @@ use std::time::Instant;
 
 use dashmap::mapref::one::RefMut;
 use parking_lot::Mutex;
+use rustix::thread::{CapabilitySet, capabilities};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Author, Stat, Tenure};
 
-pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
+pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
@@ -52,6 +53,7 @@ pub(crate) struct Nodes {
     clock: AtomicU64,
     /// Whether the kernel evicts a file only if it is told the file's names.
     needs_names: bool,
+    keeps_last_names: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +64,8 @@ struct Node {
     dentry: Option<Box<Dentry>>,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
     names: Box<[Dentry]>,
+    /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
+    last_name: Option<Box<Dentry>>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
@@ -142,11 +146,14 @@ pub(crate) struct Pinned<'a>(&'a Nodes, NodeId);
 
 impl Nodes {
     pub(crate) fn new(needs_names: bool) -> Self {
+        let keeps_last_names = !capabilities(None)
+            .is_ok_and(|it| it.effective.contains(CapabilitySet::DAC_READ_SEARCH));
         let nodes = Self {
             nodes: sharded(),
             directories: Mutex::default(),
             clock: AtomicU64::new(0),
             needs_names,
+            keeps_last_names,
         };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
@@ -177,6 +184,7 @@ impl Nodes {
         if stat.attributes.kind == Kind::File && (may_be_shared_memory || may_be_journal) {
             node.dentry = Some(Box::new(dentry.clone()));
         }
+        node.last_name = self.keeps_last_names.then(|| Box::new(dentry.clone()));
         (stat.ino.into(), self.name(&mut node, stat, mark))
     }
 
@@ -350,6 +358,13 @@ impl Nodes {
 
     pub(crate) fn dentry_of(&self, id: NodeId) -> Option<Dentry> {
         self.with(id, |node| node.dentry.as_deref().cloned())
+    }
+
+    /// Where the kernel last found `file`, where it has that directory, and so on up, if that is kept.
+    pub(crate) fn last_path_of(&self, file: NodeId) -> Option<Vec<Dentry>> {
+        let name = self.with(file, |node| node.last_name.as_deref().cloned())?;
+        let above = self.dentries_of(name.directory);
+        Some([vec![name], above].concat())
     }
 
     pub(crate) fn has(&self, id: NodeId) -> bool {
