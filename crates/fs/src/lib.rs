@@ -211,7 +211,7 @@ impl Filesystem {
         self.context.mount.next_renewal()
     }
 
-    /// Waits, for however long it takes, until this mount can read or is leaving.
+    /// Waits, for however long it takes, until this mount can read.
     pub async fn outlast_silence(&self) {
         self.context.mount.outlast_silence().await;
     }

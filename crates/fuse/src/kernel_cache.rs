@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::revocation::REVOCATION_TIME;
@@ -47,6 +47,7 @@ pub(crate) struct KernelCache {
     pub(crate) own_calls: OwnCalls,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
+    stopping: SetOnce<()>,
 }
 
 impl KernelCache {
@@ -56,7 +57,8 @@ impl KernelCache {
         own_calls: OwnCalls,
     ) -> Self {
         let nodes = Nodes::new(!notifier.can_prune());
-        Self { filesystem, nodes, notifier, own_calls, revocations: Notify::new() }
+        let (revocations, stopping) = Default::default();
+        Self { filesystem, nodes, notifier, own_calls, revocations, stopping }
     }
 
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and

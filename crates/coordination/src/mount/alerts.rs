@@ -56,10 +56,9 @@ impl Mount {
         self.shared.until(move |_| (end() > known).then_some(()))
     }
 
-    /// Waits, for however long it takes, until this mount can read or is leaving.
+    /// Waits, for however long it takes, until this mount can read.
     pub async fn outlast_silence(&self) {
-        let is_over =
-            |state: &State| state.is_valid() || state.polling.is_some() || state.is_leaving;
+        let is_over = |state: &State| state.is_valid() || state.polling.is_some();
         if !self.shared.with_state(|state| is_over(state)) {
             let _waiting = self.shared.waiting();
             self.shared.until(|state| is_over(state).then_some(())).await;

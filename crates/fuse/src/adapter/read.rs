@@ -98,7 +98,7 @@ impl Reads {
         let fill = async {
             match access.executes() {
                 // A failure would kill the program, or make `execve` give ENOEXEC.
-                true => self.filesystem.outlast_silence().await,
+                true => self.cache.outlast_silence().await,
                 false => self.cache.await_right_to_pages(ino, thread).await,
             }
             self.fill_pages(handle, ino, read).await

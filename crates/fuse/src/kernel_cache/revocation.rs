@@ -69,12 +69,22 @@ impl KernelCache {
             Box::pin(async {
                 tokio::select! {
                     biased;
-                    () = self.filesystem.outlast_silence() => {}
+                    () = self.outlast_silence() => {}
                     true = async { caller.waiting_call().await.is_some_and(|call| call.splices()) } => {}
                 }
             })
             .await;
         }
+    }
+
+    /// Waits, for however long it takes, until this mount can read or the daemon is stopping.
+    pub(crate) async fn outlast_silence(&self) {
+        tokio::select! { biased; () = self.filesystem.outlast_silence() => {}, _ = self.stopping.wait() => {} }
+    }
+
+    /// Ends those waits, since writing a file's pages back needs the ones that they hold.
+    pub(crate) fn note_stopping(&self) {
+        let _ = self.stopping.set(());
     }
 
     /// Raises the kernel's size to the file's. The caller has the pages in `held` locked, and fills them

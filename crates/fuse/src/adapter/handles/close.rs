@@ -65,6 +65,7 @@ impl Handles {
     /// are under way finish, and fails all later ones.
     pub(crate) async fn stop_writes(&self) {
         self.filesystem.commits.abandon_rewrites();
+        self.cache.note_stopping();
         let dirty = self.files.inodes().into_iter().filter(|ino| self.nodes.may_be_dirty(*ino));
         join_all(dirty.map(|ino| self.cache.notifier.drop_pages(ino.into()))).await;
         self.files.stop_writes().await;
