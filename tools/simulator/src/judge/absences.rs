@@ -64,8 +64,17 @@ fn judge_fsyncs(chronicle: &Chronicle) -> Verdict {
             let starts_afresh = |(at, fact): &(usize, &Fact)| {
                 *at < cover.opened && matches!(fact, Fact::Resumed | Fact::Joined(_))
             };
-            (facts.rev().take_while(|it| !starts_afresh(it)))
-                .any(|(_, fact)| matches!(fact, Fact::Carried(carried) if *carried == batch))
+            let facts: Vec<_> = facts.rev().take_while(|it| !starts_afresh(it)).collect();
+            let mut is_carried = false;
+            facts.into_iter().rev().any(|(_, fact)| {
+                match fact {
+                    Fact::Carried(carried) => is_carried |= *carried == batch,
+                    Fact::Resumed => is_carried = false,
+                    Fact::Returned(it) => return is_carried && looks_at(it, cover.ino),
+                    _ => {}
+                }
+                false
+            })
         };
         let missing = lost.iter().find(|(_, (ino, batch))| *ino == cover.ino && was_shown(*batch));
         if let Some((made, _)) = missing.filter(|_| !read_only_mounts.contains(&life.process)) {
@@ -73,6 +82,20 @@ fn judge_fsyncs(chronicle: &Chronicle) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// Whether a call has shown `ino` to its program, or built on it.
+fn looks_at(returned: &Returned, ino: Ino) -> bool {
+    let (Call::Stat(it)
+    | Call::Open(it)
+    | Call::Read(it, _)
+    | Call::SetMode(it, _)
+    | Call::Commit(it, _)
+    | Call::Link(it, _)) = returned.call
+    else {
+        return false;
+    };
+    it == ino && returned.answer.is_ok()
 }
 
 /// What has happened to `process` before `end`, with positions.
