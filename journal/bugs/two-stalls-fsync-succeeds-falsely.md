@@ -18,5 +18,4 @@ waiting. They failed at once before. A commit can fail needlessly if the maker h
 `an_fsync_of_a_file_that_another_mount_made_succeeds_only_if_the_file_survives` required the early failure, and now requires the wait.
 
 **Attacked.** With 6,000 seeds of `random_work_survives_two_stalls_at_once`. In seed 4597 a mount woke, took in an old message with a batch that was by then lost, and refused a commit
-over it, though no program could have seen it. A batch that comes with a lease on another file does the same. The program gets `EIO`, so nothing false is confirmed. That is still open, as
-`a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown`. A fix must note which carried keys are read, and the judge of absences must learn the same.
+over it, though no program could have seen it. A batch that comes with a lease on another file does the same. The program gets `EIO`, so nothing false is confirmed. That has been [mended](commit-refused-over-an-unseen-change.md).

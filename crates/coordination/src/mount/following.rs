@@ -98,7 +98,9 @@ impl Shared {
                         sequence = id.sequence,
                         "carrying a batch"
                     );
-                    writer.outbox.push(now, loose);
+                    let changed = loose.batch.changes.iter().map(|(key, _)| key.ino());
+                    let open = self.in_use.open_among(changed);
+                    writer.outbox.carry(now, loose, open);
                     self.dispatch(state);
                 }
             }

@@ -106,10 +106,18 @@ impl Registry {
         spared
     }
 
-    /// Notes that the open inodes may lose the changes that `outbox` carries, which is being given up.
+    /// Notes that the open inodes may lose the changes that `outbox` carries and has shown, as it is given up.
     pub(super) fn doubt(&self, outbox: &Outbox, view: &View) {
         let Inodes { open, doubts, .. } = &mut *self.inodes.lock();
-        doubts.raise(outbox.carried().filter(|(key, _)| open.contains_key(&key.ino())), view);
+        let shown = outbox.carried().filter(|(key, batch)| {
+            open.contains_key(&key.ino()) && outbox.may_have_shown(key.ino(), *batch)
+        });
+        doubts.raise(shown, view);
+    }
+
+    pub(super) fn open_among(&self, inodes: impl Iterator<Item = Ino>) -> Vec<Ino> {
+        let open = &self.inodes.lock().open;
+        inodes.filter(|ino| open.contains_key(ino)).collect()
     }
 
     pub(super) fn with_doubts<T>(&self, action: impl FnOnce(&mut Doubts) -> T) -> T {

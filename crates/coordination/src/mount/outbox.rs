@@ -3,12 +3,15 @@
 //! They stay in the order in which the view took them, and leave by any route in that order. So
 //! no lane ever holds a batch without those that it depends on, unless they are already durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
+use tarn_format::{
+    Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value, WriterId,
+};
 use tarn_host::Moment;
 
 use super::record::Record;
@@ -32,6 +35,9 @@ pub(super) struct Outbox {
     tickets_issued: u64,
     /// The last ticket that may have been given up before it was durable.
     abandoned_through: u64,
+    /// For each carried batch and each open inode that it changes: whether an operation has looked at
+    /// that inode since. Operations that only read set these side by side.
+    sightings: BTreeMap<(Ino, BatchId), AtomicBool>,
     /// This writer's own changes in those batches, transaction by transaction, in case they must be
     /// redone.
     pub(super) redo: Redo,
@@ -65,6 +71,7 @@ impl Outbox {
             closed_bytes: 0,
             tickets_issued: 0,
             abandoned_through: 0,
+            sightings: BTreeMap::new(),
             redo: Redo::default(),
         }
     }
@@ -135,12 +142,31 @@ impl Outbox {
         });
     }
 
+    /// Takes in another writer's batch, whose changes to the `open` inodes no program has seen yet.
+    pub(super) fn carry(&mut self, now: Moment, loose: LooseBatch, open: Vec<Ino>) {
+        let id = loose.batch.id;
+        self.sightings.extend(open.into_iter().map(|ino| ((ino, id), AtomicBool::new(false))));
+        self.push(now, loose);
+    }
+
+    pub(super) fn note_seen(&self, ino: Ino) {
+        let first = BatchId { writer: WriterId::default(), sequence: 0 };
+        let sightings = self.sightings.range((ino, first)..).take_while(|((it, _), _)| *it == ino);
+        sightings.for_each(|(_, is_seen)| is_seen.store(true, Ordering::Relaxed));
+    }
+
+    /// Whether a program may have seen what the carried `batch` does to `ino`.
+    pub(super) fn may_have_shown(&self, ino: Ino, batch: BatchId) -> bool {
+        self.sightings.get(&(ino, batch)).is_none_or(|is_seen| is_seen.load(Ordering::Relaxed))
+    }
+
     /// Takes out a batch that has become durable. False if it was not here.
     pub(super) fn remove(&mut self, batch: BatchId) -> bool {
         let position = self.closed.iter().position(|pending| pending.loose.batch.id == batch);
         if position.is_some() && batch.writer == self.open_id.writer {
             self.redo.note_durable(batch.sequence);
         }
+        self.sightings.retain(|(_, carried), _| *carried != batch);
         let removed = position.and_then(|position| self.closed.remove(position));
         removed.inspect(|pending| self.closed_bytes -= pending.bytes).is_some()
     }
@@ -151,6 +177,7 @@ impl Outbox {
         // but a wait for that batch covers these earlier ones too.
         if !std::mem::take(&mut self.closed).is_empty() {
             tracing::debug!("dropping what this read-only mount carried");
+            self.sightings.clear();
             (self.abandoned_through, self.closed_bytes) = (self.tickets_issued, 0);
         }
     }

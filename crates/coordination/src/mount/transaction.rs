@@ -88,6 +88,7 @@ impl Transaction<'_> {
 
     /// The latest value of `key` that this mount knows of. It takes no lease, so there may be a later one.
     pub fn glimpse<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {
+        self.writer.outbox.note_seen(key.ino());
         let bytes = self.view.get(key).map_err(|miss| self.missed(miss))?;
         bytes.map(|bytes| self.decode(key, &bytes)).transpose()
     }
@@ -367,6 +368,7 @@ impl Transaction<'_> {
     }
 
     fn need(&mut self, range: KeyRange, mode: Mode) {
+        self.writer.outbox.note_seen(range.start.ino());
         let known = self.effects.leases.iter_mut().find(|lease| lease.range == range);
         if known.as_ref().is_some_and(|lease| lease.mode >= mode) {
             return;

@@ -230,7 +230,6 @@ fn an_unsaved_lock_is_not_taken_again_over_a_list_that_has_started_afresh() {
 
 /// The lost change came with a lease on another file, so no program here has seen it.
 #[test]
-#[should_panic(expected = "the commit was refused")]
 fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
     let mut committed = Ok(());
     let outcome = simulate(&Plan::calm(), 0, async |world| {
@@ -257,6 +256,7 @@ fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
         };
         let edits = vec![Edit::Append(Data("entry".into()))];
         committed = writer.edit(ino, edits, stall, Finish::Close).await;
+        sleep(Duration::from_secs(2)).await;
     });
     assert_sound(&outcome);
     committed.expect("the commit was refused");
