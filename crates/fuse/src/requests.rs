@@ -181,6 +181,7 @@ impl Dispatcher {
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 let write = Write {
                     caller,
                     offset,
@@ -223,6 +224,7 @@ impl Dispatcher {
             }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 self.answer_for_open_file(
                     id,
                     Operation::Close,
