@@ -42,7 +42,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
         by_path.entry(operation.path.as_str()).or_default().push(operation);
     }
     let timeline = Timeline::new(history);
-    by_path.values_mut().for_each(|operations| blind::set_aside(history, &timeline, operations));
+    by_path.values_mut().for_each(|operations| blind::set_aside(&timeline, operations));
     let case = Case { history, timeline, by_id, by_path };
     let mut verdict = Verdict::new(history);
     contents::check(&case, &mut verdict);

@@ -59,15 +59,21 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// Whether the operation's own mount was out of touch at some time from `since` to its end.
-    pub(super) fn was_out_of_touch(&self, since: Time, operation: &Operation) -> bool {
+    /// Whether the operation's own daemon may have been paused for long, at some time from `since` to its end.
+    pub(super) fn was_paused(&self, since: Time, operation: &Operation) -> bool {
         self.faults.iter().any(|fault| {
-            let can_part = match fault.kind {
+            let is_long = match fault.kind {
                 FaultKind::Pause => fault.ended - fault.in_force > HARMLESS_PAUSE,
-                kind => matches!(kind, FaultKind::Cut | FaultKind::Stall),
+                kind => kind == FaultKind::Stall,
             };
-            can_part && fault.strikes(operation) && fault.touches(since, operation.end)
+            is_long && fault.strikes(operation) && fault.touches(since, operation.end)
         })
+    }
+
+    /// The same, of a cut.
+    pub(super) fn was_cut_off(&self, since: Time, operation: &Operation) -> bool {
+        self.of_kind(FaultKind::Cut)
+            .any(|cut| cut.strikes(operation) && cut.touches(since, operation.end))
     }
 
     /// The stall of other mounts during which the operation ran, if no other fault came near it.
