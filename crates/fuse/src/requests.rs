@@ -80,7 +80,10 @@ impl Dispatcher {
                 })
             }
             FUSE_READLINK => {
-                self.answer(id, Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
+                let may_write =
+                    async move { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
+                let work = adapter.cache.filesystem.inodes.read_link(file, may_write);
+                self.answer(id, Operation::Read, work)
             }
             FUSE_STATFS => self.answer(id, Operation::Stat, async {
                 let filesystem = &adapter.cache.filesystem;
@@ -178,6 +181,7 @@ impl Dispatcher {
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 let write = Write {
                     caller,
                     offset,
@@ -220,6 +224,7 @@ impl Dispatcher {
             }
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
+                adapter.note_handle_used(Handle(fh));
                 self.answer_for_open_file(
                     id,
                     Operation::Close,

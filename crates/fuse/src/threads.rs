@@ -49,7 +49,7 @@ pub(crate) struct Thread(pub(crate) u32);
 pub(crate) struct Process {
     /// Its first thread.
     pub(crate) leader: Thread,
-    /// Its real user id.
+    /// Whom it counts against: its real user id, unless it has a [`Thread::namespace_owner`].
     pub(crate) user: u32,
 }
 
@@ -172,7 +172,8 @@ impl Thread {
     pub(crate) fn process(self) -> Option<Process> {
         let status = self.read("status")?;
         let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
-        Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
+        let user = self.namespace_owner().or_else(|| number("Uid:"))?;
+        Some(Process { leader: Self(number("Tgid:")?), user })
     }
 
     pub(crate) fn parent(self) -> Option<Self> {
@@ -330,6 +331,35 @@ impl SystemCall {
             #[cfg(target_arch = "x86_64")]
             SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
             | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it checks an inode's permissions while it has that inode's lock.
+    pub(crate) fn checks_under_lock(&self) -> bool {
+        use libc::*;
+        let xattr_calls = [
+            SYS_setxattr,
+            SYS_lsetxattr,
+            SYS_fsetxattr,
+            SYS_removexattr,
+            SYS_lremovexattr,
+            SYS_fremovexattr,
+        ];
+        xattr_calls.contains(&self.number) || self.number == SYS_utimensat
+    }
+
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub(crate) fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
             _ => false,
         }
     }

@@ -14,6 +14,7 @@ mod intent;
 mod piece;
 mod queued;
 mod returns;
+mod saved;
 mod unfinished;
 
 use std::future::ready;
@@ -28,9 +29,11 @@ pub(crate) use self::intent::{Intent, Placement, Sought};
 use self::piece::Sequel;
 pub(crate) use self::piece::{Piece, is_short_piece};
 use self::returns::Returns;
+use self::saved::Saved;
 use self::unfinished::Unfinished;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
+use crate::device::Errand;
 use crate::own_calls::{FileLock, OwnCalls};
 use crate::threads::Thread;
 
@@ -38,6 +41,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(2);
 /// The wait for a lull is bounded by a number of polls and not by a time, so that it does not run
 /// out while the daemon is paused.
 const LOOKS_MAX: usize = 1_000;
+const CROWD_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Tracks the `write()` calls on one file. Its writes and commits take turns.
 #[derive(Default)]
@@ -48,6 +52,7 @@ pub(crate) struct WriteCalls {
     locking: Mutex<()>,
     /// Set up for the first synchronous piece whose call cannot be seen.
     returns: OnceLock<Returns>,
+    saved: parking_lot::Mutex<Option<Saved>>,
 }
 
 /// While a turn is held, the file's other writes and commits wait.
@@ -148,6 +153,31 @@ impl WriteCalls {
         }
     }
 
+    /// The next piece of the call that is under way, from the memory of its caller, who must be waiting
+    /// for our reply.
+    pub(crate) async fn fetch_sequel(&self) -> Option<Vec<u8>> {
+        let last = self.last_piece().await?;
+        let Sequel::More(call) = last.sequel else { return None };
+        call.fetch(last.writer.thread).await
+    }
+
+    /// Notes that the call which begins with `piece` has been saved up to `end`, and must go no further.
+    pub(crate) fn note_saved(&self, piece: Piece, end: u64, is_whole: bool) {
+        *self.saved.lock() = Saved { piece, end, is_whole }.if_awaited();
+    }
+
+    /// The answer to `piece`, if its call has been saved. Call it for every piece that the kernel sends.
+    pub(crate) fn saved_already(&self, piece: Piece) -> Option<Result<u32>> {
+        let mut saved = self.saved.lock();
+        let call = saved.take().filter(|call| piece.may_continue(&call.piece))?;
+        *saved = Saved { piece, ..call }.if_awaited();
+        Some(match piece.bytes().end.min(call.end) - piece.bytes().start {
+            // This makes the call return the count that was saved.
+            0 => Err(Errno(libc::EINTR)),
+            length => Ok(length as u32),
+        })
+    }
+
     /// Keeps the call of `piece` from going on, now that it has been committed and synced. Its caller
     /// must still be waiting for our reply.
     pub(crate) async fn cut_synced(
@@ -210,6 +240,7 @@ impl WriteCalls {
             turn = tokio::select! {
                 turn = self.outlast_call(lock) => turn,
                 turn = self.lull(), if matches!(proof, Proof::InTheWay) => turn,
+                turn = self.without_thread() => turn,
             };
         }
         if let Progress::After(piece) = *turn {
@@ -268,6 +299,23 @@ impl WriteCalls {
             }
         }
         self.progress.lock().await
+    }
+
+    /// Returns only while the threads that take the kernel's lock are all in use, which somebody with many
+    /// user ids can see to for as long as they like. It then waits for a lull, for as long as pieces keep coming.
+    async fn without_thread(&self) -> Turn<'_> {
+        loop {
+            sleep(CROWD_INTERVAL).await;
+            if !Errand::Lock.is_crowded() {
+                continue;
+            }
+            let before = self.last_piece().await.map(|piece| piece.bytes());
+            let turn = self.lull().await;
+            let is_moving = matches!(*turn, Progress::After(last) if Some(last.bytes()) != before && !last.looks_last());
+            if !is_moving && Errand::Lock.is_crowded() {
+                return turn;
+            }
+        }
     }
 
     /// The turn for a request whose caller holds the kernel's lock on the file.

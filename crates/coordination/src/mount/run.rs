@@ -144,6 +144,11 @@ impl Shared {
                 }
                 Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
                     Ok(loaded) => blocks.push(loaded),
+                    // A redo must be able to tell an outage from damage, since it outlasts the first.
+                    Err(ReadError::Store(error)) => {
+                        tracing::error!("{error}");
+                        return Err(Unavailable::Unreachable.into());
+                    }
                     Err(error) => self.recover_from(&error, generation).await?,
                 },
                 Lack::Grant { request, mut granted, .. } => {
@@ -285,6 +290,8 @@ impl Shared {
         if let Some(shown) = effects.shown {
             self.in_use.note_shown(shown);
             session.sender.send(&ToSteward::Shown(shown));
+            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
+            state.reporting.note_said(shown.ino, self.setup.host.now());
         }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);

@@ -5,8 +5,7 @@
 
 use bytes::Bytes;
 use tarn_format::{
-    BatchId, ChunkId, FileLock, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value,
-    WriterId,
+    ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,
 };
 use tarn_index::Miss;
 use tokio::sync::oneshot;
@@ -89,6 +88,7 @@ impl Transaction<'_> {
 
     /// The latest value of `key` that this mount knows of. It takes no lease, so there may be a later one.
     pub fn glimpse<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {
+        self.writer.outbox.note_seen(key.ino());
         let bytes = self.view.get(key).map_err(|miss| self.missed(miss))?;
         bytes.map(|bytes| self.decode(key, &bytes)).transpose()
     }
@@ -295,17 +295,6 @@ impl Transaction<'_> {
         async { _ = receiver.await }
     }
 
-    /// The entry that ends a file's list of locks, when that replaces `previous`.
-    ///
-    /// A compaction removes a list that holds no lock, and a suspended mount may remember any count that
-    /// it had. So a new list starts its count at a number that stands for this writer and batch.
-    pub fn lock_counter_after(&self, previous: &[FileLock]) -> FileLock {
-        let BatchId { writer, sequence } = self.writer.outbox.open_id();
-        let start = (u64::from(writer.0) << 32 ^ sequence).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let counter = FileLock::counter_after(previous);
-        if previous.is_empty() { FileLock { owner: start, ..counter } } else { counter }
-    }
-
     /// This mount's id.
     pub fn writer(&self) -> WriterId {
         self.writer.id
@@ -379,6 +368,7 @@ impl Transaction<'_> {
     }
 
     fn need(&mut self, range: KeyRange, mode: Mode) {
+        self.writer.outbox.note_seen(range.start.ino());
         let known = self.effects.leases.iter_mut().find(|lease| lease.range == range);
         if known.as_ref().is_some_and(|lease| lease.mode >= mode) {
             return;
