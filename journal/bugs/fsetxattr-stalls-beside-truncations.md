@@ -6,7 +6,8 @@
 was by then in a deep sleep, queueing for the lock, which counted as no proof. And the daemon's own call needed the lock too.
 
 **Fix.** If `/proc` shows the waiting caller in a call that checks under the lock, any sleep of the earlier holder is proof. Neither would do alone: the call may be on a
-stacked filesystem, and the earlier holder may be asleep on a page that it has yet to drop. One that computes without ever sleeping still gives no proof.
+stacked filesystem, and the earlier holder may be asleep on a page that it has yet to drop. One that computes without ever sleeping still gives no proof
+(`fsetxattr-stalls-behind-a-spinner`, which is expected to fail).
 
 **Cost.** One read of `/proc` for a refresh that takes over 1 ms.
 

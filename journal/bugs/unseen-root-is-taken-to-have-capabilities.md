@@ -10,7 +10,7 @@ nor makes the call again after `ESTALE`. The requests of those who should and sh
 on it. That outlasts every earlier check. Where a kernel may still have gone by an old owner, nobody gets the benefit of the doubt, not even user 0.
 
 **Cost.** The protocol's version is 13. A `chown` of an inode that another mount may have seen waits for that round, up to 1.6 s if a mount has stalled, and ends its batch, so that
-`chown -R` makes more PUTs. With four mounts on a busy machine, one of 2,000 directories took 5.0 s instead of 1.8. A round waits up to 250 ms for the lock of a file
+`chown -R` makes more PUTs. With four mounts on a busy machine, one of 2,000 directories took 3 to 5 s instead of 1.8. A round waits up to 250 ms for the lock of a file
 that is being written. Under a daemon in a container, root can get `ESTALE` from a call on a descriptor that meets another mount's `chown`. And its first move of another user's directory
 to a new parent is [referred to the kernel](sticky-directory-yields-to-repeated-calls.md), which can take 25 ms.
 

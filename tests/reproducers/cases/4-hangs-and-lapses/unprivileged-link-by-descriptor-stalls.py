@@ -1,0 +1,18 @@
+"""Under a daemon without CAP_DAC_READ_SEARCH, a link into the root takes 9 s if it is by descriptor, and another mount has renamed and resized the file.
+
+The daemon then knows no cached name of the file, and any other needs the root's lock (journal/bugs/unprivileged-link-in-root-stalls.md).
+"""
+import os
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b", prefix=("setpriv", "--bounding-set", "-dac_read_search"))
+    (a / "file").write_text("short")
+    held, descriptors = os.open(b / "file", os.O_PATH), os.open("/proc/self/fd", os.O_RDONLY)
+    (a / "file").write_text("a little longer")
+    os.rename(a / "file", a / "moved")
+    began = time.time()
+    os.link(str(held), b / "link", src_dir_fd=descriptors)
+    rig.expect(time.time() - began < 3, f"the link took {time.time() - began:.1f} s")
