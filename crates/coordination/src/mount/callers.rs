@@ -22,7 +22,7 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
             let shared = callee.upgrade()?;
             match greeting {
                 Greeting::Join(join) => {
-                    let applicant = Applicant { join: *join, sender, receiver, is_host: false };
+                    let applicant = Applicant { join, sender, receiver, is_host: false };
                     shared.tell_steward(steward::Event::Applied(applicant));
                 }
                 Greeting::Status => shared.tell_steward(steward::Event::Status(sender)),

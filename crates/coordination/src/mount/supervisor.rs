@@ -199,7 +199,7 @@ impl Supervisor {
             let (ours, theirs) = Link::pair();
             let (join, joining) = shared.prepare_join(link_number, true, claim.writer).await;
             let (sender, receiver) = split(theirs);
-            let applicant = Applicant { join, sender, receiver, is_host: true };
+            let applicant = Applicant { join: Box::new(join), sender, receiver, is_host: true };
             shared.tell_steward(steward::Event::Applied(applicant));
             let (sender, mut receiver) = split(ours);
             shared.follow(joining, sender, &mut receiver).await;

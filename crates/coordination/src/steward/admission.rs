@@ -20,7 +20,7 @@ impl Steward {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
-        let Join { writer, epoch, number, suspended_at, .. } = applicant.join;
+        let Join { writer, epoch, number, suspended_at, .. } = *applicant.join;
         let is_superseded = |peer: &Peer| number <= peer.last_join;
         if epoch < self.renewal.head().epoch
             || writer.and_then(|writer| self.peers.get(writer)).is_some_and(is_superseded)

@@ -50,7 +50,7 @@ pub(crate) enum Event {
 
 /// A mount that has dialled and asked to join.
 pub(crate) struct Applicant {
-    pub(crate) join: Join,
+    pub(crate) join: Box<Join>,
     pub(crate) sender: Sender,
     pub(crate) receiver: Receiver,
     /// Whether it is the mount that hosts the steward.

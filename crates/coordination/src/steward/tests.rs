@@ -96,7 +96,7 @@ impl Rig {
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);
         self.handle(vec![Event::Applied(Applicant {
-            join,
+            join: Box::new(join),
             sender,
             receiver,
             is_host: writer == HOST,
