@@ -90,7 +90,7 @@ impl Namespace {
         let thread = check.caller.thread;
         let locked = self.sightings.note_rename(thread, [from, to]);
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
-        self.confirm_paths(check, [&from, &to]).await?;
+        self.confirm_paths(check, [from, to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
