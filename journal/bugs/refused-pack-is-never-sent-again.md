@@ -13,8 +13,5 @@ before it stages anything, and a commit for its packs. They fail once packs have
 
 **Test.** `refused-pack-is-never-sent-again`, `interrupted-lock-ruins-large-write` and `large-close-outwaits-deadline`.
 
-**Still open:** the close of a locked file outlasts any outage, because its unlock does (`locked-close-outwaits-deadline`). That unlock must go on in the background, and
-must then not remove a lock that its owner has taken again meanwhile.
-
 **Attacked.** Packs were answered twice with 400, 404, 409 or 412, or stored with the reply lost or refused. After 45 s of refusals the failed `fsync`
 succeeded when repeated, and so did a new file. Every file read back whole.

@@ -56,7 +56,7 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Feed, Leases, MountError, MountState, Mounted, Setup, Suspension, Tenure,
+    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Setup, Suspension, Tenure,
     Timing, Vitals, VolumeStatus,
 };
 use tarn_format::Totals;
@@ -209,6 +209,21 @@ impl Filesystem {
     /// Ends once the read lease is longer than it is at this call.
     pub fn next_renewal(&self) -> impl Future<Output = ()> {
         self.context.mount.next_renewal()
+    }
+
+    /// The start of a call that arrives now.
+    pub fn begin_waiting(&self) -> Began {
+        Began::At(self.context.host.now())
+    }
+
+    /// Whether a call that has just failed may have done so for want of the steward or the store.
+    pub fn is_in_outage(&self) -> bool {
+        self.context.mount.is_in_outage()
+    }
+
+    /// Waits, for however long it takes, until a change is worth trying again.
+    pub async fn outlast_outage(&self) {
+        self.context.mount.outlast_outage().await;
     }
 
     /// Waits, for however long it takes, until this mount can read.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::{Call, Life, Stake, Transaction};
+use tarn_coordination::{Began, Call, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -176,14 +176,16 @@ impl FileLocks {
 
     /// Commits the file's staged writes, and unlocks. If the lock is exclusive, it first waits until all
     /// this mount's changes are stored.
-    pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Result<()> {
+    ///
+    /// Returns nothing if an outage has kept it from that, and the lock is still held. Programs do not
+    /// try an unlock again, so the caller must, after [`Filesystem::outlast_outage`](crate::Filesystem::outlast_outage).
+    pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Option<Result<()>> {
         let held = self.held.lock().get(&(ino, request.owner)).map(|holding| holding.life);
-        let Some(life) = held else { return Ok(()) };
-        // The lock goes even if that fails, or a file that cannot be saved would block everybody.
-        // Programs do not try an unlock again, so neither step gives up during an outage.
-        let mut committed = self.prepare_to_give_up(ino, request).await;
-        while committed.is_err() && self.context.mount.outlast_outage().await {
-            committed = self.prepare_to_give_up(ino, request).await;
+        let Some(life) = held else { return Some(Ok(())) };
+        // After any other failure the lock goes, or a file that cannot be saved would block everybody.
+        let committed = self.prepare_to_give_up(ino, request).await;
+        if committed.is_err() && self.context.mount.is_in_outage() {
+            return None;
         }
         let unlock = |transaction: &mut Transaction<'_>| {
             let mut locks = Locks::load(transaction, ino, request)?;
@@ -194,9 +196,11 @@ impl FileLocks {
                 refusal => Ok(refusal),
             }
         };
-        let mut unlocked = self.context.mount.transact(unlock).await;
-        while unlocked.is_err() && self.context.mount.outlast_outage().await {
-            unlocked = self.context.mount.transact(unlock).await;
+        let unlocked = self.context.mount.transact(unlock).await;
+        // A lease that has not moved in a whole deadline never will, but a call may have had less than that.
+        let was_hurried = || Began::current().is_some() && self.context.mount.is_in_outage();
+        if unlocked.is_err() && (self.context.mount.is_out_of_reach() || was_hurried()) {
+            return None;
         }
         if unlocked.is_err() && self.context.require_writer(life).is_ok() {
             // Nobody will try again, and only the end of this writer frees the lock now.
@@ -205,7 +209,7 @@ impl FileLocks {
         if self.context.require_writer(life).is_err() {
             self.held.lock().remove(&(ino, request.owner));
         }
-        committed.and(unlocked.flatten())
+        Some(committed.and(unlocked.flatten()))
     }
 
     /// Takes the lock, or returns what is in the way, and what to wait for before trying again.

@@ -8,6 +8,7 @@ mod layout;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -178,7 +179,7 @@ impl Reads {
     /// `None` if a compaction has moved or deleted a chunk since `plan` was made.
     async fn carry_out(&self, plan: Plan) -> Result<Option<Bytes>> {
         let Plan { ino, generation, .. } = plan;
-        match self.assemble(plan).await {
+        match self.context.mount.await_fetch(pin!(self.assemble(plan))).await? {
             Ok(bytes) => Ok(Some(bytes)),
             Err(Failure::Read(error)) => {
                 self.context.mount.recover_from(&error, generation).await?;

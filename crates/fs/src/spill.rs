@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
-use tarn_coordination::{ChunkSource, Timing};
+use tarn_coordination::{Began, ChunkSource, Timing};
 use tarn_format::{Identity, ObjectId, PackBuilder, Place, frame};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
@@ -145,7 +145,8 @@ impl Spiller {
     /// Waits for an upload, or for its turn. That fails once packs have been failing for as long as an
     /// operation may wait, but not for a store that is only slow. The uploads go on regardless.
     pub(crate) async fn wait_for<T>(&self, upload: impl Future<Output = T>) -> Result<T> {
-        let (mut upload, began) = (pin!(upload), self.context.host.now());
+        let mut upload = pin!(upload);
+        let began = Began::current().map_or_else(|| self.context.host.now(), Began::moment);
         loop {
             if let Ok(outcome) = timeout(RETRY_PAUSE, &mut upload).await {
                 return Ok(outcome);

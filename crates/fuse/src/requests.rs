@@ -2,6 +2,7 @@
 
 mod arguments;
 mod dispatcher;
+mod queues;
 mod replayed;
 mod replies;
 mod request;
@@ -27,7 +28,7 @@ impl Dispatcher {
     /// Returns the reply, if there is one to send now.
     fn decode_and_start(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, id, node, caller) =
-            (&self.adapter, request.id(), request.node(), request.caller());
+            (&self.adapter, request.heading(), request.node(), request.caller());
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
         if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
@@ -312,7 +313,7 @@ impl Dispatcher {
                 let set: fuse_lk_in = request.take()?;
                 let locking = match kind {
                     _ if set.lk.type_ == libc::F_UNLCK as u32 => Locking::Unlock,
-                    FUSE_SETLKW => Locking::Wait(id),
+                    FUSE_SETLKW => Locking::Wait(request.id()),
                     _ => Locking::Try,
                 };
                 self.answer(
@@ -334,7 +335,7 @@ impl Dispatcher {
 
     fn make(
         &'static self,
-        id: u64,
+        id: request::Heading,
         caller: Caller,
         dentry: Dentry,
         new: NewNode,

@@ -345,9 +345,13 @@ impl Client {
             Call::Lock(ino, owner) => {
                 filesystem.locks.lock(*ino, whole_file(*owner)).await.map(done)
             }
-            Call::Unlock(ino, owner) => {
-                filesystem.locks.unlock(*ino, whole_file(*owner)).await.map(done)
-            }
+            // This includes what the adapter goes on with once the program has had its error.
+            Call::Unlock(ino, owner) => loop {
+                match filesystem.locks.unlock(*ino, whole_file(*owner)).await {
+                    Some(unlocked) => break unlocked.map(done),
+                    None => filesystem.outlast_outage().await,
+                }
+            },
             Call::CollectGarbage => filesystem.collect_garbage().await.map(done),
             Call::Unmount => filesystem.unmount().await.map(done),
             other => unreachable!("{other:?} needs an open file"),

@@ -266,11 +266,11 @@ impl Shared {
     /// Waits until other mounts have stored the batches that this read-only mount carries. It
     /// cannot store them itself, so it gives no answer before then. Returns false if it has dropped
     /// any of them instead, which makes the answer void.
-    pub(super) async fn await_carried(self: &Arc<Self>) -> bool {
+    pub(super) async fn await_carried(self: &Arc<Self>) -> Result<bool, Unavailable> {
         let barrier = self.with_state(|state| self.barrier_after_everything(state));
-        let Some(barrier) = barrier else { return true };
+        let Some(barrier) = barrier else { return Ok(true) };
         let _waiting = self.waiting();
-        self.until(|state| barrier.outcome(state)).await.is_ok()
+        Ok(self.wait(|state| barrier.outcome(state)).await?.is_ok())
     }
 
     fn barrier_after_everything(self: &Arc<Self>, state: &mut State) -> Option<Barrier> {

@@ -40,7 +40,7 @@ impl Mount {
                 }
             };
             // Boxed, or every write's future would have room for a fetch.
-            match Box::pin(index.load(miss)).await {
+            match self.await_fetch(Box::pin(index.load(miss)).as_mut()).await? {
                 Ok(loaded) => blocks.push(loaded),
                 Err(error) => Box::pin(self.recover_from(&error, generation)).await?,
             }

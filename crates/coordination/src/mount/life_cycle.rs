@@ -17,7 +17,9 @@ use super::state::State;
 use super::ticker;
 use super::{callers, supervisor};
 use crate::message::ToSteward;
-use crate::timing::{CLOSE_DEADLINE, LEAVE_DEADLINE, MOUNT_DEADLINE, READ_LEASE, TURN};
+use crate::timing::{
+    CLOSE_DEADLINE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
+};
 use crate::{MountError, Setup, Unavailable, head};
 
 impl Mount {
@@ -35,7 +37,7 @@ impl Mount {
         let network = Some(setup.network.clone());
         let reader = Reader::new(
             host.clone(),
-            setup.store.clone(),
+            setup.store.with_patience(OPERATION_DEADLINE),
             network,
             head.volume,
             setup.cache.clone(),
@@ -141,19 +143,6 @@ impl Mount {
                 self.shared.lapse(state, reason);
             }
         });
-    }
-
-    /// Waits, for however long it takes, until this mount can write or has lapsed. Returns whether
-    /// it had to wait, in which case an operation that has just failed is worth trying again.
-    pub async fn outlast_outage(&self) -> bool {
-        let is_over =
-            |state: &State| state.lapse.is_some() || (state.is_valid() && state.has_room());
-        let (_waiting, mut has_waited) = (self.shared.waiting(), false);
-        let check = |state: &mut State| {
-            has_waited |= !is_over(state);
-            (is_over(state) || state.is_leaving).then_some(has_waited && !state.is_leaving)
-        };
-        self.shared.until(check).await
     }
 
     /// Keeps `ino` from being reclaimed, even with no links. `None` if it is too late for that.

@@ -10,8 +10,8 @@ use tarn_host::Moment;
 use crate::election::Facts;
 use crate::message::{Heartbeat, Sender, ToSteward};
 use crate::timing::{
-    EXCHANGE, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, MOMENT, PATIENCE,
-    READ_LEASE,
+    EXCHANGE, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE, LINGER, MOMENT,
+    OPERATION_DEADLINE, PATIENCE, READ_LEASE, RESPITE,
 };
 
 pub(super) struct Liveness {
@@ -28,6 +28,9 @@ pub(super) struct Liveness {
     revision: Option<(u64, Moment)>,
     /// When the last read lease ends, on whichever link it came. The others wait for that long.
     read_lease_end: Moment,
+    /// When a wait last ran out, and the end of the last read lease to come after a time without one.
+    gave_up_at: Option<Moment>,
+    regained_at: Moment,
 }
 
 struct Contact {
@@ -55,6 +58,8 @@ impl Liveness {
             answered_at: now,
             revision: None,
             read_lease_end: Moment::default(),
+            gave_up_at: None,
+            regained_at: Moment::default(),
         }
     }
 
@@ -76,6 +81,19 @@ impl Liveness {
 
     pub(super) fn end_waiting(&mut self, now: Moment) {
         (self.used_at, self.operations_waiting) = (now, self.operations_waiting - 1);
+    }
+
+    pub(super) fn note_giving_up(&mut self, now: Moment) {
+        self.gave_up_at = Some(now);
+    }
+
+    pub(super) fn has_just_given_up(&self, now: Moment) -> bool {
+        self.gave_up_at.is_some_and(|at| now - at < RESPITE)
+    }
+
+    /// Whether a wait has lately run out, and nothing says that its cause has passed.
+    pub(super) fn is_outage_proven(&self, now: Moment) -> bool {
+        self.gave_up_at.is_some_and(|at| at > self.regained_at && now - at <= OPERATION_DEADLINE)
     }
 
     pub(super) fn begin_leaving(&mut self) {
@@ -114,6 +132,9 @@ impl Liveness {
             (contact.answered_for, self.answered_at) = (sent, sent);
         }
         if !read_lease.is_zero() {
+            if self.read_lease_end < sent {
+                self.regained_at = sent + read_lease;
+            }
             self.read_lease_end = self.read_lease_end.max(sent + read_lease);
         }
         self.note_renewal(Moment((sent + lease).0.saturating_sub(LEASE)));

@@ -1,5 +1,6 @@
 //! Running an operation until it has all that it needs.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +22,10 @@ use super::view::Generation;
 use crate::Unavailable;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::{Absence, ToSteward};
-use crate::timing::{CHECKPOINTING, COMPLAINT, OPERATION_DEADLINE, PIN};
+use crate::timing::{CHECKPOINTING, COMPLAINT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
-/// An operation fails once it has complained this often.
-const WAITS_MAX: u32 = (OPERATION_DEADLINE.as_secs() / COMPLAINT.as_secs()) as u32;
 const PINS_MAX: usize = 3;
 
 /// What an attempt needs before the next one.
@@ -111,7 +110,7 @@ impl Shared {
                 Ok(result) if shared.setup.may_store => return result,
                 Ok(result) => {
                     pins.clear();
-                    match self.await_carried().await {
+                    match self.await_carried().await? {
                         true => return result,
                         false => continue,
                     }
@@ -142,28 +141,29 @@ impl Shared {
                     let _ = timeout(CHECKPOINTING, shared.until(has_shrunk)).await;
                     may_be_slowed = false;
                 }
-                Lack::Blocks(missed, generation) => match missed.0.load(missed.1).await {
-                    Ok(loaded) => blocks.push(loaded),
-                    // A redo must be able to tell an outage from damage, since it outlasts the first.
-                    Err(ReadError::Store(error)) => {
-                        tracing::error!("{error}");
-                        return Err(Unavailable::Unreachable.into());
-                    }
-                    Err(error) => self.recover_from(&error, generation).await?,
-                },
-                Lack::Grant { request, mut granted, .. } => {
-                    pins.push(Pin { shared, request });
-                    let mut waits = 0;
-                    while timeout(COMPLAINT, &mut granted).await.is_err() {
-                        // A dead mount's leases never move if its lane is damaged.
-                        waits += 1;
-                        if waits == WAITS_MAX {
+                Lack::Blocks(missed, generation) => {
+                    match self.await_fetch(pin!(missed.0.load(missed.1))).await? {
+                        Ok(loaded) => blocks.push(loaded),
+                        // A redo must be able to tell an outage from damage, since it outlasts the first.
+                        Err(error @ ReadError::Store(_)) => {
+                            self.note_failed_read(&error);
+                            tracing::error!("{error}");
                             return Err(Unavailable::Unreachable.into());
                         }
-                        tracing::warn!(
-                            "an operation is still waiting for another mount to give up a lease"
-                        );
+                        Err(error) => self.recover_from(&error, generation).await?,
                     }
+                }
+                Lack::Grant { request, mut granted, .. } => {
+                    pins.push(Pin { shared, request });
+                    let grant = async {
+                        while timeout(COMPLAINT, &mut granted).await.is_err() {
+                            tracing::warn!(
+                                "an operation is still waiting for another mount to give up a lease"
+                            );
+                        }
+                    };
+                    // A dead mount's leases never move if its lane is damaged.
+                    self.await_patiently(pin!(grant)).await?;
                 }
             }
         }
@@ -196,6 +196,7 @@ impl Shared {
                 return Ok(());
             }
         }
+        self.note_failed_read(error);
         tracing::error!("{error}");
         Err(Unavailable::Unreadable)
     }
@@ -342,17 +343,17 @@ impl Shared {
         &self,
         mut check: impl FnMut(&mut State) -> Option<T>,
     ) -> Result<T, Unavailable> {
-        // Counting waits and not time means that a mount which has just woken from a pause does not
-        // fail at once.
-        for _ in 0..WAITS_MAX {
-            if let Ok(value) = timeout(COMPLAINT, self.until(&mut check)).await {
-                return Ok(value);
+        let value = async {
+            loop {
+                if let Ok(value) = timeout(COMPLAINT, self.until(&mut check)).await {
+                    return value;
+                }
+                tracing::warn!(
+                    "an operation is still waiting for the steward, or the steward for the store"
+                );
             }
-            tracing::warn!(
-                "an operation is still waiting for the steward, or the steward for the store"
-            );
-        }
-        Err(Unavailable::Unreachable)
+        };
+        self.await_patiently(pin!(value)).await
     }
 
     pub(super) fn waiting(&self) -> Waiting<'_> {

@@ -201,6 +201,7 @@ impl Handles {
         let file = OpenFile {
             ino,
             lock_owners,
+            unfinished_unlocks: Default::default(),
             first_reader,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,

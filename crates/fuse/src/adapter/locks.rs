@@ -1,7 +1,9 @@
 //! `flock` and `fcntl` locks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use futures::future::join_all;
 use tarn_format::{FileLock, Ino, LockFamily};
 use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
 use tokio::time::Instant;
@@ -101,7 +103,7 @@ impl Locks {
     /// so, and no program waits for the release, so the close must wait for the store in its place.
     pub(super) async fn unlock_at_close(
         &'static self,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         owner: u64,
         proof: Proof,
     ) -> Result<()> {
@@ -113,7 +115,7 @@ impl Locks {
 
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore
     /// outlast a close: those of `flock` and `F_OFD_SETLK`.
-    pub(super) async fn unlock_at_release(&'static self, file: &OpenFile, handle: Handle) {
+    pub(super) async fn unlock_at_release(&'static self, file: &Arc<OpenFile>, handle: Handle) {
         let owners = std::mem::take(&mut *file.lock_owners.lock());
         for ((name, is_whole), owner) in owners {
             let family = if is_whole { LockFamily::Whole } else { LockFamily::Range };
@@ -125,12 +127,15 @@ impl Locks {
                     self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
             }
         }
+        // Those need the file, and may have its writes to commit.
+        let unfinished = std::mem::take(&mut *file.unfinished_unlocks.lock());
+        join_all(unfinished).await;
     }
 
     /// Takes a lock, and notes that it was taken through `handle`.
     async fn lock(
         &'static self,
-        (handle, file): (Handle, &OpenFile),
+        (handle, file): (Handle, &Arc<OpenFile>),
         request: LockRequest,
         locking: Locking,
         thread: Thread,
@@ -172,7 +177,7 @@ impl Locks {
     /// process's lock. This counts as a release, so that a thread which is just doing so tries again.
     async fn undo_lock(
         &'static self,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         owner: &Owner,
         request: LockRequest,
         proof: Proof,
@@ -187,7 +192,7 @@ impl Locks {
 
     async fn try_lock(
         &'static self,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
@@ -205,7 +210,7 @@ impl Locks {
     async fn wait_for_lock(
         &'static self,
         id: u64,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
@@ -240,7 +245,7 @@ impl Locks {
 
     async fn unlock_stretch(
         &'static self,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         owner: u64,
         family: LockFamily,
         stretch: Range<u64>,
@@ -261,21 +266,56 @@ impl Locks {
         self.unlock(file, request, proof).await
     }
 
+    /// If an outage outlasts the caller's patience, this fails and the unlock goes on without it.
     async fn unlock(
         &'static self,
-        file: &OpenFile,
+        file: &Arc<OpenFile>,
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
         self.lock_owners.note_unlock(file.ino, request);
+        self.try_unlock(file, request, proof).await.unwrap_or_else(|| {
+            let unlock = tokio::spawn(self.unlock_after_outage(file.clone(), request));
+            let mut unfinished = file.unfinished_unlocks.lock();
+            unfinished.retain(|unlock| !unlock.is_finished());
+            unfinished.push(unlock);
+            Err(Errno(libc::EIO))
+        })
+    }
+
+    /// Spares what the owner has locked again meanwhile, in the same way as [`Self::undo_lock`]. It holds
+    /// nothing while the outage lasts, so the file's other calls keep their deadlines.
+    async fn unlock_after_outage(&'static self, file: Arc<OpenFile>, request: LockRequest) {
+        let owner = self.lock_owners.of(file.ino, request);
+        'outage: loop {
+            self.filesystem.outlast_outage().await;
+            let mut releases = owner.releases.lock().await;
+            *releases += 1;
+            for stretch in owner.unclaimed(stretch_of(request)) {
+                let part = LockRequest { first: stretch.start, last: stretch.end - 1, ..request };
+                if self.try_unlock(&file, part, Proof::Nothing).await.is_none() {
+                    continue 'outage;
+                }
+            }
+            return;
+        }
+    }
+
+    /// Returns nothing if an outage has left the lock held.
+    async fn try_unlock(
+        &'static self,
+        file: &OpenFile,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Option<Result<()>> {
         let handed_over = self.sqlite.hand_over_database(file.ino, request, proof).await;
         let handed_over =
             handed_over.and(self.lmdb.hand_over_database(file.ino, request, proof).await);
-        handed_over.and(
-            self.files
-                .committing(file, proof, self.filesystem.locks.unlock(file.ino, request))
-                .await,
-        )
+        if handed_over.is_err() && self.filesystem.is_in_outage() {
+            return None;
+        }
+        let unlock = self.filesystem.locks.unlock(file.ino, request);
+        Some(handed_over.and(self.files.committing(file, proof, unlock).await?))
     }
 }
 

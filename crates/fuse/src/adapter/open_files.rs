@@ -8,6 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
+use tokio::task::JoinHandle;
 
 use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
@@ -19,6 +20,8 @@ pub(super) struct OpenFile {
     pub(super) ino: Ino,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
+    /// The unlocks through this handle that go on after an outage has failed their calls.
+    pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<()>>>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
     pub(super) access: Access,

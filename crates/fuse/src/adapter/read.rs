@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -96,6 +96,12 @@ impl Reads {
         }
         let _holding = self.notifier.holding(ino);
         let fill = async {
+            // A fault that fails kills its program, so it does not share another request's deadline.
+            if Began::current() == Some(Began::Earlier)
+                && !thread.waiting_call().await.is_some_and(|call| call.splices())
+            {
+                self.filesystem.begin_waiting().make_current();
+            }
             match access.executes() {
                 // A failure would kill the program, or make `execve` give ENOEXEC.
                 true => self.cache.outlast_silence().await,

@@ -7,14 +7,16 @@ use std::task::{Context, Poll, Waker};
 
 use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Began, Errno, Result};
 use tokio::runtime::{EnterGuard, Handle};
 use zerocopy::IntoBytes;
 
 use super::Request;
+use super::queues::Queues;
 use super::replies::Reply;
+use super::request::Heading;
 use crate::adapter::Adapter;
 use crate::kernel_cache::KernelCache;
 use crate::lost_locks;
@@ -33,6 +35,7 @@ pub(crate) struct Dispatcher {
     late_answers: SegQueue<Answer>,
     /// An event descriptor that counts those answers.
     pub(crate) late_count: OwnedFd,
+    queues: Queues,
     runtime: Handle,
 }
 
@@ -43,9 +46,9 @@ impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
-        let (meter, late_answers) = Default::default();
+        let (meter, late_answers, queues) = Default::default();
         let (late_count, runtime) = (eventfd(0, flags)?, Handle::current());
-        Ok(Self { adapter, meter, mount, device, late_answers, late_count, runtime })
+        Ok(Self { adapter, meter, mount, device, late_answers, late_count, queues, runtime })
     }
 
     /// A thread must hold this while it dispatches.
@@ -115,22 +118,31 @@ impl Dispatcher {
     /// it to another thread would triple the cost of a cache hit.
     pub(super) fn answer<T: Into<Reply>>(
         &'static self,
-        id: u64,
+        heading: Heading,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<Option<Reply>> {
         use Operation::*;
         let stopwatch = self.meter.start(operation);
-        let mut work = Box::pin(work);
+        let filesystem = &self.adapter.cache.filesystem;
+        let mut work = Box::pin(match heading.is_part_of_call {
+            true if self.queues.follows_failure(heading) => Began::Earlier.run(work).left_future(),
+            true => filesystem.begin_waiting().run(work).left_future(),
+            // A write-back that fails loses its stores, so it is not hurried.
+            false => work.right_future(),
+        });
         if let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return outcome.map(|value| Some(value.into()));
         }
         let call = matches!(operation, Open | Create | Remove | Rename | SetAttr | Xattr)
-            .then(|| self.adapter.cache.filesystem.locks.begin_call());
+            .then(|| filesystem.locks.begin_call());
         self.runtime.spawn(async move {
             let outcome = work.await.map(T::into);
             drop((stopwatch, call));
-            self.answer_late(Answer(id, outcome));
+            if matches!(outcome, Err(Errno(libc::EIO))) && filesystem.is_in_outage() {
+                self.queues.note_failure(heading);
+            }
+            self.answer_late(Answer(heading.id, outcome));
         });
         Ok(None)
     }
@@ -139,12 +151,12 @@ impl Dispatcher {
     /// mount that was out of reach, its bytes are lost. ESTALE would say that its name is worth another try.
     pub(super) fn answer_for_open_file<T: Into<Reply>>(
         &'static self,
-        id: u64,
+        heading: Heading,
         operation: Operation,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<Option<Reply>> {
         let lost = |errno| if errno == Errno(libc::ESTALE) { Errno(libc::EIO) } else { errno };
-        self.answer(id, operation, work.map_err(lost))
+        self.answer(heading, operation, work.map_err(lost))
     }
 
     /// Nobody waits for a release, so its reply does not wait for the work.
@@ -153,7 +165,7 @@ impl Dispatcher {
         release: impl Future<Output = ()> + Send + 'static,
     ) -> Result<Option<Reply>> {
         let stopwatch = self.meter.start(Operation::Release);
-        let mut release = Box::pin(release);
+        let mut release = Box::pin(self.adapter.cache.filesystem.begin_waiting().run(release));
         if release.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.runtime.spawn(async move { (release.await, drop(stopwatch)) });
         }

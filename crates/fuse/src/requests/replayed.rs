@@ -13,7 +13,7 @@ use crate::replay::Phantom;
 impl Dispatcher {
     pub(super) fn start_replayed(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, id, node, caller) =
-            (&self.adapter, request.id(), request.node(), request.caller());
+            (&self.adapter, request.heading(), request.node(), request.caller());
         let reply = match (request.kind()?, Phantom::of(node)) {
             (FUSE_LOOKUP, _) => {
                 let work = adapter.replay.lookup(caller.thread, request.take_dentry()?);

@@ -1,6 +1,8 @@
 //! One request as the kernel sends it: a header, then a structure and names that depend on its kind.
 
-use fuse_abi::linux::{FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_write_in};
+use fuse_abi::linux::{
+    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
+};
 use tarn_fs::{Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -17,6 +19,19 @@ pub(crate) const REQUEST_BYTES_MAX: usize = WRITE_BYTES_MAX + 4096;
 pub(crate) struct Request<'a> {
     header: fuse_in_header,
     arguments: &'a [u8],
+}
+
+/// What is kept of a request until it is answered.
+#[derive(Clone, Copy)]
+pub(super) struct Heading {
+    /// The number that its reply must carry.
+    pub(super) id: u64,
+    pub(super) kind: Result<fuse_opcode>,
+    pub(super) node: NodeId,
+    pub(super) thread: Thread,
+    pub(super) is_part_of_call: bool,
+    /// It reads into the kernel's pages, and not into its caller's buffer.
+    pub(super) fills_pages: bool,
 }
 
 impl<'a> Request<'a> {
@@ -70,6 +85,15 @@ impl<'a> Request<'a> {
     /// The number that its reply must carry.
     pub(super) fn id(&self) -> u64 {
         self.header.unique
+    }
+
+    /// Call this before taking any argument.
+    pub(super) fn heading(&self) -> Heading {
+        let (id, kind, node, thread) = (self.id(), self.kind(), self.node(), self.caller().thread);
+        let fills_pages = kind == Ok(fuse_opcode::FUSE_READ)
+            && fuse_read_in::read_from_prefix(self.arguments)
+                .is_ok_and(|(read, _)| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        Heading { id, kind, node, thread, is_part_of_call: self.is_part_of_call(), fills_pages }
     }
 
     /// A kind that came with a newer kernel is not implemented.

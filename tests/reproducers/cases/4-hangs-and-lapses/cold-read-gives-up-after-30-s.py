@@ -1,9 +1,4 @@
-"""A read that needs the store fails with EIO after 30 s of an outage, though an fsync on the same mount waits for 40 s and succeeds.
-
-semantics.md, "When things fail", says that a call waits for up to 40 s, so an outage of 35 s should cost programs only time. The fsync is the control.
-Cause: a request is given up after PATIENCE (crates/store/src/bucket.rs), which is shorter than OPERATION_DEADLINE. Uploads
-are started again, but Mount::recover_from (crates/coordination/src/mount/run.rs) tries a read again only if its object was missing.
-Fix: let a foreground read go on until the operation's deadline.
+"""A read that needs the store outlasts an outage of 35 s, as an fsync on the same mount does.
 """
 import os
 import threading

@@ -1,9 +1,4 @@
-"""While the store is down, the close of a locked file never returns and cannot be killed.
-
-docs/semantics.md ("When things fail") says that a call fails with EIO after 40 s. The close of a file with no lock does, which is the control.
-
-Cause: FileLocks::unlock (crates/fs/src/locks.rs) calls `outlast_outage` within the close.
-Fix: finish an unlock in the background once its caller has had its error, without removing a lock that its owner takes again meanwhile.
+"""While the store is down, the close of a locked file fails in the end, as that of a file with no lock does.
 """
 import contextlib
 import fcntl

@@ -1,0 +1,155 @@
+//! When a wait is given up.
+//!
+//! No wait lasts longer than [`OPERATION_DEADLINE`]. But one call can wait several times, and for other
+//! calls that are waiting. So once some wait has run out, which shows that there is an outage, a call
+//! that is as old as that deadline waits no more. Age alone would not do, since a call may spend any
+//! time on an upload or on a lock.
+
+use std::cell::Cell;
+use std::pin::Pin;
+use std::time::Duration;
+
+use tarn_chunks::ReadError;
+use tarn_host::Moment;
+use tarn_store::StoreError;
+use tokio::time::timeout;
+
+use super::shared::{Mount, Shared};
+use super::state::State;
+use crate::Unavailable;
+use crate::timing::{MOMENT, OPERATION_DEADLINE, RESPITE};
+
+tokio::task_local! {
+    static BEGAN: Cell<Began>;
+}
+
+/// When a program's call began to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Began {
+    /// At this time.
+    At(Moment),
+    /// Before it arrived. It was queued behind a call whose time has run out, and shares that deadline.
+    Earlier,
+}
+
+impl Began {
+    /// Runs `work` as one call, whose waits have one deadline between them.
+    pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
+        BEGAN.scope(Cell::new(self), work)
+    }
+
+    /// When the call that is running began, if this is a call.
+    pub fn current() -> Option<Self> {
+        BEGAN.try_with(Cell::get).ok()
+    }
+
+    /// Has the call that is running count from this time instead.
+    pub fn make_current(self) {
+        let _ = BEGAN.try_with(|began| began.set(self));
+    }
+
+    /// The time, for a call that has one, and else the earliest that there is.
+    pub fn moment(self) -> Moment {
+        match self {
+            Self::At(moment) => moment,
+            Self::Earlier => Moment::default(),
+        }
+    }
+}
+
+impl Mount {
+    /// Whether an operation that has just failed may have done so for want of the steward or the store,
+    /// and so is worth trying again after [`Self::outlast_outage`].
+    pub fn is_in_outage(&self) -> bool {
+        self.shared.with_state(|state| {
+            let has_just_given_up = self.shared.liveness.lock().has_just_given_up(state.now);
+            state.is_out_of_reach() || (has_just_given_up && state.may_go_on())
+        })
+    }
+
+    /// Whether [`Self::outlast_outage`] would have to wait.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.shared.with_state(|state| state.is_out_of_reach())
+    }
+
+    /// Waits, for however long it takes, until this mount can write, has lapsed or is leaving.
+    pub async fn outlast_outage(&self) {
+        let _waiting = self.shared.waiting();
+        self.shared.until(|state| (!state.is_out_of_reach()).then_some(())).await;
+    }
+
+    /// Waits for a read from the store. A slow one may take any time, but not during an outage.
+    pub async fn await_fetch<F: Future>(
+        &self,
+        fetch: Pin<&mut F>,
+    ) -> Result<F::Output, Unavailable> {
+        self.shared.await_fetch(fetch).await
+    }
+}
+
+impl Shared {
+    /// Waits for `work`, for longer than any stall that a lease outlasts.
+    pub(super) async fn await_patiently<F: Future>(
+        &self,
+        work: Pin<&mut F>,
+    ) -> Result<F::Output, Unavailable> {
+        self.await_while_hopeful(work, |_| false).await
+    }
+
+    pub(super) async fn await_fetch<F: Future>(
+        &self,
+        fetch: Pin<&mut F>,
+    ) -> Result<F::Output, Unavailable> {
+        self.await_while_hopeful(fetch, |state| state.has_read_lease() || state.polling.is_some())
+            .await
+    }
+
+    /// Notes it if `error` says that a read has waited for as long as an operation may.
+    pub(super) fn note_failed_read(&self, error: &ReadError) {
+        if matches!(error, ReadError::Store(StoreError::Unavailable(_))) {
+            self.liveness.lock().note_giving_up(self.setup.host.now());
+        }
+    }
+
+    /// The deadline starts again whenever the state `gives_hope`.
+    async fn await_while_hopeful<F: Future>(
+        &self,
+        mut work: Pin<&mut F>,
+        gives_hope: fn(&State) -> bool,
+    ) -> Result<F::Output, Unavailable> {
+        let (mut waited, mut waiting) = (Duration::ZERO, None);
+        loop {
+            // Even a call that is overdue gets what a working mount needs to serve it.
+            let is_hopeless = self.is_overdue() && !self.with_state(|state| state.has_read_lease());
+            let step = if is_hopeless { MOMENT } else { RESPITE };
+            if let Ok(outcome) = timeout(step, &mut work).await {
+                return Ok(outcome);
+            }
+            waiting.get_or_insert_with(|| self.waiting());
+            // Counting steps and not time means that a mount which has just woken from a pause does not
+            // fail at once.
+            let has_hope = self.with_state(|state| gives_hope(state));
+            waited = if has_hope { Duration::ZERO } else { waited + step };
+            if waited >= OPERATION_DEADLINE || self.is_overdue() {
+                self.liveness.lock().note_giving_up(self.setup.host.now());
+                return Err(Unavailable::Unreachable);
+            }
+        }
+    }
+
+    fn is_overdue(&self) -> bool {
+        let Some(began) = Began::current() else { return false };
+        let now = self.setup.host.now();
+        now - began.moment() >= OPERATION_DEADLINE && self.liveness.lock().is_outage_proven(now)
+    }
+}
+
+impl State {
+    fn is_out_of_reach(&self) -> bool {
+        self.may_go_on() && !(self.is_valid() && self.has_room())
+    }
+
+    fn may_go_on(&self) -> bool {
+        self.lapse.is_none() && !self.is_leaving
+    }
+}
