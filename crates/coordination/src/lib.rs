@@ -35,8 +35,8 @@ pub use config::Setup;
 pub use error::{MountError, Unavailable};
 pub use message::Use;
 pub use mount::{
-    Alert, Alerts, Began, Call, ChunkSource, Feed, FindHeld, Generation, Hearing, InUse,
-    Incomplete, Life, Mount, Opening, Stake, Tenure, Transaction, Vitals,
+    Alert, Alerts, Began, Call, ChunkSource, Feed, FindHeld, FinishReleases, Generation, Hearing,
+    InUse, Incomplete, Life, Mount, Opening, Stake, Tenure, Transaction, Vitals,
 };
 pub use status::{Leases, MountState, Mounted, Suspension, VolumeStatus};
 pub use timing::Timing;

@@ -206,6 +206,17 @@ pub(crate) enum ToSteward {
     /// The sender has made its lost changes again, and they are durable.
     Redone,
     Shown(Shown),
+    /// The sender is about to refuse a lock on `ino` because of one of `holder`'s.
+    FinishReleases {
+        holder: WriterId,
+        ino: Ino,
+        question: u64,
+    },
+    /// The answer to [`ToMount::FinishReleases`].
+    ReleasesFinished {
+        asker: WriterId,
+        question: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -282,6 +293,16 @@ pub(crate) enum ToMount {
     HandingOver,
     /// All that is known so far about another writer's absence, for the next steward's benefit.
     Account(Account),
+    /// Give up the locks on `ino` whose files have been closed, and then say so.
+    FinishReleases {
+        asker: WriterId,
+        ino: Ino,
+        question: u64,
+    },
+    /// The answer to [`ToSteward::FinishReleases`].
+    ReleasesFinished {
+        question: u64,
+    },
 }
 
 /// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_coordination::{Began, Call, Life, Stake, Transaction};
+use tarn_coordination::{Began, Call, FinishReleases, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -72,6 +72,29 @@ impl FileLocks {
             .inspect(|transaction| Ok(Locks::load(transaction, ino, request)?.conflict()))
             .await?;
         Ok(conflict.inspect(|lock| self.context.mount.suspect(lock.writer)))
+    }
+
+    /// Like [`Self::conflicting`], but first has each mount that holds such a lock finish the releases that
+    /// its kernel has sent. Their programs may have ended already.
+    pub async fn lasting_conflict(
+        &self,
+        ino: Ino,
+        request: LockRequest,
+    ) -> Result<Option<FileLock>> {
+        let mut asked = BTreeSet::new();
+        loop {
+            match self.conflicting(ino, request).await? {
+                Some(lock) if asked.insert(lock.writer) => {
+                    self.context.mount.await_releases(lock.writer, ino).await
+                }
+                conflict => return Ok(conflict),
+            }
+        }
+    }
+
+    /// Says how this mount finishes its releases for [`Self::lasting_conflict`]. Call it at most once.
+    pub fn finish_releases_with(&self, finish: FinishReleases) {
+        self.context.mount.finish_releases_with(finish);
     }
 
     /// Takes a lock, or fails with EAGAIN. May be dropped.

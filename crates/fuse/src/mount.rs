@@ -93,6 +93,8 @@ impl Mount {
             Adapter::new(filesystem, notifier.clone(), OwnCalls::new(entry.clone(), devices));
         // A process serves one mount until it exits, so requests may borrow all this for good.
         let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, entry.clone(), device)?));
+        let locks = &dispatcher.adapter.cache.filesystem.locks;
+        locks.finish_releases_with(Box::new(|ino| Box::pin(dispatcher.finish_releases(ino))));
         tokio::spawn(dispatcher.adapter.keep_watch());
         // On a read-only mount, the kernel would refuse the calls that raise inotify events.
         if !is_read_only {

@@ -21,7 +21,6 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use tokio::io::Interest;
@@ -176,7 +175,7 @@ impl Readers {
         buffer.clear();
         // Only the pages that a request fills are ever touched.
         buffer.reserve(REQUEST_BYTES_MAX);
-        match rustix::io::read(&self.dispatcher.device, spare_capacity(buffer)) {
+        match self.dispatcher.intake.read(&self.dispatcher.device, buffer) {
             Ok(_) => Ok(true),
             Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => Ok(false),
             Err(Errno::NODEV | Errno::CONNABORTED) => Err(Ended),

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod dispatcher;
+mod intake;
 mod queues;
 mod replayed;
 mod replies;

@@ -141,6 +141,10 @@ impl Shared {
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
+            ToMount::FinishReleases { asker, ino, question } => {
+                self.answer_for_releases(asker, ino, question)
+            }
+            ToMount::ReleasesFinished { question } => _ = state.release_questions.remove(&question),
             ToMount::RollCall => self.liveness.lock().beat(now),
             ToMount::Nominate => self.handle_nomination(state),
             ToMount::Succeed { head, version } => {

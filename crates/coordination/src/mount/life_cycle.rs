@@ -56,6 +56,7 @@ impl Mount {
             in_use: Registry::default(),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
+            finish_releases: Default::default(),
             next_name: AtomicU64::new(host.random() >> 32),
         });
         let tasks = [

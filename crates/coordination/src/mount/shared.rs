@@ -1,7 +1,7 @@
 //! What a mount's calls and tasks have in common, and how they reach it.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
@@ -10,6 +10,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
 use super::liveness::Liveness;
+use super::lock_releases::FinishReleases;
 use super::state::State;
 use crate::election::Event;
 use crate::message::ToSteward;
@@ -36,6 +37,7 @@ pub(super) struct Shared {
     pub(super) quicken: Notify,
     pub(super) signals: mpsc::UnboundedSender<Signal>,
     pub(super) in_use: Registry,
+    pub(super) finish_releases: OnceLock<FinishReleases>,
     pub(super) next_name: AtomicU64,
 }
 

@@ -66,6 +66,8 @@ pub(super) struct State {
     pub(super) watches: BTreeMap<Key, Vec<oneshot::Sender<()>>>,
     pub(super) taps: Vec<Tap>,
     pub(super) alerts: Option<mpsc::UnboundedSender<Alert>>,
+    /// Dropping a sender ends the wait for another mount to finish its releases of locks.
+    pub(super) release_questions: BTreeMap<u64, oneshot::Sender<()>>,
     pub(super) collections: Vec<oneshot::Sender<bool>>,
 }
 
@@ -118,6 +120,7 @@ impl State {
             watches: BTreeMap::new(),
             taps: Vec::new(),
             alerts: None,
+            release_questions: BTreeMap::new(),
             collections: Vec::new(),
         }
     }

@@ -65,6 +65,19 @@ impl Steward {
                     other.demand(Demand::SignOfLife, now);
                 }
             }
+            ToSteward::FinishReleases { holder, ino, question } => {
+                match self.peers.get_mut(holder).filter(|holder| holder.is_live()) {
+                    Some(holder) => {
+                        holder.send(&ToMount::FinishReleases { asker: writer, ino, question })
+                    }
+                    None => self.peers[writer].send(&ToMount::ReleasesFinished { question }),
+                }
+            }
+            ToSteward::ReleasesFinished { asker, question } => {
+                if let Some(asker) = self.peers.get_mut(asker) {
+                    asker.send(&ToMount::ReleasesFinished { question });
+                }
+            }
             ToSteward::Willing => peer.candidacy = Candidacy::Willing,
             ToSteward::CollectGarbage => self.chores.collections.ask(writer),
             ToSteward::Reads(reads) => self.actions.push(Action::NoteReads(reads)),

@@ -90,7 +90,16 @@ impl Locks {
         ino: Ino,
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
-        self.filesystem.locks.conflicting(ino, self.sqlite.confine_to_one_mount(ino, request)).await
+        self.filesystem
+            .locks
+            .lasting_conflict(ino, self.sqlite.confine_to_one_mount(ino, request))
+            .await
+    }
+
+    /// Waits for the releases of `ino`'s locks that have begun.
+    pub(crate) async fn await_releases(&self, ino: Ino) {
+        // A release goes through its handle's owners one after another.
+        while self.lock_owners.await_releases(ino).await {}
     }
 
     pub(crate) fn interrupt(&self, id: u64) {
@@ -148,7 +157,14 @@ impl Locks {
                 _ => match self.try_lock(file, request, proof).await {
                     // The conflicting lock may belong to a file that its program has already closed,
                     // and whose release is still under way.
-                    Err(Errno(libc::EAGAIN)) if self.lock_owners.await_releases(file.ino).await => {
+                    Err(Errno(libc::EAGAIN))
+                        if self
+                            .filesystem
+                            .locks
+                            .lasting_conflict(file.ino, request)
+                            .await?
+                            .is_none() =>
+                    {
                         self.try_lock(file, request, proof).await
                     }
                     outcome => outcome,

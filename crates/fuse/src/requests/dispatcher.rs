@@ -9,11 +9,13 @@ use crossbeam_queue::SegQueue;
 use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
+use tarn_format::Ino;
 use tarn_fs::{Began, Errno, Result};
 use tokio::runtime::{EnterGuard, Handle};
 use zerocopy::IntoBytes;
 
 use super::Request;
+use super::intake::Intake;
 use super::queues::Queues;
 use super::replies::Reply;
 use super::request::Heading;
@@ -29,6 +31,7 @@ pub(crate) struct Dispatcher {
     mount: MountEntry,
     /// The connection to the kernel.
     pub(crate) device: File,
+    pub(crate) intake: Intake,
     /// The answers to requests that had to wait. A reader thread sends them, because the kernel can
     /// block the thread that sends a reply, and the runtime's few threads must stay free to renew
     /// the mount's leases.
@@ -46,9 +49,19 @@ impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
     pub(crate) fn new(adapter: Adapter, mount: MountEntry, device: File) -> io::Result<Self> {
         let flags = EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK | EventfdFlags::SEMAPHORE;
-        let (meter, late_answers, queues) = Default::default();
+        let (meter, intake, late_answers, queues) = Default::default();
         let (late_count, runtime) = (eventfd(0, flags)?, Handle::current());
-        Ok(Self { adapter, meter, mount, device, late_answers, late_count, queues, runtime })
+        Ok(Self {
+            adapter,
+            meter,
+            mount,
+            device,
+            intake,
+            late_answers,
+            late_count,
+            queues,
+            runtime,
+        })
     }
 
     /// A thread must hold this while it dispatches.
@@ -58,11 +71,21 @@ impl Dispatcher {
 
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
     pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
-        let id = request.id();
+        let (id, is_release) = (request.id(), request.is_release());
         if request.begins_change() && self.start_after_vetting(&request) {
             return None;
         }
-        self.decode_and_start(request).transpose().map(|outcome| Answer(id, outcome))
+        let outcome = self.decode_and_start(request);
+        if is_release {
+            self.intake.note_release_begun();
+        }
+        outcome.transpose().map(|outcome| Answer(id, outcome))
+    }
+
+    /// Waits until the locks on `ino` whose files have been closed so far have been given up.
+    pub(crate) async fn finish_releases(&self, ino: Ino) {
+        self.intake.drain(&self.device).await;
+        self.adapter.locks.await_releases(ino).await;
     }
 
     /// If locks have been lost, leaves `request` to a task that first looks at its caller, and returns true.

@@ -50,6 +50,10 @@ impl<'a> Request<'a> {
         matches!(self.kind(), Ok(fuse_opcode::FUSE_FLUSH))
     }
 
+    pub(super) fn is_release(&self) -> bool {
+        matches!(self.kind(), Ok(fuse_opcode::FUSE_RELEASE))
+    }
+
     /// Whether it belongs to the call that its thread is making. The kernel sends the others on its
     /// own behalf, such as the write-back of a page that it is about to drop, and may put any
     /// thread's id in them.
