@@ -174,6 +174,12 @@ impl Handles {
         self.unless_deferred(ino, async { Ok(self.context.mount.settle(ino).await?) }).await
     }
 
+    /// Waits until this mount's changes are stored, unless closes of `ino` are deferred. It waits for no
+    /// other mount, so the caller may hold a directory's lock.
+    pub async fn store_as_close_would(&self, ino: Ino) -> Result<()> {
+        self.unless_deferred(ino, async { Ok(self.context.mount.store_changes().await?) }).await
+    }
+
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;

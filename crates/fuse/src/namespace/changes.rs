@@ -10,6 +10,9 @@ use crate::notifier::Holding;
 use crate::permissions::Check;
 use crate::threads::Thread;
 
+/// How git, and many programs like it, name a file whose existence is a lock.
+const LOCK_FILE_SUFFIX: &[u8] = b".lock";
+
 impl Namespace {
     pub(crate) async fn make(
         &self,
@@ -61,8 +64,10 @@ impl Namespace {
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
         self.confirm_paths(check, [&dentry]).await?;
+        let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
+        self.store_end_of(lock_file).await;
         Ok(())
     }
 
@@ -103,6 +108,7 @@ impl Namespace {
             self.cached_names.may_move(from, at_source)
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
+        let lock_file = self.own_lock_file(thread, from).await;
         while !self
             .filesystem
             .names
@@ -116,8 +122,26 @@ impl Namespace {
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
+        self.store_end_of(lock_file).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// The file at `dentry`, if it is named as a lock file and `thread` has written and closed it.
+    async fn own_lock_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
+        if !dentry.name.ends_with(LOCK_FILE_SUFFIX) {
+            return None;
+        }
+        let found = self.filesystem.names.lookup(self.nodes.ino(dentry.directory), &dentry.name);
+        Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
+    }
+
+    /// A lock file's close has stored its name. If a crash lost its removal, it would be back for good.
+    async fn store_end_of(&self, lock_file: Option<Ino>) {
+        if let Some(ino) = lock_file {
+            // The name has gone whatever becomes of this, so the call must not fail.
+            let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
+        }
     }
 
     /// Has the call start again if a stalled mount's late move may have overtaken its way to `dentries`.
