@@ -239,6 +239,9 @@ fn nor_does_it_ever_for_a_reader_that_begins_at_the_old_end() {
         let file = File::open(here.join(&name)).unwrap();
         let send = || {
             let (mut reader, pipe) = io::pipe().unwrap();
+            // This keeps the page cached, and brings it back as soon as it has been dropped.
+            assert_eq!(sendfile(&pipe, &file, Some(&mut 0), 1), Ok(1));
+            reader.read_exact(&mut [0]).unwrap();
             let sent = sendfile(&pipe, &file, Some(&mut (SMALL as u64)), added.len()).unwrap();
             let mut bytes = vec![0; sent];
             reader.read_exact(&mut bytes).unwrap();
