@@ -1,7 +1,7 @@
 # A redo took an outage, or an earlier suspension, for a conflict
 
 **How it showed.** Both were suspected from reading, and then shown in the simulator. A mount lapsed if the store went down for over 30 s just as it resumed.
-And it lapsed over an unsaved create, if an earlier suspension had lost nothing, another mount had changed that directory in between, and every other mount had left.
+And it lapsed over an unsaved create, if an earlier suspension had lost nothing, another mount had changed that directory in between, and every other mount had died.
 
 **Cause.** A block of the index that the store would not give was reported as unreadable, like a damaged one, and the redo gave up. And the tallies that a
 suspension notes were forgotten only after the last step of a redo, so never if there was no step.

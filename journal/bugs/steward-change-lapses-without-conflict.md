@@ -7,12 +7,13 @@ the mounts at once did that too, to three of twelve in the checker's `long-stall
 
 **Fix.** Every mount keeps a copy, and brings it to the next steward with the last batch of each writer that it had seen published (`mount/uses.rs`, `steward/witnesses.rs`).
 The recovery finds all the later batches, which complete the list of names. A writer of such a batch is *unheard* until it joins and tells its own uses.
-A lost move waits for an unheard writer that may come back, and conflicts if that has gone.
+A lost move waits for an unheard writer that may come back, and conflicts if that has gone. That was not enough for `long-stalls`, where a `tarn gc` comes and goes
+during the pause. So a steward that closes the volume while a writer is suspended leaves its own account in the head.
 
-**Cost.** Protocol version 13. During an absence each write's use goes to every mount, with the batches that it is sent anyway, and each mount keeps up to 100,000 removed names
+**Cost.** Protocol version 13. Such a head has format 7, which earlier builds refuse, until the volume is next mounted. During an absence each write's use goes to every mount, with the batches that it is sent anyway, and each mount keeps up to 100,000 removed names
 for each absent writer. A resuming mount with a lost move may wait for up to 30 s, where it used to lapse.
 
 **Still conservative.** A move conflicts if a mount died with the steward and had stored a batch that nobody had heard of, since a commit does not show which directory its file is in.
-The old rules also apply if no mount that joins knew the present index, as when all had left. Reads are not copied, so every redone save is still dated afresh.
+The old rules also apply if no mount that joins knew the present index, as when all had died, or the account for the head is over 256 KiB. Reads are not copied, so every redone save is still dated afresh.
 
 **Test.** `steward-change-lapses-without-conflict`, `directory-move-lapses-after-steward-change`, and `tools/simulator/src/tests/absences.rs`, which also has the true conflicts.

@@ -118,6 +118,8 @@ pub(crate) struct Account {
     pub(crate) uses: Vec<(Ino, Use)>,
     /// The writers whose uses may be lacking. `None` if anybody's may.
     pub(crate) unheard: Option<BTreeSet<WriterId>>,
+    /// Present if `unheard` is true only of an absence that began when the lane was sealed after this slot.
+    pub(crate) since: Option<u64>,
     /// `None` if they are not all known.
     pub(crate) missed: Option<Missed>,
 }
@@ -356,6 +358,16 @@ pub(crate) struct Roster {
 }
 
 impl Testimony {
+    /// The form in which a head holds it.
+    pub(crate) fn to_stored(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(PROTOCOL_VERSION, self)).expect("messages serialise")
+    }
+
+    pub(crate) fn from_stored(bytes: &[u8]) -> Option<Self> {
+        let (version, rest) = postcard::take_from_bytes::<u32>(bytes).ok()?;
+        (version == PROTOCOL_VERSION).then(|| postcard::from_bytes(rest).ok())?
+    }
+
     /// What tells the index of `manifest` from any other.
     pub(crate) fn index_of(manifest: &Manifest) -> Vec<Place> {
         manifest.runs.iter().map(|run| run.contents).collect()

@@ -12,8 +12,8 @@ use crate::{
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = GENERATIONS_VERSION;
-/// Each format after this one, up to [`UNEMPTIED_LOG_VERSION`], adds an optional field to the end of the head.
+pub const FORMAT_VERSION: u32 = TESTIMONY_VERSION;
+/// Each format after this one, except [`GENERATIONS_VERSION`], adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
 const KINSHIP_VERSION: u32 = 3;
@@ -21,6 +21,7 @@ const STRANDED_VERSION: u32 = 4;
 const UNEMPTIED_LOG_VERSION: u32 = 5;
 /// Adds keys to the index, and nothing to the head.
 const GENERATIONS_VERSION: u32 = 6;
+const TESTIMONY_VERSION: u32 = 7;
 /// How postcard writes `None`, an empty set, or `false`.
 const NONE: u8 = 0;
 
@@ -62,6 +63,9 @@ pub struct Head {
     /// Set in a retired head until its fast log has nothing left but the anchor. Until then, a log
     /// that is not found has not been deleted. Format 4 ends before this field.
     pub has_unemptied_log: bool,
+    /// What a steward that has closed the volume knew about the writers that it left suspended, as a
+    /// message to its successor. One that cannot read it does without. Format 6 ends before this field.
+    pub testimony: Vec<u8>,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -150,6 +154,7 @@ impl Head {
             kinship: None,
             stranded: BTreeSet::new(),
             has_unemptied_log: false,
+            testimony: Vec::new(),
         }
     }
 
@@ -200,6 +205,7 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if !self.testimony.is_empty() => TESTIMONY_VERSION,
             _ if self.manifest.runs.iter().any(Run::marks_generations) => GENERATIONS_VERSION,
             _ if self.has_unemptied_log => UNEMPTIED_LOG_VERSION,
             _ if !self.stranded.is_empty() => STRANDED_VERSION,
@@ -207,7 +213,7 @@ impl Head {
             (Some(_), None) => FAST_LOG_VERSION,
             (None, None) => PLAIN_VERSION,
         };
-        for _ in version..UNEMPTIED_LOG_VERSION {
+        for _ in formats_with_later_fields(version) {
             assert_eq!(body.pop(), Some(NONE));
         }
         let body = frame::encode(Identity::Head, &body);
@@ -236,7 +242,7 @@ impl Head {
             _ => return Err(Damaged("its format never existed").into()),
         }
         let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
-        body.extend((version..UNEMPTIED_LOG_VERSION).map(|_| NONE));
+        body.extend(formats_with_later_fields(version).map(|_| NONE));
         // The checksum does not cover the version, so a wrong one shows as bytes left over.
         match postcard::take_from_bytes(&body) {
             Ok((head, [])) => Ok(head),
@@ -251,6 +257,11 @@ impl Head {
             _ => Some(*Self::decode_in_any_phase(bytes).ok()?.kinship.unwrap_or_default()),
         }
     }
+}
+
+/// The formats after `version` that each add a field to the head.
+fn formats_with_later_fields(version: u32) -> impl Iterator<Item = u32> {
+    (version + 1..=FORMAT_VERSION).filter(|later| *later != GENERATIONS_VERSION)
 }
 
 /// A stored head's format version and frame.

@@ -39,6 +39,7 @@ struct Noted {
     unreported: Vec<(Ino, Use)>,
     /// As in [`Account`].
     unheard: Option<BTreeSet<WriterId>>,
+    since: Option<u64>,
     missed: Option<Missed>,
 }
 
@@ -48,8 +49,8 @@ impl Uses {
         let mut before = self.by_absent.lock();
         let awaited = roster.absent.iter().filter(|it| it.writer != own.id && !it.has_lapsed);
         let fresh = || {
-            let (all, unreported, unheard, missed) = Default::default();
-            Noted { unknown: own.fresh_keys(), all, unreported, unheard, missed }
+            let (all, unreported, unheard, since, missed) = Default::default();
+            Noted { unknown: own.fresh_keys(), all, unreported, unheard, since, missed }
         };
         let now = awaited.map(|it| (it.writer, before.remove(&it.writer).unwrap_or_else(fresh)));
         *before = now.collect();
@@ -90,10 +91,13 @@ impl Uses {
         self.index = Some(Testimony::index_of(manifest));
     }
 
-    pub(super) fn note_account(&mut self, Account { absent, uses, unheard, missed }: Account) {
+    pub(super) fn note_account(
+        &mut self,
+        Account { absent, uses, unheard, since, missed }: Account,
+    ) {
         if let Some(noted) = self.by_absent.get_mut().get_mut(&absent) {
             noted.all.extend(uses);
-            (noted.unheard, noted.missed) = (unheard, missed);
+            (noted.unheard, noted.since, noted.missed) = (unheard, since, missed);
         }
     }
 
@@ -122,9 +126,10 @@ impl Uses {
                 absent,
                 uses: noted.all.iter().copied().filter(|(_, how)| *how != Use::Read).collect(),
                 unheard: noted.unheard.clone(),
+                since: noted.since,
                 missed: noted.missed.as_ref().filter(&mut fits).cloned(),
             },
-            None => Account { absent, uses: Vec::new(), unheard: None, missed: None },
+            None => Account { absent, uses: Vec::new(), unheard: None, since: None, missed: None },
         };
         Testimony {
             index: self.index.clone(),

@@ -31,6 +31,8 @@ pub(super) struct Backlog {
 pub(super) struct Inheritance {
     /// As in [`Account`].
     pub(super) unheard: Option<BTreeSet<WriterId>>,
+    /// As in [`Account`], until the writer's join shows when its absence began.
+    pub(super) since: Option<u64>,
     /// Where this steward first sealed the writer's lane, if it has.
     pub(super) sealed_at: Option<u64>,
 }
@@ -56,15 +58,23 @@ impl Peer {
     }
 
     /// What the other mounts are to keep about its absence, if it may yet make changes again.
-    pub(super) fn account(&self) -> Option<ToMount> {
+    pub(super) fn account(&self) -> Option<Account> {
         self.absence().filter(|absence| !absence.has_lapsed)?;
-        let Backlog { uses, inheritance, .. } = &self.backlog;
-        Some(ToMount::Account(Account {
+        let nobody = Some(BTreeSet::new());
+        let (unheard, since) = match &self.backlog.inheritance {
+            None => (nobody, None),
+            // Most likely that seal began the absence, and then this steward has missed nothing.
+            Some(it) if it.unheard != nobody && it.sealed_at.is_some() => (nobody, it.sealed_at),
+            Some(it) => (it.unheard.clone(), it.since),
+        };
+        let uses = self.backlog.uses.iter().copied().filter(|(_, how)| *how != Use::Read).collect();
+        Some(Account {
             absent: self.record.writer,
-            uses: uses.iter().copied().filter(|(_, how)| *how != Use::Read).collect(),
-            unheard: inheritance.as_ref().map_or(Some(BTreeSet::new()), |it| it.unheard.clone()),
+            uses,
+            unheard,
+            since,
             missed: self.missed.clone(),
-        }))
+        })
     }
 }
 
@@ -92,12 +102,16 @@ impl Steward {
             None => *backlog = Backlog::default(),
             resumed_after => backlog.resumed_after = resumed_after,
         }
-        let began_here = |it: &mut Inheritance| {
-            let slots = it.sealed_at.zip(join.suspended_at);
+        let began_at = |sealed_at: u64| {
             join.resumed_after.is_none()
-                && slots.is_some_and(|(sealed_at, slot)| sealed_at < slot + RESUMPTION_GAP)
+                && join.suspended_at.is_some_and(|slot| sealed_at < slot + RESUMPTION_GAP)
         };
-        backlog.inheritance.take_if(began_here);
+        backlog.inheritance.take_if(|it| it.sealed_at.take().is_some_and(began_at));
+        if let Some(inheritance) = &mut backlog.inheritance
+            && !inheritance.since.take().is_none_or(began_at)
+        {
+            inheritance.unheard = None;
+        }
     }
 
     pub(super) fn handle_uses(&mut self, absent: WriterId, mut uses: Vec<(Ino, Use)>) {

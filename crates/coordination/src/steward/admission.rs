@@ -169,7 +169,11 @@ impl Steward {
         self.peers[writer].send_uses();
         let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
         let accounts: Vec<_> = others.filter_map(Peer::account).collect();
-        accounts.iter().for_each(|account| self.peers[writer].send(account));
+        accounts.into_iter().for_each(|it| self.peers[writer].send(&ToMount::Account(it)));
+        if let Some(account) = self.peers[writer].account() {
+            // Its join has shown when its absence began.
+            self.peers.broadcast(&ToMount::Account(account));
+        }
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

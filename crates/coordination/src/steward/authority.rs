@@ -39,6 +39,7 @@ impl Steward {
             manifest: self.chores.manifest().clone(),
             garbage: self.chores.garbage.all(),
             stranded: self.chores.stranded.clone(),
+            testimony: Vec::new(),
             ..self.renewal.head().clone()
         };
         if let Some(steward) = &mut head.steward {

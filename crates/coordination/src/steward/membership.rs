@@ -10,7 +10,7 @@ use super::peer::{Peer, Standing};
 use super::recovery::Recovery;
 use super::{End, Steward};
 use crate::election::Succession;
-use crate::message::ToMount;
+use crate::message::{Testimony, ToMount};
 use crate::missed::Missed;
 use crate::timing;
 
@@ -43,6 +43,9 @@ impl Steward {
             } else if !self.peers.is_host(writer) && matches!(succession, Succession::Silence(_)) {
                 self.survey_lane(writer, timing::EXCHANGE);
             }
+        }
+        if let Some(testimony) = Testimony::from_stored(&self.renewal.head().testimony) {
+            self.hear_testimony(testimony);
         }
     }
 
@@ -156,6 +159,6 @@ impl Steward {
         self.rounds.excuse(writer);
         self.previews.retain(|batch| batch.writer != writer);
         self.broadcast_roster();
-        account.iter().for_each(|account| self.peers.broadcast(account));
+        account.into_iter().for_each(|account| self.peers.broadcast(&ToMount::Account(account)));
     }
 }

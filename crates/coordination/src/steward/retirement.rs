@@ -198,7 +198,8 @@ impl Steward {
                 self.chores.set_hint(hint, &mut self.renewal);
             }
             self.retirement().is_closing = true;
-            let closed = Head { steward: None, members, ..self.next_head() };
+            let testimony = self.last_testimony();
+            let closed = Head { steward: None, members, testimony, ..self.next_head() };
             self.renewal.swap(closed, &mut self.actions);
         }
         Ok(())

@@ -4,30 +4,52 @@
 //! the batches that the mount had seen published, since a writer's uses are passed on ahead of its batches.
 //! If the index has not changed since, the recovery finds all the later batches. They show which names were
 //! removed. The uses that went with them are known only to their writers, which are *unheard* until they join.
+//!
+//! A steward that closes the volume leaves no mount behind, and so puts its own testimony in the head.
 
 use std::collections::BTreeSet;
 
 use tarn_format::{DurableBatch, WriterId};
 
 use super::Steward;
-use super::peer::Standing;
-use crate::message::{Join, Testimony};
+use super::peer::{Peer, Standing};
+use crate::message::{Account, Join, Testimony};
 use crate::missed::Missed;
 
+/// A larger one is left out of the head, which every mount reads before anything else.
+const STORED_BYTES_MAX: usize = 256 << 10;
+
 impl Steward {
+    /// For the head that closes the volume. Nothing, unless a suspended writer may yet resume.
+    pub(super) fn last_testimony(&self) -> Vec<u8> {
+        let testimony = Testimony {
+            index: Some(Testimony::index_of(self.chores.manifest())),
+            published: self.ledger.watermarks().iter().map(|it| (it.writer, it.sequence)).collect(),
+            members: Vec::new(),
+            accounts: self.peers.iter().filter_map(Peer::account).collect(),
+        };
+        let stored = (!testimony.accounts.is_empty()).then(|| testimony.to_stored());
+        stored.filter(|stored| stored.len() <= STORED_BYTES_MAX).unwrap_or_default()
+    }
+
     /// Takes in what a join says of other writers' absences.
     pub(super) fn hear_witness(&mut self, join: &mut Join) {
-        let mut testimony = std::mem::take(&mut join.testimony);
-        for account in &mut testimony.accounts {
-            self.handle_uses(account.absent, std::mem::take(&mut account.uses));
-        }
         let inheritances = self.peers.iter_mut().filter_map(|it| it.backlog.inheritance.as_mut());
         for unheard in inheritances.filter_map(|it| it.unheard.as_mut()) {
             unheard.retain(|writer| Some(*writer) != join.writer);
         }
-        let index = Testimony::index_of(&self.renewal.head().manifest);
+        let mut testimony = std::mem::take(&mut join.testimony);
         // A read-only mount may have been polling the store since it last had a steward.
-        let is_current = join.may_store && testimony.index == Some(index);
+        testimony.index.take_if(|_| !join.may_store);
+        self.hear_testimony(testimony);
+    }
+
+    pub(super) fn hear_testimony(&mut self, mut testimony: Testimony) {
+        for account in &mut testimony.accounts {
+            self.handle_uses(account.absent, std::mem::take(&mut account.uses));
+        }
+        let is_current =
+            testimony.index == Some(Testimony::index_of(&self.renewal.head().manifest));
         if let Some(recovery) = self.recovery.as_mut().filter(|_| is_current) {
             recovery.testimonies.push(testimony);
         }
@@ -40,14 +62,17 @@ impl Steward {
         for testimony in testimonies {
             let unseen = testimony.unseen_in(self.ledger.tail());
             for peer in self.peers.iter_mut() {
+                let is_live = peer.is_live();
                 let Some(inheritance) = &mut peer.backlog.inheritance else { continue };
                 let absent = peer.record.writer;
                 // The last steward may have given it up, and the mounts then forgot their uses.
                 if !testimonies.iter().all(|it| it.knows(absent)) {
                     continue;
                 }
-                let (unheard, mut missed) = testimony.about(absent);
-                if let Some(mut unheard) = unheard {
+                let Account { unheard, since, mut missed, .. } = testimony.about(absent);
+                // Only a join that is still to come can show whether a condition is met.
+                if let Some(mut unheard) = unheard.filter(|_| since.is_none() || !is_live) {
+                    inheritance.since = inheritance.since.max(since);
                     unheard.extend(unseen.iter().map(|it| it.batch.id.writer));
                     unheard.retain(|writer| *writer != absent && unjoined.contains(writer));
                     // One witness that has heard all of a writer's uses is enough.
@@ -77,11 +102,15 @@ impl Testimony {
         self.members.contains(&writer) || self.accounts.iter().any(|it| it.absent == writer)
     }
 
-    /// Who is unheard, and what `writer` had missed. If it was not absent yet, that is nobody and nothing.
-    fn about(&self, writer: WriterId) -> (Option<BTreeSet<WriterId>>, Option<Missed>) {
-        match self.accounts.iter().find(|account| account.absent == writer) {
-            Some(account) => (account.unheard.clone(), account.missed.clone()),
-            None => (Some(BTreeSet::new()), Some(Missed::since(0))),
-        }
+    /// If `absent` was not absent yet, nobody is unheard and it had missed nothing.
+    fn about(&self, absent: WriterId) -> Account {
+        let account = self.accounts.iter().find(|account| account.absent == absent);
+        account.cloned().unwrap_or_else(|| Account {
+            absent,
+            uses: Vec::new(),
+            unheard: Some(BTreeSet::new()),
+            since: None,
+            missed: Some(Missed::since(0)),
+        })
     }
 }

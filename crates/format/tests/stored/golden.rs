@@ -89,6 +89,15 @@ fn only_a_volume_whose_extents_may_have_generations_needs_format_6() {
 }
 
 #[test]
+fn only_a_volume_that_was_closed_with_a_suspended_writer_needs_format_7() {
+    let head = Head { testimony: vec![1, 2, 3], ..samples::head() };
+    for stored in golden("head-with-testimony", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x07\0\0\0"));
+    }
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };

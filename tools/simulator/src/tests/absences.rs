@@ -96,6 +96,35 @@ fn what_happens_during_an_absence_is_remembered_through_changes_of_steward() {
     }
 }
 
+/// Nobody is left but the head to say what the visitor did.
+#[test]
+fn a_mount_that_comes_and_goes_during_a_stall_leaves_word_of_what_it_did() {
+    for (case, name) in ["unrelated", "lock", "below"].into_iter().enumerate() {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let victim = mount(world).await;
+            let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
+            workload::sync(&victim).await.unwrap();
+            let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
+            victim.call(rename).await.unwrap();
+            victim.call(Call::Make(root("lock"), Kind::File)).await.unwrap();
+            chronicle::record(victim.process.id, Fact::Harmed);
+            victim.process.pause();
+
+            let visitor = mount(world).await;
+            let name = (if name == "below" { outer } else { Ino::ROOT }, name.to_owned());
+            visitor.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            visitor.call(Call::Unlink(name)).await.unwrap();
+            world.leave(&world.node(visitor.process.id).unwrap()).await;
+            world.leave(&world.node(mount(world).await.process.id).unwrap()).await;
+            victim.process.resume();
+            assert_eq!(workload::sync(&victim).await.is_ok(), case == 0, "case {case}");
+            sleep(Duration::from_secs(2)).await;
+            assert!(world.head().await.testimony.is_empty());
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// The steward writes below the directory when nobody hears it any more. Only it can tell where it wrote.
 #[test]
 fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
@@ -187,7 +216,8 @@ fn a_redo_does_not_compare_a_directory_with_what_it_was_at_an_earlier_suspension
         victim.process.pause();
         other.call(Call::List(directory)).await.unwrap();
         make_file(&other, "unrelated").await;
-        world.leave(&world.node(other.process.id).unwrap()).await;
+        sleep(Duration::from_secs(12)).await;
+        world.kill(&world.node(other.process.id).unwrap());
         victim.process.resume();
         workload::sync(&victim).await.unwrap();
     });
