@@ -70,7 +70,7 @@ without "slots are acknowledged in order" sealing_the_shared_lane \
 without "a grant follows the offers that wrote its keys" an_offered_batch \
     coordination 's/peer.carry(offers);/drop(offers);/'
 without "a carried batch is stored" a_carried_batch \
-    coordination 's/writer.outbox.push(now, loose);//'
+    coordination 's/writer.outbox.carry(now, loose, open);//'
 without "a release spares the grants that it crossed" random_plans \
     coordination 's/\*number > grants_seen/*number > grants_seen + 1000/'
 without "a read lease counts from the heartbeat" a_slow_sealer \
@@ -84,7 +84,7 @@ without "the head passes on a stray read lease" the_head_passes_on \
 without "a seal is never deleted" a_seal_is_never_deleted \
     coordination 's/last_slot + 2\.\./last_slot + 1../'
 without "a stale join is ignored" a_join_for_an_earlier \
-    coordination 's/_ if epoch < self.renewal.head().epoch\n *|| /_ if epoch.0 == u64::MAX \&\& /'
+    coordination 's/if epoch < self.renewal.head().epoch\n *|| /if epoch.0 == u64::MAX \&\& /'
 without "only a listed id is sealed" no_seal_is_made \
     coordination 's/_ if !is_recorded || /_ if /'
 without "a newcomer waits to be listed" no_seal_is_made \

@@ -20,7 +20,7 @@ impl Steward {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
-        let Join { writer, epoch, number, suspended_at, .. } = applicant.join;
+        let Join { writer, epoch, number, suspended_at, .. } = *applicant.join;
         let is_superseded = |peer: &Peer| number <= peer.last_join;
         if epoch < self.renewal.head().epoch
             || writer.and_then(|writer| self.peers.get(writer)).is_some_and(is_superseded)
@@ -169,7 +169,11 @@ impl Steward {
         self.peers[writer].send_uses();
         let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
         let accounts: Vec<_> = others.filter_map(Peer::account).collect();
-        accounts.iter().for_each(|account| self.peers[writer].send(account));
+        accounts.into_iter().for_each(|it| self.peers[writer].send(&ToMount::Account(it)));
+        if let Some(account) = self.peers[writer].account() {
+            // Its join has shown when its absence began.
+            self.peers.broadcast(&ToMount::Account(account));
+        }
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
