@@ -19,4 +19,4 @@ watchdog process could stand in for a daemon that alone has been sent `SIGSTOP`,
 ask, but `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC` and the offset of an append take it as it is, and would give one that the file never had. The true size is what
 a mount that is cut off cannot know, so every value is wrong for some call. We keep the one that was true.
 
-**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page` and `outage-spares-mappings`. `stale-pages-after-pause` and `old-end-on-a-cut-off-mount` are expected to fail.
+**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `stale-pages-after-pause` and `old-end-on-a-cut-off-mount` are expected to fail.
