@@ -20,7 +20,8 @@ mounts with two threads each, exchanging two directories and reading beneath the
 make their 2,400 calls with no `ESTALE`.
 
 **The price** is that a process inside the moved directory keeps the old node. Its calls still work, but its `getcwd`
-and `..` no longer recover when something else on the mount visits the new name.
+and `..` no longer recover when something else on the mount visits the new name. That was too high, and the new node is
+[now only a stand-in](bugs/dot-dot-is-old-parent.md), until the daemon has had the kernel move the old one.
 
 **Files keep one node.** Two kernel inodes for one open file would have two page caches and two write locks, and a FIFO
 would become two pipes. So the guard against rename races stays for files.

@@ -162,16 +162,32 @@ impl CachedNames {
         let (receipt, unsent) = (!moved.is_empty()).then(|| self.receipts.expect(thread))?;
         for (name, destination) in moved {
             name.note_removal(receipt.clone());
-            // The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
-            let Some(moved) = destination.map(|to| Arc::new(name.moved_to(to))) else { continue };
-            self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
-            tokio::select! {
-                biased;
-                Ok(true) = self.is_true(&moved) => {}
-                () = expiry(&moved) => {}
+            if let Some(to) = destination {
+                self.carry(&name, to).await;
             }
         }
         Some(unsent)
+    }
+
+    /// Follows `node` from `parent` to `dentry`, where a lookup is about to put it. That ends the life of
+    /// its name, but a reply which is taken late would begin a new one.
+    pub(crate) async fn note_brought(&self, node: NodeId, parent: NodeId, dentry: &Dentry) {
+        for name in self.live_names(parent) {
+            if name.node == node && !name.has_receipt() {
+                self.carry(&name, dentry).await;
+            }
+        }
+    }
+
+    /// The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
+    async fn carry(&self, name: &CachedName, to: &Dentry) {
+        let moved = Arc::new(name.moved_to(to));
+        self.nodes.family(to.directory, |family| family.add(moved.clone()));
+        tokio::select! {
+            biased;
+            Ok(true) = self.is_true(&moved) => {}
+            () = expiry(&moved) => {}
+        }
     }
 
     /// Makes `call` at a time when the kernel has to look each of `dentries` up. It blocks until then, or

@@ -219,7 +219,7 @@ impl KernelCache {
         }
     }
 
-    fn target(&self, node: NodeId) -> Target {
+    pub(crate) fn target(&self, node: NodeId) -> Target {
         match self.nodes.is_directory(node) {
             true => Target::Directory(node, self.nodes.dentries_of(node)),
             false => Target::File(node),

@@ -8,9 +8,10 @@
 //!
 //! | module | what the kernel would do without it |
 //! | --- | --- |
-//! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, map its old pages, or lose a moved directory. |
+//! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, or map its old pages. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
+//! | `namespace` | It would leave a moved directory in its old parent, with its locks and watches. |
 //! | `bypass` | It would write a mapped page back over a newer `write()`. |
 //! | `rename_race` | It would let two mounts win one rename. |
 //! | `write_calls` | It would cut a `write()` into pieces, between which a commit could fall. |

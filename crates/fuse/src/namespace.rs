@@ -1,6 +1,9 @@
-//! Looking names up. The requests that change them are in `changes`.
+//! Looking names up. The requests that change them are in `changes`, and `moves` follows the
+//! directories that other mounts move.
 
 mod changes;
+mod moves;
+mod parents;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +11,7 @@ use std::time::Duration;
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 
+use self::moves::Moves;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
@@ -19,6 +23,8 @@ use crate::threads::Thread;
 
 /// How long to wait for the FORGET requests that follow an eviction.
 const FORGETTING_TIME: Duration = Duration::from_millis(200);
+/// Fails a lookup, and yet leaves alone what the kernel has for that name.
+const UNANSWERED: Errno = Errno(libc::ENOMEM);
 
 /// The answer to a request that finds or makes a name.
 pub(crate) struct Entry {
@@ -38,6 +44,7 @@ pub(crate) struct Namespace {
     own_calls: &'static OwnCalls,
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
+    moves: Moves,
 }
 
 impl Namespace {
@@ -51,21 +58,39 @@ impl Namespace {
             own_calls,
             sightings: Sightings::new(notifier.clone()),
             cached_names: CachedNames::new(cache),
+            moves: Moves::default(),
         }
     }
 
     pub(crate) async fn lookup(&'static self, thread: Thread, dentry: Dentry) -> Result<Found> {
-        let _holding = self.notifier.holding(dentry.directory);
-        // A lookup by the daemon itself must find the node that the kernel already has for this
-        // name. Any other answer would make the kernel drop that node.
-        let sought = self.own_calls.node_of(thread).and_then(|node| match dentry.name.len() {
-            NAME_BYTES => Some(node),
-            _ => self.nodes.directory_at(&dentry),
-        });
-        if let Some(node) = sought {
-            return Ok(Found(self.look_up_node(thread, node).await?, None));
+        let mut _holding = self.notifier.holding(dentry.directory);
+        let sought = self.own_calls.node_of(thread);
+        if let Some(sought) = sought {
+            if let Some(entry) = Box::pin(self.look_up_for_move(&dentry)).await? {
+                return Ok(Found(entry, None));
+            }
+            if dentry.name.len() == NAME_BYTES {
+                return Ok(Found(self.look_up_node(thread, sought).await?, None));
+            }
+            // A lookup by the daemon itself must find the node that the kernel already has for this
+            // name. Any other answer would make the kernel drop that node.
+            if let Some(node) = self.nodes.directory_at(&dentry) {
+                return Ok(Found(self.look_up_directory(thread, node, &dentry).await?, None));
+            }
         }
-        let entry = self.look_up_name(thread, &dentry).await?;
+        let mut entry = self.look_up_name(thread, &dentry).await?;
+        if sought.is_none() && self.nodes.is_stand_in(entry.node) {
+            // A request that waits for a move must not count as a reason for another to wait.
+            drop(_holding);
+            let _stand_in = self.nodes.withhold(entry.node);
+            Box::pin(self.bring_main_node(thread, entry.stat.ino, &dentry)).await;
+            _holding = self.notifier.holding(dentry.directory);
+            entry = Box::pin(self.look_up_name(thread, &dentry)).await?;
+        }
+        // The next lookup must come to us, since the main node may be free to move by then.
+        if self.nodes.is_stand_in(entry.node) {
+            return Ok(Found(entry, None));
+        }
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }
@@ -127,6 +152,21 @@ impl Namespace {
         }
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
         Ok(self.entry(node, stat, is_contradicted))
+    }
+
+    /// Like [`Self::look_up_node`], but fails if that would put `directory` back where it has just left.
+    pub(crate) async fn look_up_directory(
+        &self,
+        thread: Thread,
+        directory: NodeId,
+        dentry: &Dentry,
+    ) -> Result<Entry> {
+        let entry = self.look_up_node(thread, directory).await?;
+        if !self.nodes.is_at(directory, dentry) {
+            self.nodes.forget(directory, 1);
+            return Err(UNANSWERED);
+        }
+        Ok(entry)
     }
 
     fn entry(&self, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {

@@ -22,6 +22,7 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
+pub(crate) use self::directories::Position;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -56,6 +57,9 @@ struct Node {
     /// Where the kernel has the node. It is kept only for a directory, and for a file that is named
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
+    position: Position,
+    /// It was made because the directory's main node is elsewhere, and no program has used it.
+    is_stand_in: bool,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
@@ -212,8 +216,11 @@ impl Nodes {
             node.copy.note_evicted();
             node.lookups == 0
         });
-        if let Some((_, Node { dentry: Some(dentry), is_directory: true, .. })) = forgotten {
-            directories.by_dentry.remove(&dentry);
+        if let Some((_, Node { ino, dentry, is_directory: true, .. })) = forgotten {
+            dentry.map(|dentry| directories.by_dentry.remove(&dentry));
+            if directories.main.get(&ino) == Some(&id) {
+                directories.main.remove(&ino);
+            }
         }
     }
 
@@ -274,6 +281,11 @@ impl Nodes {
     pub(crate) fn pin(&self, id: NodeId) -> Option<Pinned<'_>> {
         self.nodes.get_mut(&id)?.lookups += 1;
         Some(Pinned(self, id))
+    }
+
+    /// Takes over the lookup that [`Self::introduce`] has counted, for a reply that is not sent.
+    pub(crate) fn withhold(&self, id: NodeId) -> Pinned<'_> {
+        Pinned(self, id)
     }
 
     pub(crate) fn is_directory(&self, id: NodeId) -> bool {
@@ -460,6 +472,7 @@ impl Nodes {
 
     fn name(&self, node: &mut Node, stat: &Stat, mark: ReplyMark) -> bool {
         node.lookups += 1;
+        node.position.replies = node.position.replies.wrapping_add(1);
         let (is_overtaken, changes) = (node.last_told > mark, node.copy.changes());
         self.note_since(node, stat, mark) > changes && is_overtaken
     }

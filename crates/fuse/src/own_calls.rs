@@ -18,7 +18,7 @@ use std::sync::OnceLock;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
-pub(crate) use self::target::{NAME_BYTES, Target, node_of};
+pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::{self, Errand};

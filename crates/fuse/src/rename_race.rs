@@ -46,13 +46,6 @@ const HARMLESS_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_symlink,
 ];
-const RENAMING_CALLS: &[libc::c_long] = &[
-    libc::SYS_renameat2,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_renameat,
-];
 
 /// What to do with a lookup whose caller may be holding the same inode under another name.
 pub(crate) enum Verdict {
@@ -110,9 +103,9 @@ impl Sightings {
             let is_held = stale.iter().any(|dentry| self.common.has(dentry, found));
             return if is_held { Verdict::Refuse } else { Verdict::Answer };
         }
-        match thread.waiting_call().await.map(|call| call.number) {
-            Some(call) if HARMLESS_CALLS.contains(&call) => Verdict::Answer,
-            Some(call) if RENAMING_CALLS.contains(&call) => {
+        match thread.waiting_call().await {
+            Some(call) if HARMLESS_CALLS.contains(&call.number) => Verdict::Answer,
+            Some(call) if call.renames() => {
                 Verdict::Disguise(NodeId(self.decoys.fetch_sub(1, Ordering::Relaxed)))
             }
             _ => Verdict::Refuse,

@@ -108,6 +108,11 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
+    /// Whether it waits for a lock or a page, and not for a reply.
+    pub(crate) fn is_held_up(self) -> bool {
+        self.state() == Some('D')
+    }
+
     /// How much processor time the thread has had, or `None` if it is not runnable.
     pub(crate) fn time_if_runnable(self) -> Option<Duration> {
         self.state().filter(|state| *state == 'R')?;
@@ -300,6 +305,15 @@ impl SystemCall {
             #[cfg(target_arch = "x86_64")]
             SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
             | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn renames(&self) -> bool {
+        match self.number {
+            libc::SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat => true,
             _ => false,
         }
     }

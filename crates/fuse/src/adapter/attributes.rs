@@ -4,6 +4,7 @@ mod truncation;
 
 use std::sync::Arc;
 
+use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, Stat};
 
 use super::open_files::OpenFiles;
@@ -73,6 +74,9 @@ impl InodeAttributes {
         if self.nodes.may_be_dirty(stat.ino) {
             // A mapping may have filled any hole, and `tar` skips a file that has no blocks.
             stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);
+        }
+        if stat.attributes.kind == Kind::Directory {
+            self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
         Ok(stat)

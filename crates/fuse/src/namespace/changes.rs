@@ -3,6 +3,7 @@
 use tarn_format::{Ino, Kind};
 use tarn_fs::{NewNode, RenameMode, Result, Stat};
 
+use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{Unconditional, Unsent};
@@ -83,6 +84,7 @@ impl Namespace {
         let thread = check.caller.thread;
         let locked = self.sightings.note_rename(thread, [&from, &to]);
         let _changing = [&from, &to].map(|dentry| self.changing(dentry.directory));
+        let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
         let [source, target] =
             [&from, &to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.

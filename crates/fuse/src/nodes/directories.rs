@@ -1,10 +1,13 @@
-//! Gives a directory a node for each dentry at which the kernel finds it.
+//! Where the kernel has each directory, and by which node.
 //!
 //! The kernel allows a directory node one name. To move that name it needs locks which it only tries
-//! to take, and if anybody holds one the call fails with ESTALE. So when another mount has moved a
-//! directory, the kernel is shown a new node, and has nothing to move. The old node goes on working
-//! for the programs that are inside it. The same keeps the kernel from taking the source and the target
-//! of a rename for one directory, which would let two mounts win that rename.
+//! to take, and if anybody holds one the call fails with ESTALE. So no program is ever shown a node in
+//! a new place. A lookup that finds a moved directory makes a new node, a *stand-in*, and then
+//! `namespace/moves.rs` tries to bring the directory's *main node* there instead. The same keeps the
+//! kernel from taking the source and the target of a rename for one directory, which would let two mounts
+//! win that rename.
+//!
+//! A stand-in that a program uses becomes the main node. The old one goes on working for those inside it.
 
 use std::collections::HashMap;
 use std::iter::successors;
@@ -25,7 +28,18 @@ const UNSETTLED: Duration = Duration::from_secs(1);
 pub(super) struct Directories {
     /// The node that the kernel was last shown at each dentry. That node knows its dentry too.
     pub(super) by_dentry: HashMap<Dentry, NodeId>,
+    /// The main nodes that are not their directories' first.
+    pub(super) main: HashMap<Ino, NodeId>,
     aliases_made: u64,
+}
+
+/// Where the kernel has a directory's node.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Position {
+    /// What `..` leads to, even once the node has lost its name. It is no node during a move.
+    pub(crate) parent: NodeId,
+    /// Counts the replies that could make the kernel put the node somewhere.
+    pub(super) replies: u32,
 }
 
 impl Nodes {
@@ -98,9 +112,70 @@ impl Nodes {
             }
             _ => first,
         };
-        let outcome = action(&mut self.entry(id, ino));
+        let is_stand_in = Some(id) != known
+            && self.main_in(directories, ino).is_some()
+            && self.is_main_in(directories, dentry.directory);
+        let outcome = {
+            let mut node = self.entry(id, ino);
+            node.is_stand_in |= is_stand_in;
+            action(&mut node)
+        };
         self.put(directories, id, dentry.clone());
         (id, outcome)
+    }
+
+    /// The node by which programs know the directory `ino`, if the kernel holds one.
+    pub(crate) fn main_node(&self, ino: Ino) -> Option<NodeId> {
+        self.main_in(&self.directories.lock(), ino)
+    }
+
+    pub(crate) fn is_stand_in(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.is_stand_in)
+    }
+
+    /// Makes a stand-in the main node, unless it has given way already.
+    pub(crate) fn promote(&self, stand_in: NodeId) {
+        let directories = &mut self.directories.lock();
+        self.with(stand_in, |node| {
+            if std::mem::take(&mut node.is_stand_in) && node.dentry.is_some() {
+                directories.main.insert(node.ino, stand_in);
+            }
+        });
+    }
+
+    pub(crate) fn position(&self, directory: NodeId) -> Option<Position> {
+        self.nodes.get(&directory).map(|node| node.position)
+    }
+
+    /// Takes `directory` from its dentry, which it returns, unless its position is no longer `position`.
+    pub(crate) fn begin_move(
+        &self,
+        directory: NodeId,
+        position: Position,
+    ) -> Option<Option<Dentry>> {
+        let directories = &mut self.directories.lock();
+        let dentry = self.with(directory, |node| {
+            (node.position == position).then(|| {
+                node.position.parent = NodeId::default();
+                node.dentry.take().map(|dentry| *dentry)
+            })
+        })?;
+        dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
+        Some(dentry)
+    }
+
+    /// Notes that the kernel has `directory` in `parent`. It is to be shown at `dentry` from now on,
+    /// unless another node has a better right to that.
+    pub(crate) fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
+        let directories = &mut self.directories.lock();
+        self.with(directory, |node| node.position.parent = parent);
+        let Some(dentry) = dentry else { return };
+        let gives_way = |other| self.is_stand_in(other) && self.ino(other) == self.ino(directory);
+        if directories.by_dentry.get(&dentry).is_none_or(|other| gives_way(*other)) {
+            self.vacate(directories, &dentry);
+            self.dentry_of(directory).map(|former| self.vacate(directories, &former));
+            self.put(directories, directory, dentry);
+        }
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.
@@ -113,8 +188,20 @@ impl Nodes {
         self.with(dentry.directory, |parent| parent.replaced_in_at = Some(Instant::now()));
     }
 
+    fn main_in(&self, directories: &Directories, ino: Ino) -> Option<NodeId> {
+        directories.main.get(&ino).copied().or(Some(ino.into()).filter(|first| self.has(*first)))
+    }
+
+    fn is_main_in(&self, directories: &Directories, node: NodeId) -> bool {
+        self.main_in(directories, self.ino(node)).is_none_or(|main| main == node)
+    }
+
     fn put(&self, directories: &mut Directories, directory: NodeId, dentry: Dentry) {
-        self.with(directory, |node| node.dentry = Some(Box::new(dentry.clone())));
+        self.with(directory, |node| {
+            node.position.parent = dentry.directory;
+            node.position.replies = node.position.replies.wrapping_add(1);
+            node.dentry = Some(Box::new(dentry.clone()));
+        });
         directories.by_dentry.insert(dentry, directory);
     }
 

@@ -55,19 +55,21 @@ fn open_by_name(start: OwnedFd, NodeId(number): NodeId) -> Option<OwnedFd> {
 
 /// Goes up from `start` until it reaches an ancestor of `goal`, and then down along `dentries`.
 fn walk(start: OwnedFd, goal: NodeId, dentries: &[Dentry]) -> Option<OwnedFd> {
-    let parent = |at: &OwnedFd| step(at, b"..").filter(|parent| node_of(parent) != node_of(at));
+    let parent =
+        |at: &OwnedFd| step(at, b"..").ok().filter(|parent| node_of(parent) != node_of(at));
     let (fork, depth) = successors(Some(start), parent).find_map(|at| {
         let node = node_of(&at)?;
         let mut lineage = [goal].into_iter().chain(dentries.iter().map(|dentry| dentry.directory));
         Some((at, lineage.position(|ancestor| ancestor == node)?))
     })?;
     let end =
-        dentries[..depth].iter().rev().try_fold(fork, |at, dentry| step(&at, &dentry.name))?;
+        dentries[..depth].iter().rev().try_fold(fork, |at, dentry| step(&at, &dentry.name).ok())?;
     (node_of(&end) == Some(goal)).then_some(end)
 }
 
-fn step(directory: &OwnedFd, name: &[u8]) -> Option<OwnedFd> {
-    openat2(directory, name, PATH_ONLY, Mode::empty(), ResolveFlags::NO_XDEV).ok()
+/// Looks `name` up, and stays within the mount.
+pub(crate) fn step(directory: impl AsFd, name: &[u8]) -> rustix::io::Result<OwnedFd> {
+    openat2(directory, name, PATH_ONLY, Mode::empty(), ResolveFlags::NO_XDEV)
 }
 
 /// The node behind a descriptor, found without any request to the daemon. An inode number would not

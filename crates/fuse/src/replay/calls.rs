@@ -163,6 +163,10 @@ impl<'a> Calls<'a> {
             _ => None,
         });
         let (from, to) = (from?, to?);
+        if let Some(node) = nodes.directory_at(&to.dentry).filter(|it| nodes.ino(*it) == entry.ino)
+        {
+            return self.rename_again(node, &from, &to).ok();
+        }
         let role = match nodes.directory_at(&from.dentry) {
             Some(node) if nodes.ino(node) == entry.ino => Role::Former(node),
             _ => Role::Phantom(self.replay.phantom(entry.kind == Kind::Directory)),
@@ -170,10 +174,30 @@ impl<'a> Calls<'a> {
         self.move_between(&from, role, &to).ok()
     }
 
+    /// Raises the events of a directory's move that the kernel has already followed. The directory only
+    /// steps aside within its new parent, so that `..` stays true.
+    fn rename_again(&self, node: NodeId, from: &Spot, to: &Spot) -> Result<()> {
+        let rename = |from, role| {
+            self.staged(&[(from, role), (to, Role::Lent(node))], || Spot::rename(from, to))
+        };
+        if from.dentry.directory == to.dentry.directory {
+            return rename(from, Role::Borrowed(node));
+        }
+        let dentry = Dentry { directory: to.dentry.directory, name: vec![b'a'; NAME_BYTES - 1] };
+        let aside = Spot { directory: to.directory.clone(), dentry };
+        let cast = [(&aside, Role::Borrowed(node)), (to, Role::Lent(node))];
+        self.staged(&cast, || aside.open(OFlags::PATH))?;
+        let outcome = rename(from, Role::Phantom(self.replay.phantom(true)));
+        // Only a rename raises `MOVE_SELF`, but it would show the parent's watches a name that never was.
+        let is_parent_watched = self.watches.has(self.replay.nodes.ino(to.dentry.directory));
+        if is_parent_watched || rename(&aside, Role::Borrowed(node)).is_err() {
+            drop(to.open(OFlags::PATH));
+        }
+        outcome
+    }
+
     fn move_between(&self, from: &Spot, role: Role, to: &Spot) -> Result<()> {
-        self.staged(&[(from, role), (to, Role::Absent)], || {
-            renameat(&from.directory, &from.dentry.name, &to.directory, &to.dentry.name)
-        })
+        self.staged(&[(from, role), (to, Role::Absent)], || Spot::rename(from, to))
     }
 
     /// Raises `MODIFY` or `ATTRIB` on a name whose proper event cannot be raised, so that a watcher
@@ -286,6 +310,10 @@ impl Drop for Calls<'_> {
 }
 
 impl Spot {
+    fn rename(from: &Self, to: &Self) -> Result<()> {
+        renameat(&from.directory, &from.dentry.name, &to.directory, &to.dentry.name)
+    }
+
     fn open(&self, flags: OFlags) -> Result<OwnedFd> {
         open(&self.directory, &self.dentry.name, flags)
     }

@@ -46,6 +46,10 @@ pub(super) enum Role {
     Former(NodeId),
     /// The inode that has this name now, if the kernel holds it, and otherwise the phantom.
     Present(Phantom),
+    /// A directory that has another name in the same parent. The kernel gives it this one instead.
+    Borrowed(NodeId),
+    /// Absent, since this directory has just been borrowed from here.
+    Lent(NodeId),
 }
 
 impl Phantom {
@@ -96,7 +100,7 @@ impl Replay {
 
     pub(crate) async fn lookup(&'static self, thread: Thread, dentry: Dentry) -> Result<Entry> {
         let _holding = self.notifier.holding(dentry.directory);
-        let is_real = Phantom::of(dentry.directory).is_none() && dentry.name.len() != NAME_BYTES;
+        let is_real = Phantom::of(dentry.directory).is_none() && dentry.name.len() < NAME_BYTES;
         let present = match is_real {
             true => {
                 self.filesystem
@@ -112,7 +116,16 @@ impl Replay {
                 return Err(REFUSED);
             }
             (Some(Role::Present(_)) | None, Some(node)) | (Some(Role::Former(node)), None) => node,
-            (Some(_), Some(_)) => return Err(REFUSED),
+            (Some(Role::Borrowed(node)), None) => {
+                let own = self.nodes.dentry_of(node).filter(|it| it.directory == dentry.directory);
+                let (own, _pinned) = own.zip(self.nodes.pin(node)).ok_or(REFUSED)?;
+                let entry = self.namespace.look_up_directory(thread, node, &own).await;
+                return entry.map_err(|_| REFUSED);
+            }
+            (Some(Role::Lent(node)), _) if held.is_none_or(|held| held == node) => {
+                return Err(Errno(libc::ENOENT));
+            }
+            (Some(_), Some(_)) | (Some(Role::Lent(_)), None) => return Err(REFUSED),
             (Some(Role::Absent), None) => return Err(Errno(libc::ENOENT)),
             (Some(Role::Phantom(phantom) | Role::Present(phantom)), None) => {
                 return Ok(phantom.entry());
@@ -137,7 +150,11 @@ impl Replay {
         // The node is pinned, since a directory that the kernel forgot meanwhile would come back
         // with no dentry.
         let _pinned = self.nodes.pin(node).ok_or(REFUSED)?;
-        self.namespace.look_up_node(thread, node).await.map_err(|_| REFUSED)
+        match is_real && self.nodes.is_directory(node) {
+            true => self.namespace.look_up_directory(thread, node, &dentry).await,
+            false => self.namespace.look_up_node(thread, node).await,
+        }
+        .map_err(|_| REFUSED)
     }
 
     /// Whether showing `node` at `dentry` would make the kernel move a directory.

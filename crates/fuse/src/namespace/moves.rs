@@ -1,0 +1,250 @@
+//! Having the kernel move a directory's node to where another mount has put the directory.
+//!
+//! The kernel does that when a lookup finds the node under a new name. Within one parent it always can.
+//! Across parents it only tries to take the locks, so a thread of ours makes that lookup, under a made-up
+//! name, and repeats it until it works. Any lookup of the real name then does the rest.
+//!
+//! Our lookup needs the new parent's lock. So it also proves that no rename is between its two lookups
+//! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
+
+use std::collections::HashMap;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, mkdirat};
+use tarn_format::Ino;
+use tarn_fs::Result;
+use tokio::time::{sleep, timeout};
+
+use super::{Entry, Namespace, UNANSWERED};
+use crate::dentry::{Dentry, NodeId};
+use crate::nodes::Position;
+use crate::own_calls::{NAME_BYTES, step};
+use crate::threads::Thread;
+
+/// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
+pub(super) const RENAME_LOCK: NodeId = NodeId(0);
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A lock that no open request accounts for is taken to be the caller's after this many looks.
+const LOOKS_MAX: usize = 8;
+/// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Moves {
+    /// A node has one move at a time.
+    under_way: Mutex<HashMap<NodeId, Arc<Move>>>,
+    names_made: AtomicU64,
+}
+
+/// Why a node has not been moved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Obstacle {
+    /// A lock, which the caller may hold.
+    Lock,
+    /// The directory or its node has moved meanwhile.
+    Overtaken,
+    /// No call of ours can get there.
+    Unreachable,
+}
+
+/// One attempt to put `node` at a made-up `dentry`.
+struct Move {
+    node: NodeId,
+    from: Position,
+    dentry: Dentry,
+    /// Where the node was, once our lookup has been shown it.
+    left: Mutex<Option<Option<Dentry>>>,
+    is_abandoned: AtomicBool,
+}
+
+pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
+
+impl Namespace {
+    /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
+    pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
+        if let Some(node) = self.nodes.main_node(ino) {
+            let bring = self.bring(caller, node, dentry.directory, Some(&dentry.name));
+            let _ = timeout(LOOKUP_PATIENCE, bring).await;
+        }
+    }
+
+    /// Has the kernel put `node` in `parent`, where lookups of `name` will then find it.
+    pub(super) async fn bring(
+        &'static self,
+        caller: Thread,
+        node: NodeId,
+        parent: NodeId,
+        name: Option<&[u8]>,
+    ) -> Outcome {
+        let goal = name.map(|name| Dentry { directory: parent, name: name.to_vec() });
+        let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
+        loop {
+            if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
+                return Ok(());
+            }
+            if let Some(attempt) = self.begin_attempt(node, parent) {
+                let _abandon = Abandon(&attempt);
+                // Once the kernel has been shown the node, the record must be kept whoever is waiting.
+                let task = tokio::spawn(self.attempt(caller, attempt.clone(), goal.clone()));
+                if task.await.unwrap_or(Err(Obstacle::Unreachable))? {
+                    return Ok(());
+                }
+                looks += usize::from(!self.is_lock_accounted_for(&attempt));
+                if looks >= LOOKS_MAX {
+                    return Err(Obstacle::Lock);
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Has a thread of ours look `dentry` up, so that the kernel takes what we have recorded there.
+    pub(super) async fn show(&'static self, caller: Thread, dentry: &Dentry) -> Outcome {
+        let name = dentry.name.clone();
+        let look = move |directory: BorrowedFd<'_>| drop(step(directory, &name));
+        self.call(caller, dentry.directory, || self.notifier.is_held(dentry.directory), look).await
+    }
+
+    /// Answers a lookup by a thread of ours, if it is of a name that a move has made up.
+    pub(super) async fn look_up_for_move(&self, dentry: &Dentry) -> Result<Option<Entry>> {
+        if dentry.name.len() <= NAME_BYTES || self.nodes.directory_at(dentry).is_some() {
+            return Ok(None);
+        }
+        let attempt = self.moves.under_way.lock().values().find(|it| it.dentry == *dentry).cloned();
+        let attempt = attempt.ok_or(UNANSWERED)?;
+        let (node, mark) = (attempt.node, self.nodes.mark());
+        let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
+        let mut left = attempt.left.lock();
+        // After ESTALE the kernel asks once more by itself.
+        if left.is_none()
+            && !attempt.is_abandoned.load(SeqCst)
+            && stat.attributes.parent == self.nodes.ino(dentry.directory)
+        {
+            *left = self.nodes.begin_move(node, attempt.from);
+        }
+        left.as_ref().ok_or(UNANSWERED)?;
+        let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
+        Ok(Some(self.entry(node, stat, is_contradicted)))
+    }
+
+    fn begin_attempt(&self, node: NodeId, parent: NodeId) -> Option<Arc<Move>> {
+        let mut under_way = self.moves.under_way.lock();
+        let from = self.nodes.position(node).filter(|_| !under_way.contains_key(&node))?;
+        // It is too long for a real name, and new, so that the kernel cannot find it without the lock.
+        let name = format!("-{:0NAME_BYTES$}", self.moves.names_made.fetch_add(1, SeqCst));
+        let (dentry, (left, is_abandoned)) =
+            (Dentry { directory: parent, name: name.into() }, Default::default());
+        let attempt = Arc::new(Move { node, from, dentry, left, is_abandoned });
+        under_way.insert(node, attempt.clone());
+        Some(attempt)
+    }
+
+    /// Returns false if the kernel found a lock taken.
+    async fn attempt(
+        &'static self,
+        caller: Thread,
+        attempt: Arc<Move>,
+        goal: Option<Dentry>,
+    ) -> Outcome<bool> {
+        let Move { node, from, dentry, .. } = &*attempt;
+        let _pinned = self.nodes.pin(*node);
+        let outcome = self.look_up_made_up_name(caller, &attempt).await;
+        let left = attempt.left.lock().clone();
+        if outcome == Ok(true) {
+            self.nodes.end_move(*node, dentry.directory, Some(dentry.clone()));
+            if let Some(goal) = goal {
+                let carry = self.cached_names.note_brought(*node, from.parent, &goal);
+                if timeout(LOOKUP_PATIENCE, carry).await.is_ok() {
+                    self.nodes.end_move(*node, goal.directory, Some(goal));
+                }
+            }
+        } else if let Some(left) = left {
+            self.nodes.end_move(*node, from.parent, left);
+        }
+        self.moves.under_way.lock().remove(node);
+        outcome
+    }
+
+    async fn look_up_made_up_name(
+        &'static self,
+        caller: Thread,
+        attempt: &Arc<Move>,
+    ) -> Outcome<bool> {
+        let Move { from, dentry, left, is_abandoned, .. } = &**attempt;
+        let is_worth_waiting = || !is_abandoned.load(SeqCst) && self.is_lock_accounted_for(attempt);
+        // A reply that has shown the node in its old parent would take it back there, so its caller must
+        // have let go of that parent's lock. This takes the lock and then fails, on any kind of mount.
+        // If there is no way to that parent, the kernel has evicted it, and the node's name with it.
+        if from.parent != dentry.directory && self.nodes.has(from.parent) {
+            let lock =
+                |parent: BorrowedFd<'_>| _ = mkdirat(parent, [b'-'; 300].as_slice(), Mode::RWXU);
+            if self.call(caller, from.parent, is_worth_waiting, lock).await == Err(Obstacle::Lock) {
+                return Err(Obstacle::Lock);
+            }
+        }
+        let (name, (end, ended)) = (dentry.name.clone(), tokio::sync::oneshot::channel());
+        let look = move |parent: BorrowedFd<'_>| _ = end.send(step(parent, &name).map(drop));
+        let called = self.call(caller, dentry.directory, is_worth_waiting, look).await;
+        is_abandoned.store(true, SeqCst);
+        if left.lock().is_none() {
+            called?;
+            let is_refused = ended.await == Ok(Err(rustix::io::Errno::NOMEM));
+            return Err(if is_refused { Obstacle::Overtaken } else { Obstacle::Unreachable });
+        }
+        match ended.await {
+            Ok(Ok(())) => Ok(true),
+            Ok(Err(rustix::io::Errno::STALE)) => Ok(false),
+            _ => Err(Obstacle::Overtaken),
+        }
+    }
+
+    /// Has a thread of ours `make` a call in `directory`. It is left behind if it is held up by a lock,
+    /// unless that `is_worth_waiting` for.
+    async fn call(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        is_worth_waiting: impl Fn() -> bool,
+        make: impl FnOnce(BorrowedFd<'_>) + Send + 'static,
+    ) -> Outcome {
+        let thread = Arc::new(OnceLock::new());
+        let call = self.own_calls.on_inode(self.cache.target(directory), caller, {
+            let thread = thread.clone();
+            move |directory| thread.set(Thread::current()).ok().map(|()| make(directory))
+        });
+        let watch = async {
+            let mut looks = 0;
+            while looks < LOOKS_MAX {
+                sleep(LOOK_INTERVAL).await;
+                let is_held_up = thread.get().is_some_and(|it| !it.is_visible() || it.is_held_up());
+                looks += usize::from(is_held_up && !is_worth_waiting());
+            }
+        };
+        tokio::select! {
+            biased;
+            made = call => made.ok_or(Obstacle::Unreachable),
+            () = watch => Err(Obstacle::Lock),
+        }
+    }
+
+    /// Whether an open request holds one of the locks that `attempt` needs, and so will let go of it.
+    fn is_lock_accounted_for(&self, attempt: &Move) -> bool {
+        let locks = [attempt.from.parent, attempt.dentry.directory, RENAME_LOCK];
+        locks.into_iter().any(|lock| self.notifier.is_held(lock))
+    }
+}
+
+/// Tells an attempt that nobody waits for it any more.
+struct Abandon<'a>(&'a Move);
+
+impl Drop for Abandon<'_> {
+    fn drop(&mut self) {
+        self.0.is_abandoned.store(true, SeqCst);
+    }
+}

@@ -1,0 +1,164 @@
+//! Keeping `..` true.
+//!
+//! The kernel follows `..` by itself, to the parent under which it has the directory. But it first checks
+//! that the caller may search that directory, for which it sends a GETATTR. **That is answered only once the
+//! kernel has the directory in its true parent.**
+
+use std::time::Duration;
+
+use tarn_format::{Ino, Kind};
+use tarn_fs::{Errno, Result, Stat};
+use tokio::time::sleep;
+
+use super::Namespace;
+use super::moves::{Obstacle, Outcome};
+use crate::dentry::{Dentry, NodeId};
+use crate::threads::Thread;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a move is tried before the call that waits for it fails.
+const TRIES_MAX: usize = 200;
+/// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
+const UNSEEN_TRIES_MAX: usize = 24;
+const NAMES_PER_FETCH: usize = 512;
+
+impl Namespace {
+    /// Call this for each GETATTR of `directory` by a program, and reply only if it returns `Ok`.
+    pub(crate) async fn confirm_parent(
+        &'static self,
+        thread: Thread,
+        directory: NodeId,
+        stat: &Stat,
+    ) -> Result<()> {
+        if self.is_in_parent(directory, stat) && !self.nodes.is_stand_in(directory) {
+            return Ok(());
+        }
+        // Boxed, or the future of every GETATTR would have room for all this.
+        Box::pin(self.follow_parent(thread, directory, stat.clone())).await
+    }
+
+    fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
+        let is_true = |parent| self.nodes.ino(parent) == stat.attributes.parent;
+        directory == NodeId::ROOT
+            || self.nodes.position(directory).is_none_or(|position| is_true(position.parent))
+    }
+
+    async fn follow_parent(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        mut stat: Stat,
+    ) -> Result<()> {
+        let is_rename = caller.waiting_call().await.map(|call| call.renames());
+        // A rename checks what it moves, and keeps nothing of it.
+        if is_rename != Some(true) {
+            self.nodes.promote(directory);
+        }
+        let mut tries = 0;
+        while !self.is_in_parent(directory, &stat) {
+            tries += 1;
+            // The kernel cannot be given a parent that has been removed too.
+            if stat.attributes.links == 0
+                && self.filesystem.inodes.stat(stat.attributes.parent).await?.attributes.links == 0
+            {
+                return Err(Errno(libc::ESTALE));
+            }
+            match (self.bring_to_parent(caller, directory, &stat).await, is_rename) {
+                (Ok(()), _) if self.is_in_parent(directory, &stat) => break,
+                // Only a rename asks while it holds such a lock, and it has walked its paths by then.
+                (Err(Obstacle::Lock), Some(true)) => break,
+                (Err(Obstacle::Lock), None) if tries >= UNSEEN_TRIES_MAX => break,
+                _ if tries >= TRIES_MAX => return Err(Errno(libc::ESTALE)),
+                _ => sleep(RETRY_INTERVAL).await,
+            }
+            stat = self.filesystem.inodes.stat(stat.ino).await?;
+        }
+        Ok(())
+    }
+
+    async fn bring_to_parent(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        stat: &Stat,
+    ) -> Outcome {
+        let path = self.path_to(stat.attributes.parent).await.map_err(|_| Obstacle::Unreachable)?;
+        let (mut parent, mut pinned) = (NodeId::ROOT, Vec::new());
+        for name in path {
+            parent = self.visit(caller, &Dentry { directory: parent, name }).await?;
+            pinned.push(self.nodes.withhold(parent));
+        }
+        let name = match self.nodes.main_node(stat.ino) == Some(directory) {
+            true => self.name_of(stat).await.ok(),
+            false => None,
+        };
+        let dentry = name.map(|name| Dentry { directory: parent, name });
+        if let Some(dentry) = &dentry {
+            // This makes a stand-in, which takes the name from whatever the kernel has there.
+            pinned.push(self.nodes.withhold(self.introduce_directory(dentry).await?));
+        }
+        self.bring(caller, directory, parent, dentry.as_ref().map(|it| &*it.name)).await?;
+        if let Some(dentry) = dentry {
+            // `..` is right already. This is for `getcwd`.
+            let _ = self.show(caller, &dentry).await;
+        }
+        Ok(())
+    }
+
+    /// Does what a program's lookup of a directory would. The node has one lookup too many afterwards.
+    async fn visit(&'static self, caller: Thread, dentry: &Dentry) -> Outcome<NodeId> {
+        let mut node = self.introduce_directory(dentry).await?;
+        if self.nodes.is_stand_in(node) {
+            let _stand_in = self.nodes.withhold(node);
+            self.bring_main_node(caller, self.nodes.ino(node), dentry).await;
+            node = self.introduce_directory(dentry).await?;
+        }
+        let shown = self.show(caller, dentry).await;
+        shown.map(|()| node).inspect_err(|_| self.nodes.forget(node, 1))
+    }
+
+    async fn introduce_directory(&self, dentry: &Dentry) -> Outcome<NodeId> {
+        let mark = self.nodes.mark();
+        let stat = self.find(dentry).await.ok().filter(|it| it.attributes.kind == Kind::Directory);
+        Ok(self.nodes.introduce(dentry, &stat.ok_or(Obstacle::Overtaken)?, mark).0)
+    }
+
+    /// The names that lead from the root to `directory`.
+    async fn path_to(&self, mut directory: Ino) -> Result<Vec<Vec<u8>>> {
+        let (mut names, mut passed) = (Vec::new(), Vec::new());
+        while directory != Ino::ROOT {
+            // Each step is read apart, so moves in between can make a loop.
+            if passed.contains(&directory) {
+                return Err(Errno(libc::ELOOP));
+            }
+            passed.push(directory);
+            let stat = self.filesystem.inodes.stat(directory).await?;
+            names.push(self.name_of(&stat).await?);
+            directory = stat.attributes.parent;
+        }
+        names.reverse();
+        Ok(names)
+    }
+
+    /// A directory knows its parent but not its name, which is usually the one that the kernel has.
+    async fn name_of(&self, Stat { ino, attributes }: &Stat) -> Result<Vec<u8>> {
+        let names = &self.filesystem.names;
+        let known = self.nodes.main_node(*ino).and_then(|node| self.nodes.dentry_of(node));
+        if let Some(Dentry { name, .. }) = known
+            && names.resolve(attributes.parent, &name).await == Ok(Some(*ino))
+        {
+            return Ok(name);
+        }
+        let mut after = None;
+        while attributes.links > 0 {
+            let mut lines =
+                names.list(attributes.parent, after.as_deref(), NAMES_PER_FETCH).await?;
+            if let Some(line) = lines.iter().find(|line| line.ino == *ino) {
+                return Ok(line.name.clone());
+            }
+            let Some(last) = lines.pop() else { break };
+            after = Some(last.name);
+        }
+        Err(Errno(libc::ENOENT))
+    }
+}

@@ -1,0 +1,38 @@
+"""A directory's lock gets a second holder if another mount moves it while its old parent stays locked in the kernel for seconds.
+
+Here that is a slow `fsync` of the parent. A call that is queued for the new parent's lock at the wrong moment does the same, and a watch
+on the directory then misses its own mount's changes.
+Cause: the kernel cannot move the node while those locks are held, so crates/fuse/src/namespace/moves.rs gives up, and the program
+enters a stand-in. Fix: unknown, since a lookup that waited for ever could hold the very lock that it waits for.
+"""
+import fcntl
+import os
+import subprocess
+import threading
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    (b / "old/work").mkdir(parents=True)
+    (b / "new").mkdir()
+    old = os.open(b / "old", os.O_RDONLY)
+    fcntl.flock(os.open(b / "old/work", os.O_RDONLY), fcntl.LOCK_EX)
+    (a / "old/work").rename(a / "new/work")
+    rig.control(latency_ms="1200-1200")
+    end = time.time() + 6
+
+    def keep_syncing(number):
+        while time.time() < end:
+            (b / f"unsaved-{number}-{time.time()}").mkdir()
+            os.fsync(old)
+
+    threads = [threading.Thread(target=keep_syncing, args=[number]) for number in range(3)]
+    for thread in threads:
+        thread.start()
+    time.sleep(0.1)
+    is_refused = subprocess.run(["flock", "-n", b / "new/work", "true"]).returncode == 1
+    for thread in threads:
+        thread.join()
+    rig.expect(is_refused, "a second process on the same mount got the directory's exclusive lock")
