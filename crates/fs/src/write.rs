@@ -142,6 +142,7 @@ impl Writes {
     async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
+        open.losses.lock().check_write()?;
         self.edit_in_turn(&open, edit, is_in_doubt).await
     }
 
@@ -153,13 +154,9 @@ impl Writes {
     ) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
-        open.losses.lock().check_write()?;
         if let Edit::Write(offset, data) = edit {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
-        }
-        if let Edit::Truncate(_) = edit {
-            self.quotas.note_truncation(file).await?;
         }
         self.admit_edit(file, edit.replaces()).await?;
         // In a file that has been emptied, an append has a fixed offset like any other write.
@@ -168,8 +165,13 @@ impl Writes {
         if is_in_doubt {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
+        let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_)).then(|| edit.replaces());
+        let rewriter = matches!(edit, Edit::Truncate(_)).then_some(open.handle);
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
+        if let Some(range) = removed {
+            Box::pin(self.quotas.note_removal(file, range, rewriter)).await;
+        }
         self.spiller.bound_memory(file)
     }
 }

@@ -62,11 +62,11 @@ impl Namespace {
         }
     }
 
-    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: Dentry) -> Result<Found> {
+    pub(crate) async fn lookup(&'static self, thread: Thread, dentry: &Dentry) -> Result<Found> {
         let mut _holding = self.notifier.holding(dentry.directory);
         let sought = self.own_calls.node_of(thread);
         if let Some(sought) = sought {
-            if let Some(entry) = Box::pin(self.look_up_for_move(&dentry)).await? {
+            if let Some(entry) = Box::pin(self.look_up_for_move(dentry)).await? {
                 return Ok(Found(entry, None));
             }
             if dentry.name.len() == NAME_BYTES {
@@ -74,18 +74,18 @@ impl Namespace {
             }
             // A lookup by the daemon itself must find the node that the kernel already has for this
             // name. Any other answer would make the kernel drop that node.
-            if let Some(node) = self.nodes.directory_at(&dentry) {
-                return Ok(Found(self.look_up_directory(thread, node, &dentry).await?, None));
+            if let Some(node) = self.nodes.directory_at(dentry) {
+                return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
         }
-        let mut entry = self.look_up_name(thread, &dentry).await?;
+        let mut entry = self.look_up_name(thread, dentry).await?;
         if sought.is_none() && self.nodes.is_stand_in(entry.node) {
             // A request that waits for a move must not count as a reason for another to wait.
             drop(_holding);
             let _stand_in = self.nodes.withhold(entry.node);
-            Box::pin(self.bring_main_node(thread, entry.stat.ino, &dentry)).await;
+            Box::pin(self.bring_main_node(thread, entry.stat.ino, dentry)).await;
             _holding = self.notifier.holding(dentry.directory);
-            entry = Box::pin(self.look_up_name(thread, &dentry)).await?;
+            entry = Box::pin(self.look_up_name(thread, dentry)).await?;
         }
         // The next lookup must come to us, since the main node may be free to move by then.
         if self.nodes.is_stand_in(entry.node) {
@@ -94,7 +94,7 @@ impl Namespace {
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }
-        let unsent = self.cached_names.admit(thread, &dentry, entry.node).await;
+        let unsent = self.cached_names.admit(thread, dentry, entry.node).await;
         Ok(Found(entry, unsent))
     }
 

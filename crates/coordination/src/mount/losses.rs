@@ -53,7 +53,7 @@ impl Shared {
         writer.outbox.redo.suspend(&state.view, writer.seat, carried);
         writer.outbox.restart(writer.outbox.open_id());
         writer.lane = OwnLane::after(writer.lane.settled_slot());
-        (writer.retained, writer.changed_files) = Default::default();
+        (writer.retained, writer.changed_files, writer.given_away) = Default::default();
         (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
         self.tell_election(Event::Restart);
     }
@@ -89,6 +89,7 @@ impl Shared {
         state.lapse = Some(reason.into());
         self.in_use.forfeit_stakes();
         state.lost.extend(state.writer.iter().flat_map(|writer| writer.outbox.inodes()));
+        state.lost_own.extend(state.writer.iter().flat_map(|writer| writer.outbox.redo.inodes()));
         self.start_afresh(state);
     }
 

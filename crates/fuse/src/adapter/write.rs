@@ -95,6 +95,7 @@ impl Writes {
         let Write { caller, offset, mut data, drops_privileges, .. } = write;
         if !file.access.is_direct {
             self.nodes.note_pages_made(ino);
+            self.filesystem.handles.note_page_fill(ino);
         }
         let (end, appends) = (piece.bytes().end, matches!(position, Position::End));
         data.truncate((end - offset) as usize);
@@ -145,7 +146,7 @@ impl Writes {
             }
         } else if piece.may_have_sequel() {
             // This comes last, since an address can go bad while the piece waits to be staged.
-            Box::pin(file.write_calls.keep_if_short(piece)).await;
+            Box::pin(file.write_calls.look_ahead(piece)).await;
         }
         Ok(length)
     }
