@@ -162,31 +162,31 @@ impl CachedNames {
         let (receipt, unsent) = (!moved.is_empty()).then(|| self.receipts.expect(thread))?;
         for (name, destination) in moved {
             name.note_removal(receipt.clone());
-            if let Some(to) = destination {
-                self.carry(&name, to).await;
+            // The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
+            let Some(moved) = destination.map(|to| Arc::new(name.moved_to(to))) else { continue };
+            self.nodes.family(moved.dentry.directory, |family| family.add(moved.clone()));
+            tokio::select! {
+                biased;
+                Ok(true) = self.is_true(&moved) => {}
+                () = expiry(&moved) => {}
             }
         }
         Some(unsent)
     }
 
-    /// Follows `node` from `parent` to `dentry`, where a lookup is about to put it. That ends the life of
-    /// its name, but a reply which is taken late would begin a new one.
-    pub(crate) async fn note_brought(&self, node: NodeId, parent: NodeId, dentry: &Dentry) {
-        for name in self.live_names(parent) {
-            if name.node == node && !name.has_receipt() {
-                self.carry(&name, dentry).await;
-            }
+    /// Whether a lookup may put `node` at `dentry`, now that it has left `parent`.
+    ///
+    /// That lookup ends the life of its name, but an earlier reply which is taken late would begin a new one.
+    pub(crate) async fn may_arrive(&self, node: NodeId, parent: NodeId, dentry: &Dentry) -> bool {
+        let mut late = self.live_names(parent);
+        late.retain(|name| name.node == node && !name.has_receipt());
+        let moved = Vec::from_iter(late.iter().map(|name| Arc::new(name.moved_to(dentry))));
+        for name in &moved {
+            self.nodes.family(dentry.directory, |family| family.add(name.clone()));
         }
-    }
-
-    /// The kernel moves a name together with the rest of its life. As in `admit`, the record comes first.
-    async fn carry(&self, name: &CachedName, to: &Dentry) {
-        let moved = Arc::new(name.moved_to(to));
-        self.nodes.family(to.directory, |family| family.add(moved.clone()));
-        tokio::select! {
-            biased;
-            Ok(true) = self.is_true(&moved) => {}
-            () = expiry(&moved) => {}
+        match moved.first() {
+            Some(name) => self.is_true(name).await == Ok(true),
+            None => true,
         }
     }
 

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,9 +37,29 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Moves {
-    /// A node has one move at a time.
+    /// A node has one move at a time. They take turns, or the holder of a lock could wait behind
+    /// one that fails again and again for want of it.
+    turns: Mutex<HashMap<NodeId, Weak<Turn>>>,
     under_way: Mutex<HashMap<NodeId, Arc<Move>>>,
     names_made: AtomicU64,
+    /// Each lookup that waits for a move has a share in this. It holds a lock, but not for long.
+    lookups: Arc<()>,
+    /// The same for each GETATTR.
+    pub(super) checks: Arc<()>,
+}
+
+impl Moves {
+    fn turn_of(&self, node: NodeId) -> Arc<Turn> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&node).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(node, Arc::downgrade(&turn));
+        turn
+    }
+
+    pub(super) fn has_waiting_lookup(&self) -> bool {
+        Arc::strong_count(&self.lookups) > 1
+    }
 }
 
 /// Why a node has not been moved.
@@ -61,14 +81,18 @@ struct Move {
     /// Where the node was, once our lookup has been shown it.
     left: Mutex<Option<Option<Dentry>>>,
     is_abandoned: AtomicBool,
+    /// Our lookup has been shown the node, and is held up by a lock as the kernel starts it again.
+    is_stuck: AtomicBool,
 }
 
+type Turn = tokio::sync::Mutex<()>;
 pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
 
 impl Namespace {
     /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino) {
+            let _waiting = self.moves.lookups.clone();
             let bring = self.bring(caller, node, dentry.directory, Some(&dentry.name));
             let _ = timeout(LOOKUP_PATIENCE, bring).await;
         }
@@ -83,22 +107,45 @@ impl Namespace {
         name: Option<&[u8]>,
     ) -> Outcome {
         let goal = name.map(|name| Dentry { directory: parent, name: name.to_vec() });
+        let is_stuck =
+            || self.moves.under_way.lock().get(&node).is_some_and(|it| it.is_stuck.load(SeqCst));
+        let until_stuck = async {
+            sleep(LOOK_INTERVAL).await;
+            while !is_stuck() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.repeat_attempts(caller, node, parent, goal) => outcome,
+            () = until_stuck => Err(Obstacle::Lock),
+        }
+    }
+
+    async fn repeat_attempts(
+        &'static self,
+        caller: Thread,
+        node: NodeId,
+        parent: NodeId,
+        goal: Option<Dentry>,
+    ) -> Outcome {
         let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
         loop {
+            let turn = self.moves.turn_of(node).lock_owned().await;
             if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
                 return Ok(());
             }
-            if let Some(attempt) = self.begin_attempt(node, parent) {
-                let _abandon = Abandon(&attempt);
-                // Once the kernel has been shown the node, the record must be kept whoever is waiting.
-                let task = tokio::spawn(self.attempt(caller, attempt.clone(), goal.clone()));
-                if task.await.unwrap_or(Err(Obstacle::Unreachable))? {
-                    return Ok(());
-                }
-                looks += usize::from(!self.is_lock_accounted_for(&attempt));
-                if looks >= LOOKS_MAX {
-                    return Err(Obstacle::Lock);
-                }
+            let attempt = self.begin_attempt(node, parent).ok_or(Obstacle::Overtaken)?;
+            let _abandon = Abandon(&attempt);
+            // Once the kernel has been shown the node, the record must be kept whoever is waiting.
+            let work = self.attempt(caller, attempt.clone(), goal.clone());
+            let task = tokio::spawn(async move { (work.await, turn).0 });
+            if task.await.unwrap_or(Err(Obstacle::Unreachable))? {
+                return Ok(());
+            }
+            looks += usize::from(!self.is_lock_accounted_for(&attempt));
+            if looks >= LOOKS_MAX {
+                return Err(Obstacle::Lock);
             }
             sleep(LOOK_INTERVAL).await;
         }
@@ -134,14 +181,13 @@ impl Namespace {
     }
 
     fn begin_attempt(&self, node: NodeId, parent: NodeId) -> Option<Arc<Move>> {
-        let mut under_way = self.moves.under_way.lock();
-        let from = self.nodes.position(node).filter(|_| !under_way.contains_key(&node))?;
+        let from = self.nodes.position(node)?;
         // It is too long for a real name, and new, so that the kernel cannot find it without the lock.
         let name = format!("-{:0NAME_BYTES$}", self.moves.names_made.fetch_add(1, SeqCst));
-        let (dentry, (left, is_abandoned)) =
+        let (dentry, (left, is_abandoned, is_stuck)) =
             (Dentry { directory: parent, name: name.into() }, Default::default());
-        let attempt = Arc::new(Move { node, from, dentry, left, is_abandoned });
-        under_way.insert(node, attempt.clone());
+        let attempt = Arc::new(Move { node, from, dentry, left, is_abandoned, is_stuck });
+        self.moves.under_way.lock().insert(node, attempt.clone());
         Some(attempt)
     }
 
@@ -158,11 +204,10 @@ impl Namespace {
         let left = attempt.left.lock().clone();
         if outcome == Ok(true) {
             self.nodes.end_move(*node, dentry.directory, Some(dentry.clone()));
-            if let Some(goal) = goal {
-                let carry = self.cached_names.note_brought(*node, from.parent, &goal);
-                if timeout(LOOKUP_PATIENCE, carry).await.is_ok() {
-                    self.nodes.end_move(*node, goal.directory, Some(goal));
-                }
+            if let Some(goal) = goal
+                && self.cached_names.may_arrive(*node, from.parent, &goal).await
+            {
+                self.nodes.end_move(*node, goal.directory, Some(goal));
             }
         } else if let Some(left) = left {
             self.nodes.end_move(*node, from.parent, left);
@@ -197,6 +242,7 @@ impl Namespace {
             let is_refused = ended.await == Ok(Err(rustix::io::Errno::NOMEM));
             return Err(if is_refused { Obstacle::Overtaken } else { Obstacle::Unreachable });
         }
+        attempt.is_stuck.store(called.is_err(), SeqCst);
         match ended.await {
             Ok(Ok(())) => Ok(true),
             Ok(Err(rustix::io::Errno::STALE)) => Ok(false),

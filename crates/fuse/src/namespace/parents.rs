@@ -4,6 +4,7 @@
 //! that the caller may search that directory, for which it sends a GETATTR. **That is answered only once the
 //! kernel has the directory in its true parent.**
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
@@ -54,7 +55,7 @@ impl Namespace {
         if is_rename != Some(true) {
             self.nodes.promote(directory);
         }
-        let mut tries = 0;
+        let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
         while !self.is_in_parent(directory, &stat) {
             tries += 1;
             // The kernel cannot be given a parent that has been removed too.
@@ -67,7 +68,15 @@ impl Namespace {
                 (Ok(()), _) if self.is_in_parent(directory, &stat) => break,
                 // Only a rename asks while it holds such a lock, and it has walked its paths by then.
                 (Err(Obstacle::Lock), Some(true)) => break,
-                (Err(Obstacle::Lock), None) if tries >= UNSEEN_TRIES_MAX => break,
+                (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
+                    unseen_tries += 1;
+                    match (unseen_tries >= UNSEEN_TRIES_MAX, Arc::strong_count(&waiting)) {
+                        (false, _) => sleep(RETRY_INTERVAL).await,
+                        // Nobody else is left who could hold it.
+                        (true, 2) => break,
+                        (true, _) => return Err(Errno(libc::ESTALE)),
+                    }
+                }
                 _ if tries >= TRIES_MAX => return Err(Errno(libc::ESTALE)),
                 _ => sleep(RETRY_INTERVAL).await,
             }
