@@ -100,6 +100,19 @@ impl Names {
         self.context.inspect(|transaction| Ok(transaction.tenure())).await
     }
 
+    /// Whether `directory`'s times and link count are sure to show every change of its names that has
+    /// returned. They take no lease, but they travel in the same batches as the names.
+    pub async fn is_caught_up(&self, directory: Ino) -> Result<bool> {
+        let names = Key::family(directory, Part::Entry(b""));
+        self.context.inspect(|transaction| Ok(transaction.has_lease_on(&names))).await
+    }
+
+    /// Makes them show every such change so far, at the price of the lease that a listing takes.
+    pub async fn catch_up(&self, directory: Ino) -> Result<()> {
+        let names = Key::family(directory, Part::Entry(b""));
+        self.context.inspect(|transaction| Ok(transaction.scan(&names, 0).map(drop)?)).await
+    }
+
     /// Up to `limit` names after `after`, in byte order, without "." and "..". Fewer means the end.
     pub async fn list(
         &self,

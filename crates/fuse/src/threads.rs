@@ -154,6 +154,13 @@ impl Thread {
         None
     }
 
+    /// Whether the GETATTR that it waits for is known to serve only a check of permissions. A `stat` makes
+    /// such checks too, on its way, and only root may see from the thread's stack which is which.
+    pub(crate) async fn is_checking_permissions(self) -> bool {
+        self.waiting_call().await.is_some_and(|call| !call.may_show_attributes())
+            || self.read("stack").is_some_and(|stack| stack.contains(" fuse_permission+"))
+    }
+
     /// A link to its working directory, its root and each file that it has open.
     pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
         let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));
@@ -306,6 +313,17 @@ impl SystemCall {
             SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
             | SYS_rename | SYS_renameat => true,
             _ => false,
+        }
+    }
+
+    fn may_show_attributes(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_statx | SYS_newfstatat | SYS_fstat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_stat | SYS_lstat => true,
+            _ => self.is_queued_io(),
         }
     }
 

@@ -127,6 +127,11 @@ impl Transaction<'_> {
         self.view.scan(range, limit).map_err(|miss| self.missed(miss))
     }
 
+    /// Whether this mount could read `range` without asking for a lease.
+    pub fn has_lease_on(&self, range: &KeyRange) -> bool {
+        self.holdings.covers(range, Mode::Shared)
+    }
+
     /// Decodes what a scan found.
     pub fn decode<T: Value>(&mut self, key: &Key, bytes: &[u8]) -> Result<T, Incomplete> {
         T::decode(bytes).map_err(|_| self.damaged(key))

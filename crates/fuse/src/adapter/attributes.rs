@@ -68,6 +68,9 @@ impl InodeAttributes {
         }
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.namespace.sightings.note_stat(thread, node).await;
+        if self.nodes.is_directory(node) || node == NodeId::ROOT {
+            self.catch_up_with_names(thread, node).await?;
+        }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
         let mut stat = stat?;
@@ -80,6 +83,19 @@ impl InodeAttributes {
         }
         self.namespace.cached_names.confirm(thread, node).await?;
         Ok(stat)
+    }
+
+    /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.
+    ///
+    /// That recalls the leases of all who write there. So it is not done for the checks of permissions that
+    /// every path brings, which ask in the same way, if they can be told apart.
+    async fn catch_up_with_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
+        let (names, ino) = (&self.filesystem.names, self.nodes.ino(directory));
+        if names.is_caught_up(ino).await? || Box::pin(thread.is_checking_permissions()).await {
+            return Ok(());
+        }
+        let _holding = self.notifier.holding(directory);
+        Box::pin(names.catch_up(ino)).await
     }
 
     pub(crate) async fn set_attributes(
