@@ -5,7 +5,7 @@
 **Cause.** The daemon looks for watches only in callers and in new processes.
 
 **Fix.** When a watcher loses watches that are found nowhere else, the same search reads all of its user's processes (`fuse/src/replay/lookout/search.rs`).
-Other users' are left out, or one user could delay everybody's searches (`inotify-watch-of-a-stranger-goes-deaf`, open).
+Other users' are left out, or one user could delay everybody's searches (a sweep has [since](inotify-watch-of-a-stranger-goes-deaf.md) replaced this).
 
 **Cost.** One pass over a user's descriptors each time that one of their watchers ends.
 

@@ -6,6 +6,7 @@
 //! request, and never assumes that the kernel has caught up.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,8 @@ const IMPOSING_PATIENCE: Duration = Duration::from_millis(250);
 /// A deadlock is assumed after this many looks. They are counted instead of time, so that a pause
 /// of the daemon is not taken for one.
 const LOOKS_BEFORE_DEADLOCK: usize = 4_000;
+/// A call that the kernel will make again loses nothing by it, so it need not wait as long.
+const LOOKS_BEFORE_RESTART: usize = 25;
 
 /// The threads that wait for the directory in which a file was made, whose lock a user can keep for as long
 /// as they like. They count against the file's owner, since its maker may not be visible.
@@ -75,6 +78,7 @@ impl KernelCache {
             Box::pin(async {
                 tokio::select! {
                     outcome = self.bring(node, change, caller) => outcome,
+                    errno = self.restart_if_holding(node, caller) => Err(errno),
                     errno = self.deadlock(node) => Err(errno),
                 }
             })
@@ -205,7 +209,7 @@ impl KernelCache {
         );
         loop {
             for reply in self.nodes.copy(node, |copy| copy.unconditional_replies()) {
-                if reply.is_sent() && reply.thread.has_run() {
+                if self.is_taken(&reply, node) {
                     self.nodes.copy(node, |copy| copy.note_unconditional_taken(&reply));
                 }
             }
@@ -249,6 +253,13 @@ impl KernelCache {
         }
     }
 
+    /// Whether the caller of `reply` is seen to have run. Nothing can hold it up before it has taken the
+    /// reply to a directory's SETATTR, so then any sleep will do, such as one for that directory's lock.
+    fn is_taken(&self, reply: &UnconditionalReply, node: NodeId) -> bool {
+        let never_blocks = reply.lock == node && self.nodes.is_directory(node);
+        reply.is_sent() && (never_blocks && reply.thread.is_blocked() || reply.thread.has_run())
+    }
+
     /// Waits for proof that the kernel has taken `reply`, and records it. The proof is that its
     /// caller has run, or that the lock which that caller held has changed hands.
     async fn outlast(
@@ -260,7 +271,7 @@ impl KernelCache {
         let note_taken = || self.nodes.copy(node, |copy| copy.note_unconditional_taken(&reply));
         let has_run = async {
             while self.nodes.copy(node, |copy| copy.awaits(&reply)) {
-                match reply.is_sent() && reply.thread.has_run() {
+                match self.is_taken(&reply, node) {
                     true => note_taken(),
                     false => sleep(LOOK_INTERVAL).await,
                 }
@@ -284,13 +295,40 @@ impl KernelCache {
         tokio::select! { () = has_run => {}, () = has_let_go => {} }
     }
 
+    /// Returns if `caller` may hold the lock of `directory`, which is needed as proof that another thread
+    /// has taken a reply. That one gives no other proof for as long as it computes.
+    ///
+    /// A call that changes a directory checks its permissions again once it has the lock. ESTALE makes it
+    /// let go and start again, which the kernel does only once.
+    async fn restart_if_holding(&self, directory: NodeId, caller: Option<Thread>) -> Errno {
+        let Some(caller) = caller.filter(|_| self.nodes.is_directory(directory)) else {
+            return pending().await;
+        };
+        self.await_unexplained(directory, LOOKS_BEFORE_RESTART).await;
+        let may_hold = caller.waiting_call().await.is_some_and(|call| call.changes_names());
+        match may_hold && self.nodes.copy(directory, |copy| copy.note_restart(caller, directory)) {
+            true => Errno(libc::ESTALE),
+            false => pending().await,
+        }
+    }
+
     /// Returns only if the refreshing of `node` has waited long for no visible reason.
     ///
     /// The daemon's own calls can need a lock that is held by the very caller who waits for them.
     /// That caller is then given ESTALE, which makes it release the lock and start again.
     pub(crate) async fn deadlock(&self, node: NodeId) -> Errno {
+        self.await_unexplained(node, LOOKS_BEFORE_DEADLOCK).await;
+        tracing::warn!(
+            "a call starts again, since it holds up the refreshing of inode {}",
+            self.nodes.ino(node)
+        );
+        Errno(libc::ESTALE)
+    }
+
+    /// Returns after `looks_max` looks that found no request holding a lock, and no caller starved.
+    async fn await_unexplained(&self, node: NodeId, looks_max: usize) {
         let (mut looks, mut first_seen) = (0, HashMap::new());
-        while looks < LOOKS_BEFORE_DEADLOCK {
+        while looks < looks_max {
             sleep(LOOK_INTERVAL).await;
             let unconditional_replies = self.nodes.copy(node, |copy| copy.unconditional_replies());
             let mut locks =
@@ -303,10 +341,5 @@ impl KernelCache {
                 || unconditional_replies.iter().any(|reply| is_starved(reply.thread));
             looks += usize::from(!is_explained);
         }
-        tracing::warn!(
-            "a call starts again, since it holds up the refreshing of inode {}",
-            self.nodes.ino(node)
-        );
-        Errno(libc::ESTALE)
     }
 }

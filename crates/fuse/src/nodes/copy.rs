@@ -59,6 +59,8 @@ pub(crate) struct UnconditionalReply {
     /// Whether another unconditional reply was on its way too. The kernel may take either one last.
     has_rival: bool,
     makes_inode: bool,
+    /// The threads whose calls have been made to start again, since they may have held `lock`.
+    restarted: Vec<Thread>,
     unsent: Weak<()>,
 }
 
@@ -294,6 +296,7 @@ impl KernelCopy {
             change: None,
             has_rival,
             makes_inode: false,
+            restarted: Vec::new(),
             unsent: weak,
         });
         unsent
@@ -318,6 +321,13 @@ impl KernelCopy {
 
     pub(crate) fn note_unconditional_taken(&mut self, reply: &UnconditionalReply) {
         self.conclude(|it| it.unsent.ptr_eq(&reply.unsent));
+    }
+
+    /// Returns whether a reply under `lock` is awaited, for which `thread` has not yet started again.
+    pub(crate) fn note_restart(&mut self, thread: Thread, lock: NodeId) -> bool {
+        let mut replies = self.unconditional_replies.iter_mut();
+        let reply = replies.find(|it| it.lock == lock && !it.restarted.contains(&thread));
+        reply.map(|reply| reply.restarted.push(thread)).is_some()
     }
 
     pub(crate) fn awaits(&self, reply: &UnconditionalReply) -> bool {

@@ -3,7 +3,8 @@
 //! The kernel does not tell a filesystem about watches. But adding a watch checks a permission,
 //! which sends us a GETATTR, and `/proc` lists every watch of a process. So soon after a thread has
 //! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
-//! has started since the last look, which may have inherited a watch.
+//! has started since the last look, which may have inherited a watch. A watcher that ends may have sent its
+//! descriptor to any process at all, so its watches count until a *sweep* has looked at every one.
 //!
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
@@ -28,6 +29,8 @@ const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// The same on a mount that has no watch. Most never will, and only the first one's first events wait.
 const UNWATCHED_LOOK_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const LOOK_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// Any user can cause a sweep, and it adds to every other's search.
+const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// How long a look waits for the searches that it has started.
 const SEARCH_PATIENCE: Duration = Duration::from_millis(50);
 /// How many threads may be reading `/proc`, for all users together.
@@ -50,6 +53,9 @@ pub(super) struct Lookout {
     known: HashSet<(Thread, u64)>,
     users: HashMap<u32, User>,
     watches: Arc<Watches>,
+    /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
+    adrift: HashMap<(Ino, NodeId), Option<Instant>>,
+    next_sweep: Instant,
     /// When the last look began.
     looked_at: Instant,
     rests_until: Instant,
@@ -124,13 +130,26 @@ impl Lookout {
         let device = format!(" sdev:{:x} ", numbers.fold(0, |major, minor| major << 20 | minor));
         let searching = Arc::new(Searching { device, threads: Semaphore::new(THREADS_MAX) });
         let (known, now) = (Thread::births().collect(), Instant::now());
-        let (users, watches) = Default::default();
-        Self { callers, searching, known, users, watches, looked_at: now, rests_until: now }
+        let (users, watches, adrift) = Default::default();
+        let [next_sweep, looked_at, rests_until] = [now; 3];
+        Self {
+            callers,
+            searching,
+            known,
+            users,
+            watches,
+            adrift,
+            next_sweep,
+            looked_at,
+            rests_until,
+        }
     }
 
     /// Whether there could be a watch that the last look did not find.
     pub(super) fn has_suspects(&self) -> bool {
-        !self.callers.threads.is_empty() || self.users.values().any(User::is_suspect)
+        !self.callers.threads.is_empty()
+            || !self.adrift.is_empty()
+            || self.users.values().any(User::is_suspect)
     }
 
     pub(super) async fn await_suspects(&self) {
@@ -156,20 +175,36 @@ impl Lookout {
     /// Searches the processes of each user that is not resting, and brings the watches up to date.
     pub(super) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
-        let cost = self.gather_suspects().await;
-        for (id, user) in &mut self.users {
-            user.start_search(*id, &self.searching, began);
+        let is_sweep = began >= self.next_sweep && self.adrift.values().any(Option::is_none);
+        if is_sweep {
+            self.known.clear();
+            self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
+        }
+        let mut cost = self.gather_suspects().await;
+        if is_sweep {
+            self.next_sweep = began + rest_after(std::mem::take(&mut cost)).max(SWEEP_INTERVAL_MIN);
+        }
+        for user in self.users.values_mut() {
+            user.start_search(&self.searching, began);
         }
         let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
         for user in self.users.values_mut() {
+            let before = user.watches.clone();
             since = since.into_iter().chain(user.finish_search(deadline).await).min();
+            if matches!(&user.state, State::Resting(processes) if processes.has_lost_watcher) {
+                self.adrift.extend(before.difference(&user.watches).map(|watch| (*watch, None)));
+            }
         }
         self.users.retain(|_, user| user.is_suspect() || !user.watches.is_empty());
 
+        let (known_until, adrift) = (self.known_until(), self.adrift.len());
+        self.adrift.retain(|_, swept_at| swept_at.is_none_or(|it| it > known_until));
+
         let mut added = Watches::default();
-        if since.is_some() {
+        if since.is_some() || self.adrift.len() < adrift {
             let mut all = Watches::default();
-            for &(ino, node) in self.users.values().flat_map(|user| user.watches.iter()) {
+            let found = self.users.values().flat_map(|user| user.watches.iter());
+            for &(ino, node) in found.chain(self.adrift.keys()) {
                 all.add((ino, node));
                 if !self.watches.of(ino).contains(&node) {
                     added.add((ino, node));
@@ -229,7 +264,7 @@ impl User {
         processes.has_suspects() || !self.suspects.is_empty() || !self.newcomers.is_empty()
     }
 
-    fn start_search(&mut self, id: u32, searching: &Arc<Searching>, began: Instant) {
+    fn start_search(&mut self, searching: &Arc<Searching>, began: Instant) {
         let is_suspect = self.is_suspect();
         let State::Resting(processes) = &mut self.state else { return };
         if processes.is_resting() {
@@ -242,7 +277,7 @@ impl User {
         let suspects = std::mem::take(&mut self.suspects);
         let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
         let search = tokio::spawn(async move {
-            processes.search(id, &searching, suspects, newcomers, known_until).await;
+            processes.search(&searching, suspects, newcomers, known_until).await;
             processes
         });
         self.state = State::Searching { began, search };

@@ -1,8 +1,4 @@
-"""A watch that was sent to another user's process, which makes no call on the mount, goes deaf when its sender ends.
-
-The daemon then searches only the sender's user's processes. To search everybody's would let one user delay the others' watches. The same
-happens within one user if the sender ends before the daemon has found the watch.
-"""
+"""A watch that was sent to another user's process, which makes no call on the mount, goes on hearing when its sender ends."""
 import ctypes
 import os
 import select

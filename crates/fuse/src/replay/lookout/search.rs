@@ -45,6 +45,8 @@ pub(super) struct Processes {
     suspects: HashMap<Thread, (Thread, u32)>,
     /// The processes that had watches at the last search.
     watchers: HashSet<Thread>,
+    /// Whether one of those from the search before had none left.
+    pub(super) has_lost_watcher: bool,
     stragglers: HashMap<Thread, Straggler>,
     /// It is replaced only if it changes.
     watches: Arc<Found>,
@@ -77,7 +79,6 @@ impl Processes {
     /// that the last search missed is older than `since`.
     pub(super) async fn search(
         &mut self,
-        user: u32,
         searching: &Arc<Searching>,
         suspects: HashMap<Thread, Thread>,
         newcomers: HashSet<Thread>,
@@ -91,19 +92,8 @@ impl Processes {
         let mut cost = self.age_suspects().await;
 
         let (mut watches, mut oldest) = (Found::new(), since);
-        let mut listed = &regulars | &newcomers;
-        let (mut queue, mut is_everybody) = (Vec::from_iter(listed.iter().copied()), false);
-        let mut has_lost_watcher = false;
-        loop {
-            let Some(process) = queue.pop() else {
-                // A watcher may have passed its descriptor to any process, however old.
-                if !has_lost_watcher || is_everybody || self.watches.is_subset(&watches) {
-                    break;
-                }
-                queue.extend(processes_of(user).await.into_iter().filter(|it| listed.insert(*it)));
-                is_everybody = true;
-                continue;
-            };
+        self.has_lost_watcher = false;
+        for process in &regulars | &newcomers {
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
             let mut straggler = earlier.unwrap_or_else(|| Straggler {
@@ -130,7 +120,7 @@ impl Processes {
             } else if watchers.contains(&process) {
                 // It may have left an heir since the processes were listed, which takes another look.
                 self.suspects.entry(process).or_insert((process, SEARCHES_MAX));
-                has_lost_watcher = true;
+                self.has_lost_watcher = true;
             }
         }
         if watches != *self.watches {
@@ -170,11 +160,6 @@ pub(super) async fn timed<T: Send + 'static>(
         (work(), used().saturating_sub(before))
     };
     blocking::Thread::wait_for_one().await.run(timed).await
-}
-
-async fn processes_of(user: u32) -> Vec<Thread> {
-    let is_theirs = move |leader: &Thread| leader.process().is_some_and(|it| it.user == user);
-    timed(move || Thread::leaders().into_iter().filter(is_theirs).collect()).await.0
 }
 
 async fn read(searching: Arc<Searching>, process: Thread) -> (Found, Duration) {
