@@ -46,7 +46,7 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | --- | --- |
 | 42 and 46, up to ec17307 | `fallocate-hides-new-size`, since fixed. |
 | 43, and 42 at d10ad40 | `stale-pages-after-stall`. In that 42, a flaky store kept a mount suspended for 4 s after its cut. |
-| 42 at b67f669 | None yet. Once, a healthy mount's `sendfile` had the old size 7 ms after an fsync that had waited out an outage. The commit came as the read leases ran out, so probably the wait for the other kernels expired while they could not ask. Two attempts at a case both held. |
+| 42 at b67f669 | [Since found by reading](bugs/old-size-after-an-outage.md). Once, a healthy mount's `sendfile` had the old size 7 ms after an fsync that had waited out an outage. The commit came as the read leases ran out, so probably the wait for the other kernels expired while they could not ask. Two attempts at a case both held. |
 | 48 | `own-unlinked-file-gives-estale`, found here. ae38934 has it too. |
 | 64, and 66 at b67f669 | `handover-fails-a-write-beside-appends`, found here. Before appends were protected, that close succeeded and destroyed them. |
 | 67 | `calls-wait-beyond-40-s`; for unlocks, the loop behind `locked-close-outwaits-deadline`. |
@@ -74,7 +74,7 @@ All with seed 754291, once each, on a machine with three to fifteen times as muc
 The first two cases hold at ae38934. All three failures are reported to the program, and lose nothing that was confirmed.
 
 `lost-batches` passes at 1d336bd with seed 864008. At 2a89353 the simulator passes 4,000 seeds with a fast log from 732900000, and all but one of 20,000 from 732000000.
-That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, which is expected to fail.
+That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, and has since been mended.
 At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from 815900000.
 
 ## Rules that changed

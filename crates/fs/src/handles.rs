@@ -91,6 +91,9 @@ impl Handles {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
         let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
+        if let Some(directory) = self.rebuildable.directory_of(ino) {
+            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
+        }
         if mode.truncate {
             self.writes
                 .truncate(handle, 0)
@@ -198,6 +201,7 @@ impl Handles {
             }
         }
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
+        self.context.mount.announce_early(ino);
         Ok(())
     }
 
@@ -205,6 +209,7 @@ impl Handles {
     pub fn settle_later(&self, handle: Handle) -> Result<()> {
         self.context.mount.hurry(ASYNC_CLOSE_DELAY);
         let open = self.context.open.handle(handle)?;
+        self.context.mount.announce_early(open.file.ino);
         open.losses.lock().check_close()?;
         Ok(self.context.mount.check_life(open.life)?)
     }

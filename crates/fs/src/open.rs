@@ -21,6 +21,8 @@ pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
     /// The mount's hearing when the first of them was opened.
     pub(crate) hearing: Hearing,
+    /// The directory in which it was found for its latest open, if that is known.
+    pub(crate) found_in: Mutex<Option<Ino>>,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     /// Whoever holds it must not use [`OpenFiles`], whose lock comes first.
     pub(crate) staged: Mutex<Staged>,
@@ -57,8 +59,9 @@ pub(crate) struct OpenHandle {
     pub(crate) wrote_in: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
     pub(crate) mappable_after: OnceLock<u64>,
-    /// If its last read showed changes that were not durable, how often the mount had lapsed by then.
-    pub(crate) read_unsaved: Mutex<Option<u64>>,
+    /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
+    /// and the version of the bytes unless some were only staged.
+    pub(crate) read_unsaved: Mutex<Option<(u64, Option<u64>)>>,
     pub(crate) losses: Mutex<HandleLosses>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
@@ -168,6 +171,7 @@ impl OpenFiles {
             Arc::new(OpenFile {
                 ino,
                 hearing,
+                found_in: Mutex::default(),
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),

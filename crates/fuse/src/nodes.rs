@@ -6,6 +6,7 @@ mod family;
 mod former;
 mod former_sizes;
 mod receipts;
+mod staleness;
 mod twins;
 mod unlinked;
 
@@ -26,7 +27,8 @@ pub(crate) use self::directories::Position;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
-use self::twins::Twins;
+use self::staleness::Staleness;
+pub(crate) use self::twins::Twins;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -49,6 +51,8 @@ pub(crate) struct Nodes {
     directories: Mutex<Directories>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
+    /// Whether the kernel evicts a file only if it is told the file's names.
+    needs_names: bool,
 }
 
 #[derive(Default)]
@@ -60,12 +64,11 @@ struct Node {
     position: Position,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
+    /// The latest names under which the kernel may have cached a file, if it needs to be told them.
+    names: Box<[Dentry]>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
-    is_file: bool,
-    /// A name of it has been removed through this mount.
-    is_unlinked: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
@@ -76,6 +79,8 @@ struct Node {
     last_written: ReplyMark,
     /// When the kernel last proved its size, by taking a reply or by a store to a page.
     last_proved: ReplyMark,
+    /// When an unconditional reply was last computed, or an open emptied the file.
+    last_imposed: ReplyMark,
     copy: KernelCopy,
     /// None of the kernel's pages of this file is older than this version.
     pages_version: Option<u64>,
@@ -115,6 +120,9 @@ struct Open {
     twins: Twins,
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
+    staleness: Staleness,
+    /// Shared by the notifications that are raising the size.
+    raising: Arc<()>,
 }
 
 /// What a handle can do.
@@ -126,13 +134,24 @@ pub(crate) struct Access {
     pub(crate) is_direct: bool,
 }
 
+impl Access {
+    /// Whether the handle is a running program's own, which `execve` has opened.
+    pub(crate) fn executes(self) -> bool {
+        self.reads && !self.is_direct
+    }
+}
+
 /// Counts as a lookup of a node until it is dropped.
 pub(crate) struct Pinned<'a>(&'a Nodes, NodeId);
 
 impl Nodes {
-    pub(crate) fn new() -> Self {
-        let nodes =
-            Self { nodes: sharded(), directories: Mutex::default(), clock: AtomicU64::new(0) };
+    pub(crate) fn new(needs_names: bool) -> Self {
+        let nodes = Self {
+            nodes: sharded(),
+            directories: Mutex::default(),
+            clock: AtomicU64::new(0),
+            needs_names,
+        };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes
     }
@@ -153,6 +172,9 @@ impl Nodes {
             return self.with_directory_node(dentry, stat.ino, |node| self.name(node, stat, mark));
         }
         let mut node = self.entry(stat.ino.into(), stat.ino);
+        if self.needs_names {
+            node.note_name(dentry);
+        }
         let may_be_shared_memory =
             dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
         let may_be_journal = dentry.name.ends_with(JOURNAL_SUFFIX);
@@ -204,9 +226,32 @@ impl Nodes {
 
     /// Like [`Self::tell`], for a reply that has been registered as unconditional.
     pub(crate) fn tell_by(&self, id: NodeId, unsent: &Unsent, stat: &Stat) {
+        self.with(id, |node| self.note_by(node, unsent, stat));
+    }
+
+    /// Like [`Self::tell_by`], for attributes that were read after `mark`. Returns true instead if a larger
+    /// size has been told since, which the kernel may have by now.
+    pub(crate) fn tell_by_unless_outgrown(
+        &self,
+        id: NodeId,
+        unsent: &Unsent,
+        stat: &Stat,
+        mark: ReplyMark,
+    ) -> bool {
         self.with(id, |node| {
-            self.note(node, stat);
-            node.copy.note_told_by(unsent);
+            let is_outgrown = node.last_told > mark && node.copy.size_told() > stat.attributes.size;
+            if !is_outgrown {
+                self.note_by(node, unsent, stat);
+            }
+            is_outgrown
+        })
+    }
+
+    /// Notes an open with `O_TRUNC`, after which the kernel sets its size to zero by itself.
+    pub(crate) fn note_emptied(&self, ino: Ino) {
+        self.with(ino, |node| {
+            node.copy.resize(|_| 0);
+            node.last_imposed = self.next_mark();
         });
     }
 
@@ -218,6 +263,35 @@ impl Nodes {
         mark: ReplyMark,
     ) -> bool {
         self.with(id, |node| node.reprotected <= mark && node.copy.protection() == Some(protection))
+    }
+
+    /// Notes that a notification is about to give the kernel the size in `stat`, which was read after `mark`.
+    /// Returns a token to hold until it has, or `None` if a reply may be about to impose a smaller size.
+    pub(crate) fn begin_raising(&self, stat: &Stat, mark: ReplyMark) -> Option<Arc<()>> {
+        self.with(stat.ino, |node| {
+            if node.last_imposed > mark || node.copy.may_be_set_below(stat.attributes.size) {
+                return None;
+            }
+            let raising = node.open.as_ref()?.raising.clone();
+            self.note_since(node, stat, mark);
+            Some(raising)
+        })
+    }
+
+    pub(crate) fn is_being_raised(&self, ino: Ino) -> bool {
+        self.with(ino, |node| {
+            node.open.as_ref().is_some_and(|it| Arc::strong_count(&it.raising) > 1)
+        })
+    }
+
+    /// The offset from which a page may hold the zeros with which the kernel pads the end of a file.
+    pub(crate) fn pages_end(&self, ino: Ino) -> Option<u64> {
+        self.with(ino, |node| node.has_had_pages.then_some(node.pages_end))
+    }
+
+    /// Notes that the kernel's pages may hold writes that have been thrown away.
+    pub(crate) fn note_loss(&self, ino: Ino) {
+        self.with(ino, |node| node.pages_version = None);
     }
 
     /// Notes a FORGET. The node goes once no reply that names it is left on its way.
@@ -503,10 +577,15 @@ impl Nodes {
         node.note_reply_since(mark, |node| self.note(node, &stat))
     }
 
+    fn note_by(&self, node: &mut Node, unsent: &Unsent, stat: &Stat) {
+        self.note(node, stat);
+        node.copy.note_told_by(unsent);
+        node.last_imposed = node.last_told;
+    }
+
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = self.next_mark();
         node.is_directory = stat.attributes.kind == Kind::Directory;
-        node.is_file = stat.attributes.kind == Kind::File;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
             node.copy.note_staged_size(stat.attributes.size);
         }
@@ -577,7 +656,7 @@ mod tests {
 
     #[test]
     fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_opened_again() {
-        let (nodes, ino) = (Nodes::new(), Ino::default());
+        let (nodes, ino) = (Nodes::new(false), Ino::default());
         let access = Access { reads: true, writes: false, is_direct: false };
         let look_up_and_open = || {
             nodes.entry(ino.into(), ino).lookups += 1;

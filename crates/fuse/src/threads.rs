@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
 use tarn_format::Ino;
+use tarn_fs::CallerId;
 use tokio::time::sleep;
 
 pub(crate) use self::buffers::{Buffers, Mapping, Reading};
@@ -58,6 +59,12 @@ pub(crate) struct SystemCall {
     pub(crate) arguments: [u64; 6],
     /// The thread has made this call. One of the kernel's workers shows the call that it was started in.
     pub(crate) is_made: bool,
+}
+
+impl From<Thread> for CallerId {
+    fn from(thread: Thread) -> Self {
+        Self(thread.0)
+    }
 }
 
 impl Thread {
@@ -108,7 +115,7 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
-    /// Whether it waits for a lock or a page, and not for a reply.
+    /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
     pub(crate) fn is_held_up(self) -> bool {
         self.state() == Some('D')
     }
@@ -173,6 +180,14 @@ impl Thread {
         let status = self.read("status")?;
         let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
         Some(Process { leader: Self(number("Tgid:")?), user: number("Uid:")? })
+    }
+
+    pub(crate) fn parent(self) -> Option<Self> {
+        field(&self.read("status")?, "PPid:")?
+            .parse()
+            .ok()
+            .map(Self)
+            .filter(|it| !it.is_anonymous())
     }
 
     /// The size beyond which its process may not write to a file, if there is one.
@@ -277,6 +292,16 @@ impl Thread {
         Some(info)
     }
 
+    /// The same for all its descriptors, if the daemon may inspect them.
+    pub(crate) fn descriptor_infos(self) -> Option<impl Iterator<Item = String>> {
+        let thread = self.or_survivor();
+        // Root may list them even if it may not read them. This link is guarded as they are.
+        fs::read_link(thread.path_of("root")?).ok()?;
+        let entries = fs::read_dir(thread.path_of("fd")?).ok()?.flatten();
+        let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        Some(numbers.filter_map(move |number| thread.descriptor_info(number)))
+    }
+
     fn link_of(self, descriptor: u32) -> Option<io::Result<PathBuf>> {
         self.path_of(&format!("fd/{descriptor}")).map(fs::read_link)
     }
@@ -336,6 +361,21 @@ impl SystemCall {
         }
     }
 
+    /// Whether it only asks about a path, and leaves its caller with no hold on where that leads.
+    pub(crate) fn only_looks(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_readlinkat | SYS_newfstatat | SYS_statx | SYS_statfs | SYS_faccessat
+            | SYS_faccessat2 | SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr => {
+                self.is_made
+            }
+            #[cfg(target_arch = "x86_64")]
+            SYS_readlink | SYS_stat | SYS_lstat | SYS_access => self.is_made,
+            _ => false,
+        }
+    }
+
     /// Whether it opens a file, and is numbered as the daemon's own calls are.
     pub(crate) fn opens_file(&self) -> bool {
         use libc::*;
@@ -346,6 +386,11 @@ impl SystemCall {
             SYS_open | SYS_creat => self.is_made,
             _ => false,
         }
+    }
+
+    /// Whether it hands a file's pages on, and so reports a failure to read them as its own.
+    pub(crate) fn splices(&self) -> bool {
+        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }
 
     /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.

@@ -69,7 +69,8 @@ impl Shared {
                 session.valid_until = session.valid_until.max(sent + read_lease);
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
-                state.revive_if_allowed();
+                state.reporting.note_answer(sent);
+                state.revive_if_allowed(&self.in_use);
                 self.progress.notify_waiters();
             }
             ToMount::Grant { request, leases } => {
@@ -109,10 +110,15 @@ impl Shared {
             }
             ToMount::Checkpointed { manifest, watermarks } => {
                 writer.note_checkpointed(&watermarks, &self.setup);
+                state.uses.note_index(&manifest);
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
-            ToMount::Used(uses) => writer.outbox.redo.meanwhile.note_uses(uses),
+            ToMount::Used { absent, uses } if absent == writer.id => {
+                writer.outbox.redo.meanwhile.note_uses(uses)
+            }
+            ToMount::Used { absent, uses } => state.uses.note_reported(absent, uses),
+            ToMount::Account(account) => state.uses.note_account(account),
             ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
                 self.condemn_unless_held(state, orphans);
@@ -120,8 +126,16 @@ impl Shared {
             ToMount::Condemn(orphans) => {
                 session.sender.send(&ToSteward::Spare(self.in_use.condemn(orphans)))
             }
-            ToMount::Shown(shown) => self.in_use.note_shown(shown),
-            ToMount::Unheard => self.in_use.begin_hearing(),
+            ToMount::Shown(shown) => {
+                state.reporting.count_report();
+                self.in_use.note_shown(shown);
+            }
+            ToMount::Unheard { writer: reader, keys } => {
+                state.reporting.count_report();
+                // This mount knows what it has read itself.
+                self.in_use.note_unheard(if reader == writer.id { &[] } else { &keys });
+            }
+            ToMount::HandingOver => state.reporting.note_handover(),
             ToMount::GarbageCollected { succeeded } => {
                 state.collections.drain(..).for_each(|done| _ = done.send(succeeded))
             }
@@ -185,6 +199,7 @@ impl Shared {
     fn handle_publish(self: &Arc<Self>, state: &mut State, batches: &[DurableBatch]) {
         let Some(writer) = &mut state.writer else { return };
         state.taps.retain(|tap| tap.pass(batches));
+        state.uses.note_published(batches);
         let mut was_awaited = false;
         for durable in batches {
             state.view.apply_durable(durable);

@@ -2,15 +2,15 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tarn_format::Ino;
+use tarn_format::{Ino, KeyRange};
 
 use super::doubts::{Doubts, Opening};
 use super::outbox::Outbox;
-use super::shown::Hearing;
+use super::shown::Heard;
 use super::view::View;
 use crate::message::Shown;
 
@@ -24,15 +24,27 @@ pub(super) struct Registry {
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
     stakes: Mutex<Arc<Mutex<Stakes>>>,
+    /// What each call that has begun since the last lapse holds a copy of.
+    call: Mutex<Call>,
+    forfeits: Mutex<Vec<Forfeit>>,
+}
+
+/// A call that is under way. If a lapse ends any lock meanwhile, the mount stays lapsed until it is over,
+/// since its caller may be relying on that lock.
+#[derive(Clone, Debug, Default)]
+pub struct Call(Arc<()>);
+
+/// What is left from before a lapse.
+struct Forfeit {
+    stakes: Weak<Mutex<Stakes>>,
+    calls: Weak<()>,
 }
 
 #[derive(Debug, Default)]
 struct Inodes {
     open: BTreeMap<Ino, usize>,
     doubts: Doubts,
-    /// For each open inode, how far its appends are known to have been read.
-    shown: BTreeMap<Ino, Shown>,
-    hearing: Hearing,
+    heard: Heard,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
     condemned: BTreeSet<Ino>,
 }
@@ -65,6 +77,10 @@ impl Registry {
         }
         *inodes.open.entry(ino).or_default() += 1;
         Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
+    }
+
+    pub(super) fn has_open(&self) -> bool {
+        !self.inodes.lock().open.is_empty()
     }
 
     /// Keeps those of `orphans` that are open or held.
@@ -105,26 +121,20 @@ impl Registry {
     }
 
     pub(super) fn note_shown(&self, news: Shown) {
-        let Inodes { open, shown, .. } = &mut *self.inodes.lock();
-        let is_known = |known: &Shown| known.lineage == news.lineage && known.end >= news.end;
-        if open.contains_key(&news.ino) && !shown.get(&news.ino).is_some_and(is_known) {
-            shown.insert(news.ino, news);
+        let Inodes { open, heard, .. } = &mut *self.inodes.lock();
+        if open.contains_key(&news.ino) {
+            heard.note(news);
         }
     }
 
-    pub(super) fn shown(&self, ino: Ino) -> Option<Shown> {
-        self.inodes.lock().shown.get(&ino).copied()
+    /// Notes that word of reads may have been lost, for the inodes among `keys`.
+    pub(super) fn note_unheard(&self, keys: &[KeyRange]) {
+        let Inodes { open, heard, .. } = &mut *self.inodes.lock();
+        heard.note_unheard(open.keys().copied(), keys);
     }
 
-    pub(super) fn begin_hearing(&self) {
-        let mut inodes = self.inodes.lock();
-        inodes.hearing.0 += 1;
-        // What this mount has said on its last link may never have arrived, so it must say it again.
-        inodes.shown.clear();
-    }
-
-    pub(super) fn hearing(&self) -> Hearing {
-        self.inodes.lock().hearing
+    pub(super) fn with_heard<T>(&self, action: impl FnOnce(&Heard) -> T) -> T {
+        action(&self.inodes.lock().heard)
     }
 
     pub(super) fn stake(&self, locked: Option<Ino>) -> Stake {
@@ -134,7 +144,30 @@ impl Registry {
     }
 
     pub(super) fn forfeit_stakes(&self) {
-        *self.stakes.lock() = Arc::default();
+        let stakes = Arc::downgrade(&std::mem::take(&mut *self.stakes.lock()));
+        let calls = Arc::downgrade(&std::mem::take(&mut *self.call.lock()).0);
+        let mut forfeits = self.forfeits.lock();
+        forfeits.push(Forfeit { stakes, calls });
+        forfeits.retain(|it| it.stakes.strong_count() + it.calls.strong_count() > 0);
+    }
+
+    pub(super) fn begin_call(&self) -> Call {
+        self.call.lock().clone()
+    }
+
+    /// The files on which programs still believe that they hold locks from before a lapse.
+    pub(super) fn lost_locks(&self) -> BTreeSet<Ino> {
+        let mut lost = BTreeSet::new();
+        for stakes in self.forfeits.lock().iter().filter_map(|it| it.stakes.upgrade()) {
+            lost.extend(stakes.lock().keys().flatten());
+        }
+        lost
+    }
+
+    /// Whether a call from before a lapse is still under way, and may be relying on a lost lock.
+    pub(super) fn has_misled_calls(&self) -> bool {
+        let has_old_calls = self.forfeits.lock().iter().any(|it| it.calls.strong_count() > 0);
+        has_old_calls && !self.lost_locks().is_empty()
     }
 
     pub(super) fn has_stakes(&self) -> bool {
@@ -160,7 +193,7 @@ impl Drop for InUse {
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
             inodes.doubts.forget(self.ino);
-            inodes.shown.remove(&self.ino);
+            inodes.heard.forget(self.ino);
         }
     }
 }

@@ -1,35 +1,38 @@
 //! Letting mounts in: registering newcomers, and welcoming them and those that return.
 
-use tarn_format::{BatchId, DurableBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Key, WriterId};
 use tarn_host::Link;
 
 use super::job::{Applicant, Job};
-use super::missed::Missed;
 use super::outgoing::Outgoing;
 use super::peer::{Peer, PeerLink, Standing};
 use super::{End, Steward};
 use crate::election::enrol;
 use crate::message::{Join, ToMount, Watermark, Welcome};
+use crate::missed::Missed;
 use crate::timing;
 
 /// The most metadata that a welcome may bring, which leaves room in its message for the rest.
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
 
 impl Steward {
-    pub(super) fn handle_applicant(&mut self, applicant: Applicant) -> Result<(), End> {
+    pub(super) fn handle_applicant(&mut self, mut applicant: Applicant) -> Result<(), End> {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
         let Join { writer, epoch, number, suspended_at, .. } = applicant.join;
+        let is_superseded = |peer: &Peer| number <= peer.last_join;
+        if epoch < self.renewal.head().epoch
+            || writer.and_then(|writer| self.peers.get(writer)).is_some_and(is_superseded)
+        {
+            // Since sending this join, the mount may have taken leases or stored batches that it does
+            // not mention.
+            tracing::debug!("ignoring a stale join");
+            return Ok(());
+        }
+        self.hear_witness(&mut applicant.join);
         let peer = writer.and_then(|writer| self.peers.get(writer));
         match writer {
-            // This join is out of date. Since sending it, the mount may have taken leases or stored
-            // batches that it does not mention.
-            _ if epoch < self.renewal.head().epoch
-                || peer.is_some_and(|peer| number <= peer.last_join) =>
-            {
-                tracing::debug!("ignoring a stale join");
-            }
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
             None => self.lobby.push_back(applicant),
             Some(_) if peer.is_none_or(|peer| peer.standing == Standing::Ended) => {
@@ -73,7 +76,7 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
-        self.note_absences(writer, &join);
+        self.note_absence(writer, &join);
         self.take_slots(writer, join.segments)?;
         self.links_opened += 1;
         let (number, now) = (self.links_opened, self.now);
@@ -90,6 +93,7 @@ impl Steward {
             accounted_for: true,
             last_join: join.number,
             progress: join.progress,
+            next_report: join.next_report,
             link: Some(PeerLink { number, outgoing: Outgoing::new(sender), _listener: listener }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
@@ -102,14 +106,15 @@ impl Steward {
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
-        if join.writer.is_some() && join.suspended_at.is_none() {
-            self.peers.broadcast(&ToMount::Unheard);
+        if !join.unheard.is_empty() {
+            let keys = join.unheard.iter().map(|ino| Key::first_of(*ino).alone()).collect();
+            self.reports.send(&ToMount::Unheard { writer, keys }, &mut self.peers);
         }
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);
         self.take_offers(writer, join.offers);
-        self.rounds.excuse(writer);
+        self.rounds.note_joined(writer);
         Ok(())
     }
 
@@ -132,6 +137,7 @@ impl Steward {
         let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
         self.peers[writer].progress = None;
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
+        let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
         let head = self.renewal.head();
         let welcome = Welcome {
             epoch: head.epoch,
@@ -144,6 +150,9 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
+            published: self.ledger.watermarks(),
+            knows_reads: self.peers[writer].backlog.inheritance.is_none(),
+            next_report,
             missed,
             read_lease_max: Some(
                 timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
@@ -153,8 +162,16 @@ impl Steward {
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
+        reports.into_iter().for_each(|report| self.peers[writer].defer(report));
+        if self.handover.has_successor() {
+            self.peers[writer].send(&ToMount::HandingOver);
+        }
         self.peers[writer].send_uses();
+        let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
+        let accounts: Vec<_> = others.filter_map(Peer::account).collect();
+        accounts.iter().for_each(|account| self.peers[writer].send(account));
         self.answer_heartbeat(writer);
+        self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);
     }
 }

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::mapped_buffers::{MappedBuffers, Store};
 use super::open_files::OpenFiles;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, Twins};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
 use crate::read_calls::{ReadCall, ReadCalls, bytes_asked, may_have_sequel};
@@ -50,11 +52,13 @@ pub(crate) struct Reads {
     files: &'static OpenFiles,
     buffers: MappedBuffers,
     calls: ReadCalls,
+    /// Held while room is being made for twins.
+    making_room: Mutex<()>,
 }
 
 impl Reads {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
-        let KernelCache { filesystem, nodes, notifier, own_calls } = cache;
+        let KernelCache { filesystem, nodes, notifier, own_calls, .. } = cache;
         Self {
             cache,
             filesystem,
@@ -64,12 +68,18 @@ impl Reads {
             files,
             buffers: MappedBuffers::new(cache),
             calls: ReadCalls::default(),
+            making_room: Mutex::default(),
         }
     }
 
-    pub(crate) async fn read(&'static self, handle: Handle, read: Read) -> Result<Bytes> {
+    pub(crate) async fn read(
+        &'static self,
+        handle: Handle,
+        thread: Thread,
+        read: Read,
+    ) -> Result<Bytes> {
         let Read { offset, length, caller } = read;
-        let ino = self.files.get(handle)?.ino;
+        let (ino, access) = self.files.get(handle).map(|file| (file.ino, file.access))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
@@ -85,13 +95,32 @@ impl Reads {
             return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
+        let fill = async {
+            match access.executes() {
+                // A failure would kill the program, or make `execve` give ENOEXEC.
+                true => self.filesystem.outlast_silence().await,
+                false => self.cache.await_right_to_pages(ino, thread).await,
+            }
+            self.fill_pages(handle, ino, read).await
+        };
+        self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
+    }
+
+    async fn fill_pages(&'static self, handle: Handle, ino: Ino, read: Read) -> Result<Bytes> {
+        let Read { offset, length, .. } = read;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (REFRESH_PATIENCE, false);
+        let mut has_size_risen = false;
         loop {
             let mark = self.nodes.mark();
             let bytes = self.excerpt(handle, read).await?.bytes;
+            // Catching up waits for these pages, so a `sendfile` would cut the new bytes off at the old size.
+            if self.nodes.is_stale(ino) && !std::mem::replace(&mut has_size_risen, true) {
+                self.cache.raise_size(ino, offset..offset + u64::from(length)).await?;
+                continue;
+            }
             let end = offset + bytes.len() as u64;
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end, mark);
@@ -101,6 +130,7 @@ impl Reads {
                 if self.nodes.note_pages_read(ino, offset, &bytes, size) {
                     tokio::spawn(self.cache.catch_up(ino.into(), None));
                 }
+                self.make_room_for_twins();
                 return Ok(bytes);
             }
             // The file has shrunk, and after a short reply the kernel would fill the remaining
@@ -116,6 +146,24 @@ impl Reads {
             let refresh = self.own_calls.refresh_attributes(Target::File(ino.into()), None);
             has_size_fallen = timeout(patience, refresh).await.is_ok_and(|has| has != Some(false));
             patience *= 2;
+        }
+    }
+
+    /// Has the kernel drop the pages that have twins, if there will soon be no room for more.
+    fn make_room_for_twins(&'static self) {
+        if Twins::are_crowded()
+            && let Ok(making_room) = self.making_room.try_lock()
+        {
+            tokio::spawn(async move {
+                let (_making_room, cohort) = (making_room, Twins::end_cohort());
+                let forget = async |ino: Ino| {
+                    if self.nodes.may_be_dirty(ino) {
+                        self.notifier.drop_pages(ino.into()).await;
+                        self.nodes.twins(ino, |twins| twins.forget(cohort));
+                    }
+                };
+                join_all(self.files.inodes().into_iter().map(forget)).await;
+            });
         }
     }
 
