@@ -57,7 +57,7 @@ a receipt once another call has had the lock, and nothing is cached for a second
   Now the rename's transaction declines to move such a name, and the call starts again at the gate. The worst of 248 tries took 99 ms.
 
 The review also found that overlayfs uses a lower layer's cached name without passing the gate: 40 of 40 calls went through a directory that had just been moved, against none
-without the cache. Linux does not define changes to a layer, and the overlay already hid new files, so that is listed as a limit. Three sabotages fail none of the tests of cached names,
+without the cache. Linux does not define changes to a layer, and the overlay already hid new files, so that was listed as a limit, and has [since been fixed](bugs/overlay-goes-through-a-moved-directory.md). Three sabotages fail none of the tests of cached names,
 since each needs a narrow race: a mount's own moves that do not end its tenure, no check after a name is recorded, and no wait for a false name at a rename's destination.
 
 ## What it gained

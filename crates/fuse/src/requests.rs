@@ -85,7 +85,8 @@ impl Dispatcher {
                 let work = adapter.cache.filesystem.inodes.read_link(file, may_write);
                 self.answer(id, Operation::Read, work)
             }
-            FUSE_STATFS => self.answer(id, Operation::Stat, async {
+            FUSE_STATFS => self.answer(id, Operation::Stat, async move {
+                adapter.namespace.cached_names.note_statfs(thread).await;
                 let filesystem = &adapter.cache.filesystem;
                 Ok((filesystem.totals(), filesystem.quotas.space().await?))
             }),
@@ -273,6 +274,7 @@ impl Dispatcher {
             FUSE_GETXATTR => {
                 let (fuse_getxattr_in { size, .. }, name) = (request.take()?, request.take_name()?);
                 let work = async move {
+                    adapter.namespace.cached_names.note_xattr(&name).await;
                     Reply::of_xattr(adapter.xattrs.get_xattr(node, name).await?, size)
                 };
                 self.answer(id, Operation::Xattr, work)

@@ -24,7 +24,7 @@ use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::Position;
 use crate::own_calls::{NAME_BYTES, step};
-use crate::threads::Thread;
+use crate::threads::{Shares, Thread};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
 pub(super) const RENAME_LOCK: NodeId = NodeId(0);
@@ -34,6 +34,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 8;
 /// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The threads that wait for a directory's lock, which a user can keep for as long as they like.
+static SHARES: Shares = Shares::of(32);
 
 #[derive(Default)]
 pub(super) struct Moves {
@@ -91,7 +94,7 @@ pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
 impl Namespace {
     /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
-        if let Some(node) = self.nodes.main_node(ino) {
+        if let Some(node) = self.nodes.main_node(ino).filter(|_| !self.cached_names.is_layer()) {
             let _waiting = self.moves.lookups.clone();
             let bring = self.bring(caller, node, dentry.directory, Some(&dentry.name));
             let _ = timeout(LOOKUP_PATIENCE, bring).await;
@@ -259,16 +262,22 @@ impl Namespace {
         is_worth_waiting: impl Fn() -> bool,
         make: impl FnOnce(BorrowedFd<'_>) + Send + 'static,
     ) -> Outcome {
-        let thread = Arc::new(OnceLock::new());
-        let call = self.own_calls.on_inode(self.cache.target(directory), caller, {
-            let thread = thread.clone();
-            move |directory| thread.set(Thread::current()).ok().map(|()| make(directory))
-        });
+        let (thread, has_place) = (Arc::new(OnceLock::new()), AtomicBool::new(false));
+        let call = async {
+            let (place, thread) = (SHARES.take(caller).await, thread.clone());
+            has_place.store(true, SeqCst);
+            let make = move |directory: BorrowedFd<'_>| {
+                thread.get_or_init(Thread::current);
+                Some((make(directory), place).0)
+            };
+            self.own_calls.on_inode(self.cache.target(directory), caller, make).await
+        };
         let watch = async {
             let mut looks = 0;
             while looks < LOOKS_MAX {
                 sleep(LOOK_INTERVAL).await;
-                let is_held_up = thread.get().is_some_and(|it| !it.is_visible() || it.is_held_up());
+                let is_held_up = !has_place.load(SeqCst)
+                    || thread.get().is_some_and(|it| !it.is_visible() || it.is_held_up());
                 looks += usize::from(is_held_up && !is_worth_waiting());
             }
         };

@@ -97,7 +97,8 @@ impl Namespace {
             parent = self.visit(caller, &Dentry { directory: parent, name }).await?;
             pinned.push(self.nodes.withhold(parent));
         }
-        let name = match self.nodes.main_node(stat.ino) == Some(directory) {
+        let is_main = self.nodes.main_node(stat.ino) == Some(directory);
+        let name = match is_main && !self.cached_names.is_layer() {
             true => self.name_of(stat).await.ok(),
             false => None,
         };
