@@ -268,7 +268,9 @@ impl Namespace {
             has_place.store(true, SeqCst);
             let make = move |directory: BorrowedFd<'_>| {
                 thread.get_or_init(Thread::current);
-                Some((make(directory), place).0)
+                make(directory);
+                drop(place);
+                Some(())
             };
             self.own_calls.on_inode(self.cache.target(directory), caller, make).await
         };

@@ -50,9 +50,10 @@ impl Namespace {
         directory: NodeId,
         mut stat: Stat,
     ) -> Result<()> {
-        let is_rename = caller.waiting_call().await.map(|call| call.renames());
-        // A rename checks what it moves, and keeps nothing of it.
-        if is_rename != Some(true) {
+        let call = caller.waiting_call().await;
+        let is_rename = call.map(|call| call.renames());
+        // Such calls keep nothing of a stand-in, so the main node may still take its place.
+        if !call.is_some_and(|call| call.renames() || call.only_looks()) {
             self.nodes.promote(directory);
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
@@ -152,6 +153,9 @@ impl Namespace {
 
     /// A directory knows its parent but not its name, which is usually the one that the kernel has.
     async fn name_of(&self, Stat { ino, attributes }: &Stat) -> Result<Vec<u8>> {
+        if attributes.links == 0 {
+            return Err(Errno(libc::ENOENT));
+        }
         let names = &self.filesystem.names;
         let known = self.nodes.main_node(*ino).and_then(|node| self.nodes.dentry_of(node));
         if let Some(Dentry { name, .. }) = known
@@ -160,15 +164,13 @@ impl Namespace {
             return Ok(name);
         }
         let mut after = None;
-        while attributes.links > 0 {
+        loop {
             let mut lines =
                 names.list(attributes.parent, after.as_deref(), NAMES_PER_FETCH).await?;
             if let Some(line) = lines.iter().find(|line| line.ino == *ino) {
                 return Ok(line.name.clone());
             }
-            let Some(last) = lines.pop() else { break };
-            after = Some(last.name);
+            after = Some(lines.pop().ok_or(Errno(libc::ENOENT))?.name);
         }
-        Err(Errno(libc::ENOENT))
     }
 }
