@@ -109,6 +109,7 @@ impl Handles {
             self.filesystem.handles.note_rewriter(opened.handle);
         }
         self.nodes.tell_by(node, &unsent, &opened.stat);
+        *self.files.get(opened.handle)?.created_by.lock() = Some(unsent.watch());
         Ok(Unconditional(opened, unsent))
     }
 
@@ -196,7 +197,7 @@ impl Handles {
         if access.reads {
             self.filesystem.handles.note_mappable(handle);
         }
-        let (lock_owners, first_reader, is_commit_due) = Default::default();
+        let (lock_owners, first_reader, is_commit_due, created_by) = Default::default();
         let file = OpenFile {
             ino,
             lock_owners,
@@ -205,6 +206,7 @@ impl Handles {
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,
+            created_by,
             write_calls,
             bypass,
         };
