@@ -61,6 +61,8 @@ pub(crate) struct UnconditionalReply {
     /// Whether another unconditional reply was on its way too. The kernel may take either one last.
     has_rival: bool,
     makes_inode: bool,
+    /// The threads whose calls have been made to start again, since they may have held `lock`.
+    restarted: Vec<Thread>,
     unsent: Weak<()>,
 }
 
@@ -303,6 +305,7 @@ impl KernelCopy {
             size: 0,
             has_rival,
             makes_inode: false,
+            restarted: Vec::new(),
             unsent: weak,
         });
         unsent
@@ -327,6 +330,13 @@ impl KernelCopy {
 
     pub(crate) fn note_unconditional_taken(&mut self, reply: &UnconditionalReply) {
         self.conclude(|it| it.unsent.ptr_eq(&reply.unsent));
+    }
+
+    /// Returns whether a reply under `lock` is awaited, for which `thread` has not yet started again.
+    pub(crate) fn note_restart(&mut self, thread: Thread, lock: NodeId) -> bool {
+        let mut replies = self.unconditional_replies.iter_mut();
+        let reply = replies.find(|it| it.lock == lock && !it.restarted.contains(&thread));
+        reply.map(|reply| reply.restarted.push(thread)).is_some()
     }
 
     /// Records a request with a handle that came in `reply`. The kernel takes the attributes first.
