@@ -244,9 +244,11 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
     assert_refused(longer.write(b"1"));
     drop(longer);
 
-    let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
-    // These two are meant to be empty, so their room is not theirs to come back for.
-    [&one, &two].iter().for_each(|file| file.sync_all().unwrap());
+    // These two are emptied by name, so no descriptor can come back for their room.
+    mount.run(r#"python3 -c 'import os; os.truncate("one", 0); os.truncate("two", 0)'"#);
+    let [mut one, mut two] =
+        ["one", "two"].map(|name| File::options().write(true).open(mount.join(name)).unwrap());
+    let mut small = redirect(&mount, "small");
     fs::write(mount.join("other"), mebibytes(5)).unwrap();
     small.write_all(&[7; 4096]).unwrap();
     for _ in 0..8 {
