@@ -232,13 +232,6 @@ impl Quotas {
         }
     }
 
-    /// Notes an fsync. A program that saves a truncation before it writes anything wants the file short.
-    pub(crate) async fn note_sync(&self, file: &OpenFile, handle: Handle) {
-        if file.account.lock().last_write == 0 {
-            self.end_rewrite(file, handle).await;
-        }
-    }
-
     /// Works out the charge of `file` anew, after a change that was not its own staged edit.
     pub(crate) async fn charge_again(&self, file: &OpenFile) {
         if !file.account.lock().is_in_use() {

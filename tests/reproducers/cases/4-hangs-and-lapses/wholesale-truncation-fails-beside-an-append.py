@@ -1,0 +1,19 @@
+"""A truncation of over 262,144 fragments gives EIO at close, and loses the writes staged with it, if another mount commits to the file first.
+
+It cannot note all that it found, and so cannot tell the other mount's bytes from the old ones (crates/fs/src/write/wholesale.rs).
+"""
+import os
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    rig.fragment(a / "log", 263_000)
+    descriptor = os.open(a / "log", os.O_WRONLY | os.O_TRUNC)
+    with open(b / "log", "ab") as log:
+        log.write(b"line")
+    try:
+        os.close(descriptor)
+    except OSError as error:
+        rig.expect(False, f"the close gave: {error.strerror}")
+    assert (b / "log").read_bytes().endswith(b"line")
