@@ -12,3 +12,6 @@ asks five times a second whether the file is still held, as a compaction would (
 **Cost.** Under a quota, a mount has its kernel evict the files that others remove. A read-only mount can store no reservation, so what it holds still does not count.
 
 **Test.** `quota-evaded-by-reading-on-another-mount` and `quota-evaded-by-holding-on-another-mount`.
+
+**Attacked.** Watches on files that another mount removed or replaced got the same events of removal with a quota as without. Two gaps have cases, and are open:
+`quota-evaded-by-reading-on-a-read-only-mount`, and `many-nameless-files-count-twice`, which came with this fix.

@@ -19,3 +19,9 @@ whole quota, the rest counts as used. A reservation has a new form under a new k
 writes. So a commit that adds more than its writes were admitted for is a conflict, if it would take the volume beyond twice its limit (`quota-evaded-by-merging-rewrites`).
 
 **Test.** `rewrite-finds-its-room-taken`, `quota-evaded-by-racing-rewrites`, and for the bound, `quota-evaded-by-borrowing-again-and-again`.
+
+**Attacked.** By somebody else. A rule about `fsync` emptied a file ([fixed](synced-truncation-leaves-a-file-empty.md)). Random truncations, holes, writes and closes on one
+and two mounts reached 1.4 times the limit, and no close failed on one mount. Three things that held before this fix are open: `rewrites-take-a-volume-over-its-quota`,
+`close-fails-at-twice-the-quota` and `lent-room-runs-out`. Withholding the room was tried, by charging what a file may come back for in `Account::charge_for` and
+`charge_after_commit`. That keeps the limit and every rewrite. But it fails the four cases of [truncations that free no room](truncation-frees-no-quota-until-close.md), and a shell's `>`
+then frees nothing until its command ends. No rule has all three: once the other file's write is accepted, the rewrite is either refused or over the limit.

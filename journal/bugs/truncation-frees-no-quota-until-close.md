@@ -19,3 +19,5 @@ through a reservation 0.1 s later. The old bytes are still stored, so an unbound
 
 **Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room`, `open-with-o-trunc-frees-no-quota`, the three
 cases in the table, and in `life_cycle/quotas.rs`, `a_truncation_lends_its_room_and_a_crash_leaves_the_old_bytes`.
+
+**Attacked.** The cases were run again, and held. After random truncations, holes and writes, `df` on both mounts agreed with the files, unless the volume was over its limit. What the loan costs is [listed there](rewrite-finds-its-room-taken.md).
