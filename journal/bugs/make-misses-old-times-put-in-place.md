@@ -7,7 +7,9 @@ from the old source. After the resumption `make` had nothing to do.
 
 **Fix.** None. Moving a chosen time breaks `rsync` and every cache that compares times, and a directory or a link stands for any number of files. What is left is to
 call it a conflict. But Tarn cannot tell a build from an editor or a backup that only read the file, so a mere read would lapse the mount and lose all its unsaved
-changes; `resumed-save-keeps-a-chosen-time` requires that it does not. Still to try: a conflict only if the process that read the file went on to write another.
+changes; `resumed-save-keeps-a-chosen-time` requires that it does not. A conflict only if the process that read the file went on to write another
+would miss a compiler, which reads in one process and writes in the next, and would add a cause of lapses to those that are promised. Still to try, with no lapse: for a directory or a
+link, date afresh the files in the new tree whose namesakes in the old one were read, where their times came from the clock.
 
 **Cost.** None.
 

@@ -6,9 +6,10 @@ that was taken below a directory that it moved, or through a descriptor from bef
 **Cause.** [Both ties](resumed-swap-takes-a-later-file.md) were guessed from the report of a read.
 
 **Fix.** Each is a use of its own. A new lock is reported for its file and for every directory above where that was opened, and ties those names for as long as it is held.
-A link counts as followed unless its caller is seen to be in `readlink`, `stat` or the like, which leave it no hold on the target.
+A link counts as followed when it is looked up, unless its caller is seen to be in `readlink`, `stat` or the like, which leave it no hold on the target.
+The request for its target would not do: the kernel keeps that, so a link that had been used before was never reported (`resumed-swap-overtakes-a-path`).
 
-**Cost.** While a writer is absent, each request for a link's target reads its caller's system call from `/proc`. A program that resolves a link by itself, as `realpath` does, and
+**Cost.** While a writer is absent, and for 40 s afterwards, each lookup of a link reads its caller's system call from `/proc`. A program that resolves a link by itself, as `realpath` does, and
 then writes to what it found, no longer stops a late swap. It looks the same as `ls -l` and a write by another path, and its bytes are at the path that it opened.
 
 **Test.** `read-link-or-old-lock-lapses-stalled-mount`, `resumed-change-takes-the-path-of-a-lock`.

@@ -8,11 +8,12 @@ passed `dir`. The write and the close succeeded, and the file was in `dir.old`.
 **Fix.** While a writer is absent, a mount also keeps the names by which it has found directories (`crates/fs/src/lookups/passages.rs`). A request that changes a
 name, or opens for writing, takes leases on the directories above and reports them. If one has lost such a name and that writer is back, the request fails with `ESTALE`,
 once for each thread and never twice in a row, and the kernel walks the path again. A program that was working inside the directory comes to the same place again.
+The symbolic links that a thread has followed since its last write are checked in the same way.
 Reporting the walk itself as a write would have needed no restart, but a `mkdir -p` or an `rm -f` that changes nothing would then lapse the stalled mount.
 
 **Cost.** For 40 s after an absence each such request reads the directories above it, and each thread's first below a moved directory is sent twice.
 
-**Test.** `resumed-move-overtakes-a-path`.
+**Test.** `resumed-move-overtakes-a-path`, `resumed-swap-overtakes-a-path`.
 
 **Not covered.** `bind`, which the kernel never starts again. Callers outside the daemon's pid namespace, which count as one thread, so that only the first is
-protected. A symbolic link that is swapped late, after it has been followed and before anything has been written.
+protected.

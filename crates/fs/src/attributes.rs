@@ -79,26 +79,15 @@ impl Inodes {
         self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
     }
 
-    /// A symbolic link's target. `may_write` tells whether the caller may be following the link in order
-    /// to write, and is awaited only if that matters.
-    pub async fn read_link(
-        &self,
-        ino: Ino,
-        may_write: impl Future<Output = bool>,
-    ) -> Result<Bytes> {
-        let read = |how| {
-            self.context.inspect(move |transaction| {
+    /// A symbolic link's target.
+    pub async fn read_link(&self, ino: Ino) -> Result<Bytes> {
+        self.context
+            .inspect(|transaction| {
                 inode::load(transaction, ino)?;
-                transaction.note_use(ino, how);
-                let target = transaction.get_bytes(&Key::new(ino, Part::Target))?;
-                Ok((target.ok_or(Errno(libc::EINVAL))?, transaction.is_anybody_absent()))
+                transaction.note_use(ino, Use::Read);
+                transaction.get_bytes(&Key::new(ino, Part::Target))?.ok_or(Errno(libc::EINVAL))
             })
-        };
-        let (target, is_anybody_absent) = read(Use::Read).await?;
-        if is_anybody_absent && may_write.await {
-            read(Use::Follow).await?;
-        }
-        Ok(target)
+            .await
     }
 
     /// Changes attributes. A change of size through a `handle` is staged with its writes. Any other change

@@ -3,11 +3,11 @@
 //! An open is two requests: a lookup, and then the open of what that found. If a lost `rm` or `mv` is made
 //! again between the two, the program writes to a file that is no longer at its path, although that call
 //! had returned before its own began. So such an open checks its lookup, and has the kernel start again.
-//! So does any write whose path may have led through a directory that has been moved in that way.
+//! So does any write whose path may have led through a directory or a link that has lost its name in that way.
 
 mod passages;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -23,6 +23,8 @@ use crate::{Errno, Result};
 
 /// At least this many of the latest lookups are kept, and at most twice as many.
 const LOOKUPS_MIN: usize = 1 << 15;
+/// The most links that Linux follows in one path.
+const LINKS_MAX: usize = 40;
 
 /// The id of a calling thread. Threads that cannot be told apart may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +47,8 @@ struct Table {
     /// For the same reason, the callers whose last request has had to start again.
     restarting: BTreeSet<CallerId>,
     passages: Passages,
+    /// The last links that each caller has followed since it last wrote.
+    followed: BTreeMap<CallerId, VecDeque<Ino>>,
     noted_at: Moment,
 }
 
@@ -68,7 +72,7 @@ impl Lookups {
         if !is_anybody_absent && self.has_any.load(Ordering::Relaxed) {
             self.table.lock().restarted.clear();
         }
-        if entry.kind == Kind::Directory
+        if matches!(entry.kind, Kind::Directory | Kind::Symlink)
             && (is_anybody_absent || self.has_any.load(Ordering::Relaxed))
         {
             let mut table = self.table.lock();
@@ -94,6 +98,30 @@ impl Lookups {
         Ok(())
     }
 
+    /// Whether any lookup has lately found a writer absent.
+    pub(crate) fn is_active(&self) -> bool {
+        self.has_any.load(Ordering::Relaxed)
+    }
+
+    /// See [`crate::Names::note_followed`].
+    pub(crate) async fn note_followed(
+        &self,
+        context: &Context,
+        caller: CallerId,
+        link: Ino,
+    ) -> Result<()> {
+        let noted = context.inspect(|transaction| {
+            transaction.note_use(link, Use::Follow);
+            Ok(transaction.get_bytes(&Key::first_of(link))?)
+        });
+        noted.await?;
+        let mut table = self.table.lock();
+        let links = table.followed.entry(caller).or_default();
+        links.truncate(LINKS_MAX - 1);
+        links.push_front(link);
+        Ok(())
+    }
+
     /// See [`crate::Names::confirm_lookup`]. `directory` is where the file was last found.
     pub(crate) async fn confirm(
         &self,
@@ -101,7 +129,7 @@ impl Lookups {
         caller: CallerId,
         (file, directory): (Ino, Option<Ino>),
     ) -> Result<()> {
-        if !self.has_any.load(Ordering::Relaxed) {
+        if !self.is_active() {
             return Ok(());
         }
         let lookup = self.take(context, file);
@@ -121,7 +149,7 @@ impl Lookups {
         caller: CallerId,
         directories: &[Ino],
     ) -> Result<()> {
-        if !self.has_any.load(Ordering::Relaxed) {
+        if !self.is_active() {
             return Ok(());
         }
         self.restart_if(Box::pin(self.has_lost_path(context, caller, directories)).await?, caller)
@@ -143,6 +171,7 @@ impl Lookups {
         caller: CallerId,
         directories: &[Ino],
     ) -> Result<bool> {
+        let links = self.table.lock().followed.remove(&caller).unwrap_or_default();
         let lost = context.inspect(|transaction| {
             let (mut above, mut lost) = (Vec::new(), Vec::new());
             for &directory in directories {
@@ -151,22 +180,24 @@ impl Lookups {
                     Ok(transaction.get(key)?)
                 })?;
             }
-            for &directory in &above {
+            for &passed in above.iter().chain(&links) {
                 let is_back = |writer| transaction.is_live(writer);
-                let names = self.table.lock().passages.in_doubt(directory, caller, is_back);
+                let names = self.table.lock().passages.in_doubt(passed, caller, is_back);
                 for name in names {
-                    if transaction.get::<Entry>(&name)?.is_none_or(|it| it.ino != directory) {
-                        lost.push((directory, name));
+                    if transaction.get::<Entry>(&name)?.is_none_or(|it| it.ino != passed) {
+                        lost.push((passed, name));
                     }
                 }
             }
-            // Under these leases, a redo has either shown already or will hear of these uses.
-            above.into_iter().for_each(|directory| transaction.note_use(directory, Use::Write));
+            if lost.is_empty() {
+                // Under these leases, a redo has either shown already or will hear of these uses.
+                above.into_iter().for_each(|directory| transaction.note_use(directory, Use::Write));
+            }
             Ok(lost)
         });
         let lost = lost.await?;
         let passages = &mut self.table.lock().passages;
-        lost.iter().for_each(|(directory, name)| passages.note_warned(*directory, name, caller));
+        lost.iter().for_each(|(passed, name)| passages.note_warned(*passed, name, caller));
         Ok(!lost.is_empty())
     }
 

@@ -87,6 +87,20 @@ impl Names {
         self.lookups.confirm(&self.context, caller, (file, directory)).await
     }
 
+    /// Notes that the path which `caller` is walking may lead through `link`, which it has just looked up.
+    /// `may_write` tells whether its call may lead to a write, and is awaited only if that matters.
+    pub async fn note_followed(
+        &self,
+        caller: CallerId,
+        link: Ino,
+        may_write: impl Future<Output = bool>,
+    ) -> Result<()> {
+        if self.lookups.is_active() && may_write.await {
+            Box::pin(self.lookups.note_followed(&self.context, caller, link)).await?;
+        }
+        Ok(())
+    }
+
     /// Comes before a change of names in `directories`. ESTALE, once, if a mount that is back from a
     /// stall may have moved one of them while `caller` was on its way there.
     pub async fn confirm_paths(&self, caller: CallerId, directories: &[Ino]) -> Result<()> {

@@ -66,6 +66,14 @@ impl Namespace {
             return Ok(Found(self.look_up_node(thread, node).await?, None));
         }
         let entry = self.look_up_name(thread, dentry).await?;
+        if entry.stat.attributes.kind == Kind::Symlink {
+            // The kernel keeps a link's target, so this is all that shows that the link is followed.
+            let may_write =
+                async { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
+            let noted =
+                self.filesystem.names.note_followed(thread.into(), entry.stat.ino, may_write);
+            noted.await.inspect_err(|_| self.nodes.forget(entry.node, 1))?;
+        }
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }

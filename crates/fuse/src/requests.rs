@@ -80,10 +80,7 @@ impl Dispatcher {
                 })
             }
             FUSE_READLINK => {
-                let may_write =
-                    async move { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
-                let work = adapter.cache.filesystem.inodes.read_link(file, may_write);
-                self.answer(id, Operation::Read, work)
+                self.answer(id, Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
             }
             FUSE_STATFS => self.answer(id, Operation::Stat, async {
                 let filesystem = &adapter.cache.filesystem;

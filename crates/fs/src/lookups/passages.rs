@@ -1,4 +1,4 @@
-//! The directories that paths led through while another writer was absent.
+//! The directories and symbolic links that paths led through while another writer was absent.
 //!
 //! The kernel walks a path in many requests, and the last names only its own directory. A lost `mv` that
 //! is made again during the walk would carry off whatever that request writes. Such a caller looks the same
@@ -16,19 +16,19 @@ pub(super) struct Passages {
     older: BTreeMap<Ino, Vec<Passage>>,
 }
 
-/// One name by which a directory was found.
+/// One name by which an inode was found.
 struct Passage {
     name: Key,
     absent: BTreeSet<WriterId>,
-    /// Those who have started again since the name stopped leading to the directory.
+    /// Those who have started again since the name stopped leading to the inode.
     warned: BTreeSet<CallerId>,
 }
 
 impl Passages {
-    /// Notes that `name` leads to `directory`, and which writers may yet change that.
-    pub(super) fn note(&mut self, directory: Ino, name: &Key, absent: BTreeSet<WriterId>) {
-        let mut known = self.newer.remove(&directory).unwrap_or_default();
-        known.extend(self.older.remove(&directory).into_iter().flatten());
+    /// Notes that `name` leads to `ino`, and which writers may yet change that.
+    pub(super) fn note(&mut self, ino: Ino, name: &Key, absent: BTreeSet<WriterId>) {
+        let mut known = self.newer.remove(&ino).unwrap_or_default();
+        known.extend(self.older.remove(&ino).into_iter().flatten());
         known.retain(|passage| passage.name != *name);
         if !absent.is_empty() {
             known.push(Passage { name: name.clone(), absent, warned: BTreeSet::new() });
@@ -37,29 +37,29 @@ impl Passages {
             self.older = std::mem::take(&mut self.newer);
         }
         if !known.is_empty() {
-            self.newer.insert(directory, known);
+            self.newer.insert(ino, known);
         }
     }
 
-    /// The names of `directory` that `caller` may have used, and that a writer which `is_back` may have taken.
+    /// The names of `ino` that `caller` may have used, and that a writer which `is_back` may have taken.
     pub(super) fn in_doubt(
         &mut self,
-        directory: Ino,
+        ino: Ino,
         caller: CallerId,
         is_back: impl Fn(WriterId) -> bool,
     ) -> Vec<Key> {
-        let unwarned = self.to(directory).filter(|it| !it.warned.contains(&caller));
+        let unwarned = self.to(ino).filter(|it| !it.warned.contains(&caller));
         let doubted = unwarned.filter(|it| it.absent.iter().copied().any(&is_back));
         doubted.map(|it| it.name.clone()).collect()
     }
 
-    pub(super) fn note_warned(&mut self, directory: Ino, name: &Key, caller: CallerId) {
-        if let Some(passage) = self.to(directory).find(|it| it.name == *name) {
+    pub(super) fn note_warned(&mut self, ino: Ino, name: &Key, caller: CallerId) {
+        if let Some(passage) = self.to(ino).find(|it| it.name == *name) {
             passage.warned.insert(caller);
         }
     }
 
-    fn to(&mut self, directory: Ino) -> impl Iterator<Item = &mut Passage> {
-        self.newer.get_mut(&directory).or(self.older.get_mut(&directory)).into_iter().flatten()
+    fn to(&mut self, ino: Ino) -> impl Iterator<Item = &mut Passage> {
+        self.newer.get_mut(&ino).or(self.older.get_mut(&ino)).into_iter().flatten()
     }
 }
