@@ -24,6 +24,7 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
+pub(crate) use self::directories::Position;
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -62,6 +63,9 @@ struct Node {
     /// Where the kernel has the node. It is kept only for a directory, and for a file that is named
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
+    position: Position,
+    /// It was made because the directory's main node is elsewhere, and no program has used it.
+    is_stand_in: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
     names: Box<[Dentry]>,
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
@@ -306,8 +310,11 @@ impl Nodes {
             node.copy.note_evicted();
             node.lookups == 0
         });
-        if let Some((_, Node { dentry: Some(dentry), is_directory: true, .. })) = forgotten {
-            directories.by_dentry.remove(&dentry);
+        if let Some((_, Node { ino, dentry, is_directory: true, .. })) = forgotten {
+            dentry.map(|dentry| directories.by_dentry.remove(&dentry));
+            if directories.main.get(&ino) == Some(&id) {
+                directories.main.remove(&ino);
+            }
         }
     }
 
@@ -375,6 +382,11 @@ impl Nodes {
     pub(crate) fn pin(&self, id: NodeId) -> Option<Pinned<'_>> {
         self.nodes.get_mut(&id)?.lookups += 1;
         Some(Pinned(self, id))
+    }
+
+    /// Takes over the lookup that [`Self::introduce`] has counted, for a reply that is not sent.
+    pub(crate) fn withhold(&self, id: NodeId) -> Pinned<'_> {
+        Pinned(self, id)
     }
 
     pub(crate) fn is_directory(&self, id: NodeId) -> bool {
@@ -565,6 +577,7 @@ impl Nodes {
 
     fn name(&self, node: &mut Node, stat: &Stat, mark: ReplyMark) -> bool {
         node.lookups += 1;
+        node.position.replies = node.position.replies.wrapping_add(1);
         let (is_overtaken, changes) = (node.last_told > mark, node.copy.changes());
         self.note_since(node, stat, mark) > changes && is_overtaken
     }

@@ -125,49 +125,58 @@ fn a_mount_that_comes_and_goes_during_a_stall_leaves_word_of_what_it_did() {
     }
 }
 
-/// The steward writes below the directory when nobody hears it any more. Only it can tell where it wrote.
 #[test]
 fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
-    for case in 0..4 {
-        let [is_below, returns] = [1, 2].map(|bit| case & bit != 0);
-        let outcome = simulate(&Plan::calm(), 0, async |world| {
-            let (steward, victim, other) =
-                (mount(world).await, mount(world).await, mount(world).await);
-            let _spare = mount(world).await;
-            let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
-            workload::sync(&victim).await.unwrap();
-            let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
-            victim.call(rename).await.unwrap();
-            chronicle::record(victim.process.id, Fact::Harmed);
-            victim.process.pause();
+    assert!(!moves_after_unheard_write(true, false) && !moves_after_unheard_write(true, true));
+    assert!(moves_after_unheard_write(false, true));
+}
 
-            steward.call(Call::Lookup(root("outer"))).await.unwrap();
-            let own = steward.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
-            let name = (if is_below { outer } else { own }, "file".to_owned());
-            steward.call(Call::Lookup(name.clone())).await.unwrap_err();
-            workload::sync(&steward).await.unwrap();
-            chronicle::record(steward.process.id, Fact::Harmed);
-            let cut = Cut { process: steward.process.id, kind: CutKind::Both };
-            world.switch.cut(cut);
-            steward.call(Call::Make(name, Kind::File)).await.unwrap();
-            sleep(Duration::from_millis(900)).await;
-            steward.process.pause();
-            other.call(Call::List(Ino::ROOT)).await.unwrap();
-            victim.process.resume();
-            let comeback = async {
-                sleep(Duration::from_secs(5)).await;
-                world.switch.mend(cut);
-                match returns {
-                    true => steward.process.resume(),
-                    false => world.kill(&world.node(steward.process.id).unwrap()),
-                }
-            };
-            let synced = futures::join!(workload::sync(&victim), comeback).0;
-            assert_eq!(synced.is_ok(), returns && !is_below, "case {case}");
-            sleep(Duration::from_secs(2)).await;
-        });
-        assert_sound(&outcome);
-    }
+#[test]
+#[should_panic(expected = "the mount lapsed")]
+fn a_move_is_made_again_though_a_steward_that_wrote_elsewhere_has_died_unheard() {
+    assert!(moves_after_unheard_write(false, false), "the mount lapsed");
+}
+
+/// The steward writes when nobody hears it any more, so only it can tell whether that `is_below` the
+/// directory which a stalled mount has moved, and only if it `returns`. Gives whether the move is saved.
+fn moves_after_unheard_write(is_below: bool, returns: bool) -> bool {
+    let mut has_synced = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, other) = (mount(world).await, mount(world).await, mount(world).await);
+        let _spare = mount(world).await;
+        let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
+        workload::sync(&victim).await.unwrap();
+        let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
+        victim.call(rename).await.unwrap();
+        chronicle::record(victim.process.id, Fact::Harmed);
+        victim.process.pause();
+
+        steward.call(Call::Lookup(root("outer"))).await.unwrap();
+        let own = steward.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
+        let name = (if is_below { outer } else { own }, "file".to_owned());
+        steward.call(Call::Lookup(name.clone())).await.unwrap_err();
+        workload::sync(&steward).await.unwrap();
+        chronicle::record(steward.process.id, Fact::Harmed);
+        let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        steward.call(Call::Make(name, Kind::File)).await.unwrap();
+        sleep(Duration::from_millis(900)).await;
+        steward.process.pause();
+        other.call(Call::List(Ino::ROOT)).await.unwrap();
+        victim.process.resume();
+        let comeback = async {
+            sleep(Duration::from_secs(5)).await;
+            world.switch.mend(cut);
+            match returns {
+                true => steward.process.resume(),
+                false => world.kill(&world.node(steward.process.id).unwrap()),
+            }
+        };
+        has_synced = futures::join!(workload::sync(&victim), comeback).0.is_ok();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    has_synced
 }
 
 /// Everybody else has left, so the blocks that the redo needs are only in the store.
