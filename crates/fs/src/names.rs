@@ -87,6 +87,20 @@ impl Names {
         self.lookups.confirm(&self.context, caller, (file, directory)).await
     }
 
+    /// Notes that the path which `caller` is walking may lead through `link`, which it has just looked up.
+    /// `may_write` tells whether its call may lead to a write, and is awaited only if that matters.
+    pub async fn note_followed(
+        &self,
+        caller: CallerId,
+        link: Ino,
+        may_write: impl Future<Output = bool>,
+    ) -> Result<()> {
+        if self.lookups.is_active() && may_write.await {
+            Box::pin(self.lookups.note_followed(&self.context, caller, link)).await?;
+        }
+        Ok(())
+    }
+
     /// Comes before a change of names in `directories`. ESTALE, once, if a mount that is back from a
     /// stall may have moved one of them while `caller` was on its way there.
     pub async fn confirm_paths(&self, caller: CallerId, directories: &[Ino]) -> Result<()> {
@@ -105,6 +119,19 @@ impl Names {
     /// same. It is nothing on a mount that cannot promise that.
     pub async fn tenure(&self) -> Result<Option<Tenure>> {
         self.context.inspect(|transaction| Ok(transaction.tenure())).await
+    }
+
+    /// Whether `directory`'s times and link count are sure to show every change of its names that has
+    /// returned. They take no lease, but they travel in the same batches as the names.
+    pub async fn is_caught_up(&self, directory: Ino) -> Result<bool> {
+        let names = Key::family(directory, Part::Entry(b""));
+        self.context.inspect(|transaction| Ok(transaction.has_lease_on(&names))).await
+    }
+
+    /// Makes them show every such change so far, at the price of the lease that a listing takes.
+    pub async fn catch_up(&self, directory: Ino) -> Result<()> {
+        let names = Key::family(directory, Part::Entry(b""));
+        self.context.inspect(|transaction| Ok(transaction.scan(&names, 0).map(drop)?)).await
     }
 
     /// Up to `limit` names after `after`, in byte order, without "." and "..". Fewer means the end.

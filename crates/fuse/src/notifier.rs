@@ -98,7 +98,7 @@ impl Notifier {
         });
         let mut sent = sent.await;
         let Ok(thread) = begun.await else { return };
-        while timeout(POLL_INTERVAL, &mut sent).await.is_err() && !thread.awaits_page() {}
+        while timeout(POLL_INTERVAL, &mut sent).await.is_err() && !thread.is_held_up() {}
     }
 
     pub(crate) async fn drop_pages(self: &Arc<Self>, node: NodeId) {

@@ -115,8 +115,8 @@ impl Thread {
         self.read("wchan").is_some_and(|channel| channel != "0")
     }
 
-    /// Whether it is in a deep sleep, as for a locked page.
-    pub(crate) fn awaits_page(self) -> bool {
+    /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
+    pub(crate) fn is_held_up(self) -> bool {
         self.state() == Some('D')
     }
 
@@ -159,6 +159,13 @@ impl Thread {
             }
         }
         None
+    }
+
+    /// Whether the GETATTR that it waits for is known to serve only a check of permissions. A `stat` makes
+    /// such checks too, on its way, and only root may see from the thread's stack which is which.
+    pub(crate) async fn is_checking_permissions(self) -> bool {
+        self.waiting_call().await.is_some_and(|call| !call.may_show_attributes())
+            || self.read("stack").is_some_and(|stack| stack.contains(" fuse_permission+"))
     }
 
     /// A link to its working directory, its root and each file that it has open.
@@ -331,6 +338,26 @@ impl SystemCall {
             #[cfg(target_arch = "x86_64")]
             SYS_creat | SYS_mkdir | SYS_mknod | SYS_symlink | SYS_link | SYS_unlink | SYS_rmdir
             | SYS_rename | SYS_renameat => true,
+            _ => false,
+        }
+    }
+
+    fn may_show_attributes(&self) -> bool {
+        use libc::*;
+        #[expect(non_upper_case_globals, reason = "these are the kernel's names")]
+        match self.number {
+            SYS_statx | SYS_newfstatat | SYS_fstat => true,
+            #[cfg(target_arch = "x86_64")]
+            SYS_stat | SYS_lstat => true,
+            _ => self.is_queued_io(),
+        }
+    }
+
+    pub(crate) fn renames(&self) -> bool {
+        match self.number {
+            libc::SYS_renameat2 => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat => true,
             _ => false,
         }
     }

@@ -96,49 +96,87 @@ fn what_happens_during_an_absence_is_remembered_through_changes_of_steward() {
     }
 }
 
-/// The steward writes below the directory when nobody hears it any more. Only it can tell where it wrote.
+/// Nobody is left but the head to say what the visitor did.
 #[test]
-fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
-    for case in 0..4 {
-        let [is_below, returns] = [1, 2].map(|bit| case & bit != 0);
+fn a_mount_that_comes_and_goes_during_a_stall_leaves_word_of_what_it_did() {
+    for (case, name) in ["unrelated", "lock", "below"].into_iter().enumerate() {
         let outcome = simulate(&Plan::calm(), 0, async |world| {
-            let (steward, victim, other) =
-                (mount(world).await, mount(world).await, mount(world).await);
-            let _spare = mount(world).await;
+            let victim = mount(world).await;
             let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
             workload::sync(&victim).await.unwrap();
             let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
             victim.call(rename).await.unwrap();
+            victim.call(Call::Make(root("lock"), Kind::File)).await.unwrap();
             chronicle::record(victim.process.id, Fact::Harmed);
             victim.process.pause();
 
-            steward.call(Call::Lookup(root("outer"))).await.unwrap();
-            let own = steward.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
-            let name = (if is_below { outer } else { own }, "file".to_owned());
-            steward.call(Call::Lookup(name.clone())).await.unwrap_err();
-            workload::sync(&steward).await.unwrap();
-            chronicle::record(steward.process.id, Fact::Harmed);
-            let cut = Cut { process: steward.process.id, kind: CutKind::Both };
-            world.switch.cut(cut);
-            steward.call(Call::Make(name, Kind::File)).await.unwrap();
-            sleep(Duration::from_millis(900)).await;
-            steward.process.pause();
-            other.call(Call::List(Ino::ROOT)).await.unwrap();
+            let visitor = mount(world).await;
+            let name = (if name == "below" { outer } else { Ino::ROOT }, name.to_owned());
+            visitor.call(Call::Make(name.clone(), Kind::File)).await.unwrap();
+            visitor.call(Call::Unlink(name)).await.unwrap();
+            world.leave(&world.node(visitor.process.id).unwrap()).await;
+            world.leave(&world.node(mount(world).await.process.id).unwrap()).await;
             victim.process.resume();
-            let comeback = async {
-                sleep(Duration::from_secs(5)).await;
-                world.switch.mend(cut);
-                match returns {
-                    true => steward.process.resume(),
-                    false => world.kill(&world.node(steward.process.id).unwrap()),
-                }
-            };
-            let synced = futures::join!(workload::sync(&victim), comeback).0;
-            assert_eq!(synced.is_ok(), returns && !is_below, "case {case}");
+            assert_eq!(workload::sync(&victim).await.is_ok(), case == 0, "case {case}");
             sleep(Duration::from_secs(2)).await;
+            assert!(world.head().await.testimony.is_empty());
         });
         assert_sound(&outcome);
     }
+}
+
+#[test]
+fn a_move_is_not_made_again_over_writes_that_no_witness_has_heard_of() {
+    assert!(!moves_after_unheard_write(true, false) && !moves_after_unheard_write(true, true));
+    assert!(moves_after_unheard_write(false, true));
+}
+
+#[test]
+#[should_panic(expected = "the mount lapsed")]
+fn a_move_is_made_again_though_a_steward_that_wrote_elsewhere_has_died_unheard() {
+    assert!(moves_after_unheard_write(false, false), "the mount lapsed");
+}
+
+/// The steward writes when nobody hears it any more, so only it can tell whether that `is_below` the
+/// directory which a stalled mount has moved, and only if it `returns`. Gives whether the move is saved.
+fn moves_after_unheard_write(is_below: bool, returns: bool) -> bool {
+    let mut has_synced = false;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, other) = (mount(world).await, mount(world).await, mount(world).await);
+        let _spare = mount(world).await;
+        let outer = victim.find(Call::Make(root("outer"), Kind::Directory)).await.unwrap();
+        workload::sync(&victim).await.unwrap();
+        let rename = Call::Rename(root("outer"), root("moved"), RenameMode::Replace);
+        victim.call(rename).await.unwrap();
+        chronicle::record(victim.process.id, Fact::Harmed);
+        victim.process.pause();
+
+        steward.call(Call::Lookup(root("outer"))).await.unwrap();
+        let own = steward.find(Call::Make(root("own"), Kind::Directory)).await.unwrap();
+        let name = (if is_below { outer } else { own }, "file".to_owned());
+        steward.call(Call::Lookup(name.clone())).await.unwrap_err();
+        workload::sync(&steward).await.unwrap();
+        chronicle::record(steward.process.id, Fact::Harmed);
+        let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        steward.call(Call::Make(name, Kind::File)).await.unwrap();
+        sleep(Duration::from_millis(900)).await;
+        steward.process.pause();
+        other.call(Call::List(Ino::ROOT)).await.unwrap();
+        victim.process.resume();
+        let comeback = async {
+            sleep(Duration::from_secs(5)).await;
+            world.switch.mend(cut);
+            match returns {
+                true => steward.process.resume(),
+                false => world.kill(&world.node(steward.process.id).unwrap()),
+            }
+        };
+        has_synced = futures::join!(workload::sync(&victim), comeback).0.is_ok();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    has_synced
 }
 
 /// Everybody else has left, so the blocks that the redo needs are only in the store.
@@ -187,7 +225,8 @@ fn a_redo_does_not_compare_a_directory_with_what_it_was_at_an_earlier_suspension
         victim.process.pause();
         other.call(Call::List(directory)).await.unwrap();
         make_file(&other, "unrelated").await;
-        world.leave(&world.node(other.process.id).unwrap()).await;
+        sleep(Duration::from_secs(12)).await;
+        world.kill(&world.node(other.process.id).unwrap());
         victim.process.resume();
         workload::sync(&victim).await.unwrap();
     });
