@@ -47,6 +47,8 @@ PROFILES = {
                 "flaky:15&pause:steward:5 flaky:15&kill:steward&pause:apart:5 flaky:15&handover&cut:shared:5:any pause:shared:5&pause:steward:5 "
                 "outage:8&pause:apart:10 outage:8&kill:steward cut:shared:8:peers&cut:shared:8:store clients&pause:steward:5 outage:8&term:shared "
                 "flaky:8&last:sqlite:kill last:removal:pause&handover last:unlock:pause&kill:steward",
+    "aimed": "cut:reader:6:both cut:shared:8:both cut:apart:8:peers pause:apart:8&handover pause:beside:8&handover pause:apart:8&term:steward "
+             "pause:shared:5 kill:steward clients flaky:10 outage:8",
     "races": "clients handover rest:30",
     "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
                  "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause",
@@ -68,7 +70,7 @@ class Run:
         flagged = {"flags": len(roles), "self-test": 1}.get(options.profile, 0)
         self.nodes = [Node(n, role, FLAGS[n % len(FLAGS)] if n < flagged and role not in ("quiet", "reader") else []) for n, role in enumerate(roles)]
         self.guest = Node(len(roles), "shared", [])  # mounted only for a scene, or as an outage ends
-        self.racers = [node for node in self.nodes if node.role == "shared"][:4]
+        self.racers = [node for node in self.nodes if node.role == "shared"][:client.RACERS]
 
     def now(self):
         return time.monotonic() - self.zero
@@ -175,6 +177,9 @@ class Run:
         if self.options.profile == "load" and node.role != "reader":
             writers = sum(other.role not in ("reader", "quiet") for other in self.nodes)
             programs |= dict(churn=1850 / writers, create=140 / writers, probe=230 / writers)
+        if self.options.profile == "aimed":
+            programs |= dict(reside=8, date=15) | (dict(roam=1, stamp=2) if node in self.racers else {}) | (dict(shuffle=20) if node.role in ("apart", "beside") else {})
+            programs |= {"overwrite-bulk": 1.5, "overwrite-page": 4} if node.number == 1 else dict(gulp=4, stare=20)
         if self.options.profile == "lapses":
             programs |= dict(execute=30) | (dict(lock=30) if node in self.racers else {})
         return programs
