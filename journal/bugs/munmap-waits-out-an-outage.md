@@ -11,4 +11,6 @@ as a `write` does, to learn what came before them, since their pages were read f
 
 **Cost.** A file that is slow to read can be left in more fragments.
 
-**Test.** `munmap-waits-out-an-outage`.
+**Test.** `munmap-waits-for-a-late-write-back`. `munmap-waits-out-an-outage` would hold without this fix, now that pages are revoked.
+
+**Attacked.** With 1 MiB of stores it still waited, [to count their fragments](outage-loses-revoked-stores.md), which is mended.

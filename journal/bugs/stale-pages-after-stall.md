@@ -18,5 +18,12 @@ watchdog process could stand in for a daemon that alone has been sent `SIGSTOP`,
 *The old end:* `filemap_splice_read` and `fuse_direct_IO` (`fs/fuse/file.c`) return 0 at the kernel's size, with no request. Raising that size would make them
 ask, but `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC` and the offset of an append take it as it is, and would give one that the file never had. The true size is what
 a mount that is cut off cannot know, so every value is wrong for some call. We keep the one that was true.
+*A removed file:* the others reclaim it once this mount has been cut off for 30 s, and a fault then gives `SIGBUS`, where the old pages used to serve. Another mount may have written to it first,
+and nothing is left to say so. So the only other answer would be bytes that may be old.
 
-**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `stale-pages-after-pause` and `old-end-on-a-cut-off-mount` are expected to fail.
+**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `stale-pages-after-pause`, `old-end-on-a-cut-off-mount`,
+`stale-pages-without-a-steward` and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.
+
+**Attacked.** A program, a shared library, git's packs, SQLite with mappings, LMDB and private copies went through cuts of 5 s and 45 s, an outage of 60 s, a lapse and a rejoin. No rewrite was published half-way.
+That found [lost stores](outage-loses-revoked-stores.md), [programs that could not be killed](waiting-fault-cannot-be-killed.md), [too slow a revocation](many-mappings-outlive-the-read-lease.md) and the removed file above.
+A store that takes 700 ms costs mappings nothing. At 900 ms they stall for half the time, and at 1.3 s nearly always.

@@ -12,3 +12,6 @@ cannot be read: `fuse_notify_store` takes the size first, and then fails. A repl
 **Cost.** None, except that those pages are read again.
 
 **Test.** `waiting-fallocate-hides-new-size`.
+
+**Attacked.** The source of kernels that store by page, as 6.6 does, takes the size first too, and marks no page up to date after an error. A file grew and shrank through repeated outages, beside `fchown` and `sendfile`.
+A daemon with another namespace's `/proc` [deadlocked](contained-mount-hangs-on-a-grown-file.md).

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dashmap::Entry;
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -20,7 +21,7 @@ use tokio::time::timeout;
 use crate::dentry::{Dentry, NodeId};
 use crate::device::{self, Errand};
 use crate::sharded::{Sharded, sharded};
-use crate::threads::Thread;
+use crate::threads::OwnThread;
 
 const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
@@ -91,7 +92,7 @@ impl Notifier {
             let head = message_with(STORE, &body, length as u32);
             let parts = [(head.as_ptr(), head.len()), (ptr::null(), length as usize)];
             let parts = parts.map(|(start, iov_len)| libc::iovec { iov_base: start as _, iov_len });
-            let _ = begin.send(Thread::current());
+            let _ = begin.send(OwnThread::current());
             // SAFETY: the kernel only reads, and checks the addresses.
             unsafe { libc::writev(this.device.as_raw_fd(), parts.as_ptr(), 2) };
             Some(())
@@ -111,6 +112,27 @@ impl Notifier {
     pub(crate) async fn drop_pages_at_once(self: &Arc<Self>, node: NodeId, bytes: Range<u64>) {
         let body = stretch_of(node, bytes.start as i64, bytes.end - bytes.start);
         self.send_apart(INVALIDATE_INODE, body).await;
+    }
+
+    /// Begins to drop all the pages of `nodes`. Any one of them may hold its thread up, so threads are added for as
+    /// long as some are left. A thread for each would take too long to start.
+    pub(crate) async fn drop_all_pages_at_once(self: &Arc<Self>, nodes: Vec<NodeId>) {
+        let left = Arc::new(Mutex::new(nodes));
+        while !left.lock().is_empty() {
+            let (this, left, (begin, begun)) =
+                (self.clone(), left.clone(), oneshot::channel::<()>());
+            let _ = device::apart([self.session], Errand::Notification, move |copies| {
+                drop(copies);
+                let mut begin = Some(begin);
+                while let Some(node) = { left.lock().pop() } {
+                    begin.take();
+                    this.send(INVALIDATE_INODE, &stretch_of(node, 0, i64::MAX as u64));
+                }
+                Some(())
+            })
+            .await;
+            let _ = begun.await;
+        }
     }
 
     /// Returns once whoever held `directory`'s lock has let go of it.

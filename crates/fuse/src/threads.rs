@@ -97,6 +97,12 @@ impl Thread {
         Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
     }
 
+    /// Whether it will end as soon as the kernel lets go of it. Any fatal signal shows as a pending `SIGKILL`.
+    pub(crate) fn is_being_killed(self) -> bool {
+        let pending = || u64::from_str_radix(field(&self.read("status")?, "SigPnd:")?, 16).ok();
+        pending().is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
+    }
+
     /// Whether it has surely dealt with an answer that was sent before this look. On the way it may
     /// wait for memory, but never sleeps lightly. Of one that keeps running, nothing can be told.
     pub(crate) fn has_run(self) -> bool {
@@ -320,6 +326,21 @@ impl Thread {
 
     fn path_of(self, name: &str) -> Option<String> {
         self.is_visible().then(|| format!("/proc/{0}/task/{0}/{name}", self.0))
+    }
+}
+
+/// One of the daemon's threads, which it can see even in a `/proc` that numbers them differently.
+pub(crate) struct OwnThread(Option<PathBuf>);
+
+impl OwnThread {
+    pub(crate) fn current() -> Self {
+        Self(fs::canonicalize("/proc/thread-self").ok())
+    }
+
+    /// Like [`Thread::is_held_up`]. One that cannot be seen counts as held up, or the wait would never end.
+    pub(crate) fn is_held_up(&self) -> bool {
+        let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
+        status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))
     }
 }
 

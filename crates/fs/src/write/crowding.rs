@@ -8,6 +8,8 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use tarn_coordination::Transaction;
+
 use super::Writes;
 use crate::errno::require;
 use crate::limits::COST_MAX;
@@ -71,7 +73,7 @@ impl Writes {
             }
             (cost, replaced.uncounted.iter().cloned().chain(new).collect::<Vec<_>>())
         };
-        let counted = self.context.inspect(|transaction| {
+        let count = |transaction: &mut Transaction<'_>| {
             let mut fragments = 0;
             for range in &to_count {
                 let room = COST_MAX - cost - fragments;
@@ -79,8 +81,13 @@ impl Writes {
                 require(cost + fragments <= COST_MAX, libc::EFBIG)?;
             }
             Ok(fragments)
-        });
-        let fragments = Box::pin(counted).await?;
+        };
+        // The commit allows for fragments that this mount has not heard of.
+        let is_out_of_touch = file.staged.lock().is_out_of_touch;
+        let fragments = match is_out_of_touch {
+            true => Box::pin(self.context.mount.glimpse(|it| Ok(count(it)))).await??,
+            false => Box::pin(self.context.inspect(count)).await?,
+        };
         let replaced = &mut file.staged.lock().replaced;
         replaced.ranges.insert(range);
         replaced.fragments += fragments;

@@ -36,11 +36,7 @@ impl Writes {
         require_fits(offset, pages.len() as u64)?;
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
-        self.context.require_writer(open.life)?;
-        // The stores may be those of a program that has been told of the loss, though not through this handle.
-        if self.context.open.losses.is_unreported(open.file.ino) {
-            open.losses.lock().check_write()?;
-        }
+        self.require_taking_stores(&open)?;
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
         if staged.is_ok() {
             let stores = stretches(is_stored, true)
@@ -51,6 +47,20 @@ impl Writes {
             open.file.note_write_back();
         }
         staged
+    }
+
+    /// Whether [`Self::write_back`] would fail even if the store answered.
+    pub fn is_refusing(&self, handle: Handle) -> bool {
+        self.context.open.writable(handle).and_then(|it| self.require_taking_stores(&it)).is_err()
+    }
+
+    fn require_taking_stores(&self, open: &OpenHandle) -> Result<()> {
+        self.context.require_writer(open.life)?;
+        // The stores may be those of a program that has been told of the loss, though not through this handle.
+        if self.context.open.losses.is_unreported(open.file.ino) {
+            open.losses.lock().check_write()?;
+        }
+        Ok(())
     }
 
     /// Commits the file's staged writes if there might be no room for the next write-back's filler. The

@@ -45,7 +45,7 @@ pub(super) async fn watch_read_lease(cache: &'static KernelCache, files: &'stati
             sleep(left - REVOCATION_TIME).await;
             continue;
         }
-        being_read.into_iter().for_each(|ino| cache.revoke(ino));
+        cache.revoke(being_read);
         if timeout(left, &mut renewal).await.is_err() {
             // What has been opened or looked at in the meantime is no better.
             files.being_read().into_iter().for_each(|ino| cache.nodes.note_stale(ino));
@@ -82,7 +82,7 @@ async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
     let mut catching_up = pin!(cache.catch_up(ino.into(), None));
     if timeout(CATCHING_UP_PATIENCE, &mut catching_up).await.is_err() {
         match has_changed {
-            true => cache.revoke(ino),
+            true => cache.revoke([ino]),
             false => cache.nodes.note_stale(ino),
         }
         let _ = join(cache.raise_size(ino, 0..0), catching_up).await;

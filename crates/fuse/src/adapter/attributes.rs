@@ -69,7 +69,7 @@ impl InodeAttributes {
         }
         if access.is_some_and(Access::executes) {
             // `execve` would turn a failure into ENOEXEC, which is untrue of the file.
-            Box::pin(self.cache.outlast_silence()).await;
+            Box::pin(self.cache.outlast_silence_for(thread)).await?;
         }
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.namespace.sightings.note_stat(thread, node).await;

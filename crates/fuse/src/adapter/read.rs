@@ -104,8 +104,8 @@ impl Reads {
             }
             match access.executes() {
                 // A failure would kill the program, or make `execve` give ENOEXEC.
-                true => self.cache.outlast_silence().await,
-                false => self.cache.await_right_to_pages(ino, thread).await,
+                true => Box::pin(self.cache.outlast_silence_for(thread)).await?,
+                false => self.cache.await_right_to_pages(ino, thread).await?,
             }
             self.fill_pages(handle, ino, read).await
         };

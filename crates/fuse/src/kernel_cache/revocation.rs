@@ -5,12 +5,14 @@
 
 use std::future::pending;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::Result;
+use tarn_fs::{Errno, Result};
 use tokio::time::{sleep, timeout};
 
 use super::{KernelCache, LOOK_INTERVAL};
@@ -20,14 +22,17 @@ use crate::threads::Thread;
 /// that lease.
 pub(crate) const REVOCATION_TIME: Duration = Duration::from_millis(200);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
+const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const END: u64 = i64::MAX as u64;
 
 impl KernelCache {
-    /// Begins to drop all of a file's pages.
-    pub(crate) fn revoke(&'static self, ino: Ino) {
-        self.nodes.note_stale(ino);
-        if self.nodes.note_revoked(ino) {
-            tokio::spawn(self.notifier.drop_pages_at_once(ino.into(), 0..END));
+    /// Begins to drop all the pages of `files`.
+    pub(crate) fn revoke(&'static self, files: impl IntoIterator<Item = Ino>) {
+        let stale = files.into_iter().inspect(|ino| self.nodes.note_stale(*ino));
+        let nodes =
+            Vec::from_iter(stale.filter(|ino| self.nodes.note_revoked(*ino)).map(Into::into));
+        if !nodes.is_empty() {
+            tokio::spawn(self.notifier.drop_all_pages_at_once(nodes));
             self.revocations.notify_waiters();
         }
     }
@@ -60,26 +65,44 @@ impl KernelCache {
     ///
     /// A fault that fails kills its program, so pages that were revoked are waited for without limit,
     /// unless `caller` is in a call that can fail.
-    pub(crate) async fn await_right_to_pages(&self, ino: Ino, caller: Thread) {
+    pub(crate) async fn await_right_to_pages(&self, ino: Ino, caller: Thread) -> Result<()> {
         let is_ending = |left: Duration| !left.is_zero() && left <= REVOCATION_TIME;
         while is_ending(self.filesystem.read_lease_left()) {
             sleep(LOOK_INTERVAL).await;
         }
-        if self.nodes.has_lost_pages(ino) {
-            Box::pin(async {
-                tokio::select! {
-                    biased;
-                    () = self.outlast_silence() => {}
-                    true = async { caller.waiting_call().await.is_some_and(|call| call.splices()) } => {}
-                }
-            })
-            .await;
+        if !self.nodes.has_lost_pages(ino) {
+            return Ok(());
         }
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                outcome = self.outlast_silence_for(caller) => outcome,
+                true = async { caller.waiting_call().await.is_some_and(|call| call.splices()) } => Ok(()),
+            }
+        })
+        .await
+    }
+
+    /// Whether [`Self::outlast_silence`] would have to wait.
+    pub(crate) fn is_silent(&self) -> bool {
+        self.outlast_silence().now_or_never().is_none()
     }
 
     /// Waits, for however long it takes, until this mount can read or the daemon is stopping.
     pub(crate) async fn outlast_silence(&self) {
         tokio::select! { biased; () = self.filesystem.outlast_silence() => {}, _ = self.stopping.wait() => {} }
+    }
+
+    /// The same, but fails if `caller` is being killed, which the kernel puts off until we reply. Its
+    /// INTERRUPT comes for any signal, and an error after one that is handled could bring `SIGBUS`.
+    pub(crate) async fn outlast_silence_for(&self, caller: Thread) -> Result<()> {
+        let mut silence = pin!(self.outlast_silence());
+        while timeout(KILL_LOOK_INTERVAL, &mut silence).await.is_err() {
+            if caller.is_being_killed() || caller.is_gone() {
+                return Err(Errno(libc::EINTR));
+            }
+        }
+        Ok(())
     }
 
     /// Ends those waits, since writing a file's pages back needs the ones that they hold.

@@ -13,19 +13,46 @@ use super::Writes;
 use crate::adapter::open_files::OpenFile;
 
 impl Writes {
+    /// The kernel keeps no stores that we refuse, and revoking has it write them all back as an outage
+    /// begins. So those that cannot be staged without the store wait for it, without limit.
     pub(super) async fn write_back(
         &self,
         (handle, file): (Handle, &OpenFile),
         offset: u64,
-        mut pages: Bytes,
+        pages: Bytes,
     ) -> Result<()> {
+        self.nodes.note_stored_to(file.ino, offset + pages.len() as u64);
+        loop {
+            match self.stage_pages((handle, file), offset, pages.clone()).await {
+                Err(Errno(libc::EIO))
+                    if self.cache.is_silent() && !self.filesystem.writes.is_refusing(handle) =>
+                {
+                    self.cache.outlast_silence().await;
+                }
+                Ok(false) => return Err(Errno(libc::EIO)),
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// Returns false if the stores to some page could not be told from the rest of it.
+    async fn stage_pages(
+        &self,
+        (handle, file): (Handle, &OpenFile),
+        offset: u64,
+        mut pages: Bytes,
+    ) -> Result<bool> {
         let (ino, writes) = (file.ino, &self.filesystem.writes);
-        self.nodes.note_stored_to(ino, offset + pages.len() as u64);
         file.write_calls.if_idle(writes.commit_if_crowded(handle)).await?;
         let range = offset..offset + pages.len() as u64;
         let current = match self.nodes.twins(ino, |twins| twins.has_hashes(range)) {
             Some(true) => {
-                Box::pin(self.filesystem.reads.read(handle, offset, pages.len() as u32)).await.ok()
+                match Box::pin(self.filesystem.reads.read(handle, offset, pages.len() as u32)).await
+                {
+                    // Without it, the whole page would replace other mounts' bytes.
+                    Err(errno @ Errno(libc::EIO)) if self.cache.is_silent() => return Err(errno),
+                    outcome => outcome.ok(),
+                }
             }
             _ => None,
         };
@@ -46,7 +73,7 @@ impl Writes {
             self.nodes.twins(ino, |twins| twins.note_written_back(start, pages));
             file.write_calls.if_idle(writes.commit_if_much_filler(handle)).await?;
         }
-        if has_all == Some(false) { Err(Errno(libc::EIO)) } else { Ok(()) }
+        Ok(has_all != Some(false))
     }
 }
 

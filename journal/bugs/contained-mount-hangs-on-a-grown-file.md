@@ -1,0 +1,12 @@
+# A fault hung for ever after a cut, if its file had grown
+
+**How it showed.** On a mount whose `/proc` was that of another pid namespace, a fault that had waited out a cut never ended.
+
+**Cause.** Its READ [raises the size](waiting-fallocate-hides-new-size.md) with a notification, which then waits for the page that the READ holds. The daemon goes on once it sees
+that thread asleep, but looked for it under an id that this `/proc` did not use.
+
+**Fix.** The thread gives its own place in `/proc`, which `/proc/thread-self` shows in any namespace.
+
+**Cost.** None.
+
+**Test.** `contained-mount-hangs-on-a-grown-file`.

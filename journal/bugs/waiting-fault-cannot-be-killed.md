@@ -1,0 +1,14 @@
+# A program whose fault waited out an outage could not be killed
+
+**How it showed.** A program that had used `MADV_RANDOM`, as databases do, outlived `SIGKILL` for as long as the store was down.
+
+**Cause.** A fault on a [revoked](stale-pages-after-stall.md) page waits without limit. Without read-ahead, the program's own thread sends the READ, and no signal frees it once the daemon has that.
+
+**Fix.** Such a wait ends with an error once `/proc` shows that its caller is being killed, or has gone. So does that of `execve`.
+
+**Cost.** Four looks at `/proc` a second, for each fault that is waiting.
+
+**What is left.** A daemon that cannot see its callers has only the kernel's INTERRUPT, which is the same for every signal (`request_wait_answer`). `filemap_fault` turns an error
+in its second attempt into `SIGBUS`, so heeding that could kill a program for a signal that it handles.
+
+**Test.** `waiting-fault-cannot-be-killed`. `unseen-waiting-fault-cannot-be-killed` is expected to fail.
