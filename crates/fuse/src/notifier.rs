@@ -121,7 +121,7 @@ impl Notifier {
         while !left.lock().is_empty() {
             let (this, left, (begin, begun)) =
                 (self.clone(), left.clone(), oneshot::channel::<()>());
-            let _ = device::apart([self.session], Errand::Notification, move |copies| {
+            let started = device::apart([self.session], Errand::Notification, move |copies| {
                 drop(copies);
                 let mut begin = Some(begin);
                 while let Some(node) = { left.lock().pop() } {
@@ -129,8 +129,9 @@ impl Notifier {
                     this.send(INVALIDATE_INODE, &stretch_of(node, 0, i64::MAX as u64));
                 }
                 Some(())
-            })
-            .await;
+            });
+            drop(started.await);
+            // This ends once the thread has taken its first node.
             let _ = begun.await;
         }
     }
