@@ -37,10 +37,7 @@ impl Writes {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
         self.context.require_writer(open.life)?;
-        // The stores may be those of a program that has been told of the loss, though not through this handle.
-        if self.context.open.losses.is_unreported(open.file.ino) {
-            open.losses.lock().check_write()?;
-        }
+        self.context.open.check_stores(&open)?;
         let staged = self.stage_stores(&open, offset, pages, is_stored).await;
         if staged.is_ok() {
             let stores = stretches(is_stored, true)

@@ -1,0 +1,28 @@
+"""A program whose writes have been thrown away commits no later store until it has been told, even if a program that cannot have stored has synced the file.
+
+The later store may be the mark that says that the lost writes are there.
+"""
+import contextlib
+import mmap
+import os
+
+SIZE = 1 << 16
+
+
+def run(rig):
+    rig.start(latency="0")
+    a, b = rig.mount("a"), rig.mount("b")
+    (a / "file").write_bytes(b"." * SIZE)
+    file = os.open(a / "file", os.O_RDWR)
+    pages = mmap.mmap(file, 0)
+    there = os.open(b / "file", os.O_RDWR | os.O_APPEND)
+    # This write conflicts with an append that a read has shown.
+    os.pwrite(file, b"record", SIZE)
+    os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+    with contextlib.suppress(OSError):
+        os.fsync(os.open(a / "file", os.O_RDONLY))
+        raise AssertionError("there was no conflict")
+    pages[:4] = b"done"
+    with contextlib.suppress(OSError):
+        os.fsync(file)
+    rig.expect(os.pread(there, 4, 0) == b"....", "the store was committed without the write that came before it")
