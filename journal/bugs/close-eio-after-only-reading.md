@@ -10,3 +10,5 @@ That of a writable one answers for other mounts' changes too, so if it has writt
 **Cost.** None.
 
 **Test.** `close-eio-after-only-reading` and `close-eio-for-a-change-that-was-only-carried`.
+
+**Attacked.** Closes were kept waiting through a lapse that took a `chmod`, the making of a file, or a write. Those of the files concerned failed, even if read-only, and that of an untouched file succeeded. The fix had let an unmount succeed after a lost unlock, which `an_unmount_fails_if_a_lapse_has_taken_an_unlock` now guards against.

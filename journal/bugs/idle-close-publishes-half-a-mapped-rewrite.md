@@ -16,3 +16,5 @@ bypasses the page cache, and for those `fuse_file_mmap` drops all the file's pag
 Suppose that it was mapped first, the other descriptor was mapped second and read the page in, and the store went through the first mapping. `fuse_file_mmap` sends no request, nor does a fault on a cached page,
 and `fuse_link_write_file` has the page written back through the second. So the daemon gets the same requests as if the first had never been mapped, and after a `munmap` `/proc` shows nothing either.
 To spare that close would let it succeed without saving its stores.
+
+**Attacked.** Pages were brought in by `read`, `sendfile`, `splice`, readahead, a synchronous write, `copy_file_range` and other mappings, before and after the open. The stores came from the opener, a child or a descriptor that had been through a socket, and were written back through another descriptor. All 180 closes, fsyncs and unlocks committed them, and `flock` and SQLite in four journal modes lost nothing.

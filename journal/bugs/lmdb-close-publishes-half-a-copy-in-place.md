@@ -11,3 +11,5 @@ to a daemon in another pid namespace.
 **Cost.** One lookup in a table for each read at offset 0.
 
 **Test.** `lmdb-close-publishes-half-a-copy-in-place`.
+
+**Attacked.** LMDB itself was run with five sets of flags, `MDB_WRITEMAP` among them, on new and old databases, with each arrangement of links, also under a daemon in another pid namespace. The next mount found the key in all 80 runs.

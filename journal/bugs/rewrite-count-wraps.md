@@ -9,3 +9,5 @@
 **Cost.** A field of the format has a second meaning. Older values need no conversion, and older builds keep the field as they find it.
 
 **Test.** `rewrite-count-wraps`.
+
+**Attacked.** After 65,540 rewrites, `st_rdev` was 0 on both mounts and in an export, and fsck found the volume sound. The build before the fix checked, mounted, read and rewrote it.

@@ -15,3 +15,5 @@ failed with `EIO` if a lapse had lost the file's writes.
 Before the first write it is between an empty file, which a rewrite must never show, and the old bytes (`attributes-overtake-an-unfinished-rewrite`).
 After a write it is between the old bytes and those written so far. `writers-widening-chmod-publishes-half-a-rewrite` asks for the first and `attributes-overtake-their-bytes` for the second, after
 the same calls. The second wins, since it keeps private bytes private and `make` right. Other mounts could only be made to wait for the close, which may never come.
+
+**Attacked.** 80 rewrites with an `fchmod` in the middle or at the end, with and without set-id bits, by root and by the owner, all left the mode and bytes that a local filesystem leaves.

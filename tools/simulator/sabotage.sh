@@ -231,6 +231,10 @@ without "a join names the reads that may be unheard" that_have_been_read \
     coordination 's/if !join.unheard.is_empty()/if false \&\& !join.unheard.is_empty()/'
 without "a handover leaves no gap in the reports" that_nobody_has_read \
     coordination 's/Epoch(it.epoch.0 + 1), number: 0/Epoch(it.epoch.0), number: 0/'
+without "an answer during a handover proves nothing" read_during_a_handover \
+    coordination 's/if !self.is_handing_over {/if true {/'
+without "an unmount answers for a lost unlock" has_taken_an_unlock \
+    coordination 's/match state.lost.is_empty() {/match state.lost.values().all(|it| *it == Loss::Lock) {/'
 without "an fsync doubts a file that it carried" only_if_the_file_survives \
     coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \

@@ -47,3 +47,33 @@ impl Reports {
         (next, self.kept.range((next.number - first) as usize..).cloned().collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tarn_format::{Ino, Key, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_mount_gets_all_that_it_has_missed_or_sees_a_gap() {
+        let id = |number| ReportId { epoch: Epoch(1), number };
+        let (mut reports, mut sent) = (Reports::new(Epoch(1)), Vec::new());
+        // The longest is too long to be kept at all.
+        for length in [1, 9_000, 9_000, 0, 9_000, 9_000, 100_000, 1, 1] {
+            let keys = (0..length).map(|ino| Key::first_of(Ino(ino)).alone()).collect();
+            let report = ToMount::Unheard { writer: WriterId(1), keys };
+            reports.send(&report, &mut Peers::new(None));
+            sent.push(report.encode());
+            assert!(reports.kept_bytes <= KEPT_BYTES_MAX);
+            let end = sent.len() as u64;
+            for wanted in 0..=end {
+                let missed = &sent[wanted as usize..];
+                let expected = match missed.iter().map(Bytes::len).sum::<usize>() {
+                    ..=KEPT_BYTES_MAX => (id(wanted), missed.to_vec()),
+                    _ => (id(end), Vec::new()),
+                };
+                assert!(reports.since(Some(id(wanted))) == expected, "from {wanted} of {end}");
+            }
+        }
+    }
+}

@@ -9,14 +9,15 @@ use tarn_fs::{Handle, OpenMode, Position};
 use tokio::time::sleep;
 
 use super::{make_file, mount};
-use crate::Plan;
 use crate::client::Client;
 use crate::machine::network::{Cut, CutKind};
 use crate::run::simulate;
 use crate::world::World;
+use crate::{Plan, chronicle};
 
 const WRITTEN: &[u8] = b"written";
 const RECORD: &[u8] = b"record";
+const NAMING: &str = "naming a successor";
 
 /// The mounts, in the order of their starting. The first is the steward.
 const ROLES: usize = 5;
@@ -37,6 +38,10 @@ enum Fault {
     LoseWords {
         dies: bool,
     },
+    /// The steward leaves, and serves for a while after naming a successor. The writer hears nothing of that while.
+    MissLastReports,
+    /// The reader leaves during that while.
+    LeaveDuringHandover,
 }
 
 impl Fault {
@@ -61,6 +66,28 @@ impl Fault {
                     world.kill(&node(READER));
                 }
                 world.switch.mend(cut);
+            }
+            Self::MissLastReports => {
+                let mishap = async {
+                    chronicle::next_mention(NAMING).await;
+                    // The newest mount is the one that is named.
+                    mounts[APPENDER].process.pause();
+                    sleep(Duration::from_millis(10)).await;
+                    let cut = Cut { process: mounts[WRITER].process.id, kind: CutKind::Deaf };
+                    world.switch.cut(cut);
+                    sleep(Duration::from_millis(450)).await;
+                    mounts[APPENDER].process.resume();
+                    chronicle::next_mention("this mount is now the steward").await;
+                    sleep(Duration::from_millis(100)).await;
+                    world.switch.break_connections(cut.process, 1.0);
+                    world.switch.mend(cut);
+                };
+                join(world.leave(&node(STEWARD)), mishap).await;
+            }
+            Self::LeaveDuringHandover => {
+                chronicle::next_mention(NAMING).await;
+                sleep(Duration::from_millis(300)).await;
+                world.leave(&node(READER)).await;
             }
         }
     }
@@ -166,6 +193,17 @@ fn appends_that_have_been_read_stay_whatever_fails() {
     let paired = of_reader.iter().flat_map(|one| of_others.map(|other| vec![*one, other]));
     for faults in alone.chain(paired) {
         let outcomes: Vec<_> = (0..20).map(|seed| race(seed, &faults, true)).collect();
+        assert!(outcomes.iter().any(|(was_shown, _)| *was_shown), "{faults:?} let nothing be read");
+        assert!(!outcomes.contains(&(true, true)), "moved after {faults:?}: {outcomes:?}");
+    }
+}
+
+/// The old steward answers the reader's heartbeats to the end, which must not pass for proof that all have heard.
+#[test]
+fn appends_that_are_read_during_a_handover_stay() {
+    use Fault::*;
+    for faults in [&[MissLastReports][..], &[MissLastReports, LeaveDuringHandover]] {
+        let outcomes: Vec<_> = (0..28).map(|seed| race(seed, faults, true)).collect();
         assert!(outcomes.iter().any(|(was_shown, _)| *was_shown), "{faults:?} let nothing be read");
         assert!(!outcomes.contains(&(true, true)), "moved after {faults:?}: {outcomes:?}");
     }

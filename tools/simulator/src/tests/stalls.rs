@@ -240,6 +240,30 @@ fn a_lock_that_had_been_given_up_is_no_loss() {
     assert!(suspend_after(1, before, meanwhile).1);
 }
 
+/// The file has lost nothing, so its reader's close succeeds. But an unmount answers for every change.
+#[test]
+fn an_unmount_fails_if_a_lapse_has_taken_an_unlock() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (other, victim) = (mount(world).await, mount(world).await);
+        let ino = make_file(&victim, "file").await;
+        let file = victim.open(ino, false).await.unwrap();
+        victim.call(Call::Lock(ino, 1)).await.unwrap();
+        workload::sync(&victim).await.unwrap();
+        victim.call(Call::Unlock(ino, 1)).await.unwrap();
+        chronicle::record(victim.process.id, Fact::Harmed);
+        victim.process.pause();
+        other.call(Call::Lock(ino, 2)).await.unwrap();
+        sleep(seconds(60)).await;
+        victim.process.resume();
+        sleep(seconds(5)).await;
+        assert!(victim.has_lapsed());
+        victim.settle(file, 0).await.unwrap();
+        victim.release(file).await;
+        assert_eq!(victim.call(Call::Unmount).await.err(), Some(EIO));
+    });
+    assert_sound(&outcome);
+}
+
 /// The taker is suspended before it has stored that it took the lock, so the holder finds it intact.
 #[test]
 fn two_suspended_mounts_do_not_both_keep_a_lock() {
