@@ -56,11 +56,7 @@ impl Writes {
 
     fn require_taking_stores(&self, open: &OpenHandle) -> Result<()> {
         self.context.require_writer(open.life)?;
-        // The stores may be those of a program that has been told of the loss, though not through this handle.
-        if self.context.open.losses.is_unreported(open.file.ino) {
-            open.losses.lock().check_write()?;
-        }
-        Ok(())
+        self.context.open.check_stores(open)
     }
 
     /// Commits the file's staged writes if there might be no room for the next write-back's filler. The
