@@ -73,10 +73,8 @@ pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
 /// If the daemon's mount has not gone with that one, it follows only if it is idle, and is on the
 /// directory that was named.
 pub(crate) fn vacate(place: &Place, unmounted: &str) -> Result<(), Failure> {
-    if !place.is_occupied()? {
-        return Ok(());
-    }
-    let (entry, own) = (place.entry(), place.entry().directory.to_string_lossy());
+    let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
+    let own = entry.directory.to_string_lossy();
     let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {
         unmount_when_idle(entry)
     } else {

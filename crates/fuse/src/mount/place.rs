@@ -19,10 +19,14 @@ impl Place {
         &self.entry
     }
 
-    /// Whether the mount is still there, if only beneath another.
-    pub fn is_occupied(&self) -> io::Result<bool> {
+    /// Where the mount still is, if only beneath another. That is where it was put, unless it has been
+    /// moved, or a directory above it renamed, so that it is now `elsewhere`.
+    pub fn find(&self, elsewhere: &str) -> io::Result<Option<MountEntry>> {
         let directories = self.entry.directories_in(&fs::read("/proc/self/mountinfo")?);
+        let first = directories.iter().find(|it| **it == self.entry.directory);
+        let found = first.or(directories.iter().find(|it| it.to_string_lossy() == elsewhere));
         // Once our connection has ended, another mount can have our device number.
-        Ok(directories.iter().any(|it| *it == self.entry.directory) && self.notifier.is_connected())
+        let found = found.filter(|_| self.notifier.is_connected());
+        Ok(found.map(|directory| MountEntry { directory: directory.into(), ..self.entry.clone() }))
     }
 }
