@@ -9,7 +9,7 @@
 the mount stays lapsed until such calls have ended (`Call` in `mount/in_use.rs`). Staying lapsed until every lost lock has gone would be simpler, but one idle editor would then keep the whole mount from writing.
 
 **Cost.** None without `--rejoin`, or once the lost locks have been given up. Until then each change waits for a look at its caller. A process that has opened the locked file by itself is refused too,
-since the kernel does not say who shares a descriptor, and so is every caller that the daemon cannot inspect. A rejoin can come one heartbeat later.
+since the kernel does not say who shares a descriptor, and so are [some callers that the daemon cannot inspect](lost-lock-stops-other-unseen-users.md). A rejoin can come one heartbeat later.
 
 **What is left.** A lock's holder may have others work for it that are not its descendants, such as a server. Nothing in the kernel ties those to the lock.
 

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
-use crate::nodes::{Nodes, UnconditionalReply};
+use crate::nodes::{Nodes, Protection, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
 use crate::threads::{Shares, Thread};
@@ -183,6 +183,18 @@ impl KernelCache {
             }
         };
         tokio::select! { _ = impose => {}, () = is_in_the_way => {} }
+    }
+
+    /// Does the same if a node that is open has been given a new owner while this mount was out of touch.
+    pub(crate) async fn impose_missed_owner(&'static self, node: NodeId) {
+        let Ok(Stat { attributes, .. }) = self.filesystem.inodes.stat(self.nodes.ino(node)).await
+        else {
+            return;
+        };
+        let is_present = |it: Protection| (it.uid, it.gid) == (attributes.uid, attributes.gid);
+        if self.nodes.copy(node, |copy| !copy.all_checked(is_present)) {
+            self.impose_owner(node).await;
+        }
     }
 
     /// Drops a file's old pages if `stat` shows that it has grown. Call it before a reply shows

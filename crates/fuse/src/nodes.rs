@@ -73,6 +73,7 @@ struct Node {
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
     is_directory: bool,
+    is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
     last_told: ReplyMark,
@@ -472,8 +473,9 @@ impl Nodes {
         self.with(ino, |node| node.last_writer.take_if(|writer| *writer == thread).is_some())
     }
 
-    pub(crate) fn is_open(&self, ino: Ino) -> bool {
-        self.with(ino, |node| node.open.is_some())
+    /// The kernel opens a FIFO without telling us.
+    pub(crate) fn may_be_open(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.is_some() || node.is_fifo)
     }
 
     pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
@@ -601,6 +603,7 @@ impl Nodes {
     fn note(&self, node: &mut Node, stat: &Stat) -> u64 {
         node.last_told = self.next_mark();
         node.is_directory = stat.attributes.kind == Kind::Directory;
+        node.is_fifo = stat.attributes.kind == Kind::Fifo;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
             node.copy.note_staged_size(stat.attributes.size);
         }

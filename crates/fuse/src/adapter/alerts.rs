@@ -67,10 +67,15 @@ async fn heed(cache: &'static KernelCache, open: &OpenFiles, listings: &Listings
     lost.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
     let being_read = files.into_iter().filter(|ino| cache.nodes.is_open_to_read(*ino));
     let given_away = alert.given_away.iter().flat_map(|ino| {
-        let file = cache.nodes.is_open(*ino).then_some(NodeId::from(*ino));
+        let file = cache.nodes.may_be_open(*ino).then_some(NodeId::from(*ino));
         listings.open_nodes_of(*ino).into_iter().chain(file)
     });
+    let unheard_of = match alert.files {
+        Some(_) => BTreeSet::new(),
+        None => open.inodes().into_iter().map(NodeId::from).chain(listings.open_nodes()).collect(),
+    };
     tokio::join!(
+        join_all(unheard_of.into_iter().map(|node| cache.impose_missed_owner(node))),
         join_all(being_read.map(|ino| tell_kernel(cache, ino, alert.files.is_some()))),
         join_all(given_away.map(|node| cache.impose_owner(node))),
     );

@@ -200,6 +200,7 @@ impl Handles {
         let (lock_owners, first_reader, is_commit_due, created_by) = Default::default();
         let file = OpenFile {
             ino,
+            opener: open.caller.user,
             lock_owners,
             first_reader,
             access,

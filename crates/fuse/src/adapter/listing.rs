@@ -73,6 +73,11 @@ impl Listings {
         Ok(handle)
     }
 
+    /// The nodes through which any directory is open.
+    pub(super) fn open_nodes(&self) -> BTreeSet<NodeId> {
+        self.open_nodes.lock().values().copied().collect()
+    }
+
     /// The nodes through which the directory `ino` is open.
     pub(super) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
         let open = self.open_nodes.lock();

@@ -17,6 +17,8 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
+    /// The user who opened it.
+    pub(super) opener: u32,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
@@ -84,6 +86,12 @@ impl OpenFiles {
 
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
+    }
+
+    /// The users who have opened any of `inodes`, and not closed it.
+    pub(super) fn openers(&self, inodes: &BTreeSet<Ino>) -> BTreeSet<u32> {
+        let files = self.files.lock();
+        files.values().filter(|file| inodes.contains(&file.ino)).map(|file| file.opener).collect()
     }
 
     /// The files that are open for reading, other than to be run.

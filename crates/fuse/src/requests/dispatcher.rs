@@ -65,16 +65,17 @@ impl Dispatcher {
     /// If locks have been lost, leaves `request` to a task that first looks at its caller, and returns true.
     fn start_after_vetting(&'static self, request: &Request<'_>) -> bool {
         let KernelCache { filesystem, own_calls, .. } = self.adapter.cache;
-        let (lost, thread) = (filesystem.locks.lost(), request.caller().thread);
+        let (lost, caller) = (filesystem.locks.lost(), request.caller());
         if lost.is_empty()
-            || own_calls.node_of(thread).is_some()
-            || self.adapter.replay.is_made_by(thread)
+            || own_calls.node_of(caller.thread).is_some()
+            || self.adapter.replay.is_made_by(caller.thread)
         {
             return false;
         }
         let (id, bytes, call) = (request.id(), request.to_bytes(), filesystem.locks.begin_call());
         self.runtime.spawn(async move {
-            let vetted = lost_locks::require_none_held(thread, lost, &self.mount).await;
+            let openers = self.adapter.openers(&lost);
+            let vetted = lost_locks::require_none_held(caller, lost, openers, &self.mount).await;
             let request = Request::parse(&bytes).expect("it has been parsed before");
             if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
             {
