@@ -12,3 +12,5 @@
 had the mounts died just before the commit. A second object would only move the question to whoever deletes both, and in the main bucket it would cost the very wait that a fast log is there to save.
 
 **Test.** `an_emptied_log_confirms_no_further_commit`, in the simulator. `deleted-last-segment-goes-unnoticed` is expected to fail.
+
+**Attacked.** With half the reads of the anchor failing, and then all for 5 s, every save succeeded and no mount lapsed. The first save after the log was emptied failed, after 40 s.

@@ -9,3 +9,5 @@
 **Cost.** One `stat` for each file. An export to such a filesystem still copies everything, but now ends with status 1.
 
 **Test.** `export-drops-set-group-id`.
+
+**Attacked.** Root and a user exported set-id and sticky files, directories and FIFOs, also into another group's set-group-id directory. No export failed needlessly.

@@ -10,3 +10,5 @@
 **Cost.** On such a kernel the daemon keeps up to eight names for each cached file. A removed file that stays cached under some other name keeps its space until that name is looked up or evicted.
 
 **Test.** `held-file-is-reclaimed-on-an-older-kernel`. It refuses the daemon's requests to evict, as such a kernel would. No real one was at hand.
+
+**Attacked.** With eviction refused, files with several links, in directories that either mount had renamed, or only listed, were reclaimed as soon as without that. A renamed file that was held, a FIFO, a link and a directory were kept.

@@ -15,3 +15,5 @@ read-only mounts until it has compacted (`steward/retirement.rs`).
 **Cost.** One GET a second on such a mount. `tarn gc` of a paused volume takes up to 2.5 s longer if there are orphans, and so does an unmount that compacts just after the mount.
 
 **Test.** `read-only-open-file-reclaimed` and `read-only-open-file-reclaimed-at-unmount`.
+
+**Attacked.** The only writer removed an open file and unmounted while the read-only mount was busy, paused, cut off or killed. The unmount took at most 3.3 s, and each mount that lived could still read the file.

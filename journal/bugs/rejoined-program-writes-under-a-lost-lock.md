@@ -14,3 +14,6 @@ since the kernel does not say who shares a descriptor, and so are [some callers 
 **What is left.** A lock's holder may have others work for it that are not its descendants, such as a server. Nothing in the kernel ties those to the lock.
 
 **Test.** `rejoined-program-writes-under-a-lost-lock`.
+
+**Attacked.** Beside an idle holder of a lost lock, three users ran git, vim, make and SQLite on the rejoined mount, and as fast as without it. Under a container's daemon
+[none of them could write](lost-lock-stops-other-unseen-users.md).

@@ -13,3 +13,5 @@ has removed only its own.
 one way only, to another path, can no longer be stopped from outside with `tarn umount`.
 
 **Test.** `umount-of-a-namespaces-only-bind` and `umount-of-a-copy-stops-a-busy-mount`.
+
+**Attacked.** Mounts with odd names, idle and busy copies of the namespace, and moved mounts were unmounted. One that had moved and was in use [was still stopped](umount-of-a-copy-stops-a-moved-mount.md).
