@@ -202,6 +202,7 @@ impl Handles {
             ino,
             opener: open.caller.user,
             lock_owners,
+            unfinished_unlocks: Default::default(),
             first_reader,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
