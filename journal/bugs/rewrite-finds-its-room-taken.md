@@ -5,7 +5,7 @@ rewrites on one mount against new files on another got further over the quota wi
 
 **Cause.** A rewrite could take the volume back to the level at its truncation, plus a leeway, and only its own mount knew of that.
 
-**Fix.** A file may always hold again what it held before a truncation, until that descriptor is closed. Its room is
+**Fix.** A file may always hold again what it held before a truncation, until that descriptor is closed, or [synced with room to spare](synced-truncation-leaves-a-file-empty.md). Its room is
 lent to other files meanwhile, but at most a quota's worth (`fs/src/quota.rs`). A reservation says how much a mount's files may come back for, and
 is stored by the same transaction that commits the truncation. The levels and leeways are gone.
 

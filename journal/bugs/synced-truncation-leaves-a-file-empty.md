@@ -3,10 +3,14 @@
 **How it showed.** On a volume that was a little over its quota, a program called `ftruncate`, `fsync` and `write`. The write was no larger than the old
 contents, and failed with `EDQUOT`. That came with [the lending of room](rewrite-finds-its-room-taken.md).
 
-**Cause.** An `fsync` before the first new write was taken to mean that the file was to stay short. That was a guess at what the program meant.
+**Cause.** An `fsync` before the first new write ended the file's claim to its room, even where no ordinary write could have that room.
 
-**Fix.** The rule is gone. A file may hold again what it held until the descriptor that truncated it is closed, whatever comes in between.
+**Fix.** Such an `fsync` ends the claim only if the old contents would fit under the limit. So a rewrite that has the volume to itself always succeeds.
 
-**Cost.** The room of a synced truncation is only lent, and so counts towards the bound on lending (`lent-room-runs-out`).
+**Attacked.** The first fix kept the claim after every `fsync`. The room of synced truncations then counted towards the bound on lending, and another mount was
+refused room on an empty volume, which stopped `quota-evaded-by-ratcheting-rewrites`.
 
-**Test.** `synced-truncation-leaves-a-file-empty`.
+**Cost.** If another program takes the room after the `fsync`, the rewrite gets `EDQUOT` (`synced-rewrite-finds-its-room-taken`). That case contradicts
+`quota-evaded-by-ratcheting-rewrites`, in which synced truncations free over twice the quota and the limit still holds. The program has itself saved the empty file by then.
+
+**Test.** `synced-truncation-leaves-a-file-empty`, `quota-evaded-by-ratcheting-rewrites`.

@@ -232,6 +232,21 @@ impl Quotas {
         }
     }
 
+    /// Notes an fsync. A truncation that is saved with nothing written has freed its room for good, provided
+    /// that an ordinary write could take all of it back. Beyond the limit, only a rewrite can.
+    pub(crate) async fn note_sync(&self, file: &OpenFile, handle: Handle) {
+        if !file.account.lock().has_yet_to_rewrite(handle) {
+            return;
+        }
+        let count = self.context.mount.glimpse(|transaction| self.count_in(transaction)).await;
+        let Ok(Some(Count { quota, tallied, .. })) = count else { return };
+        // Other mounts' reservations outlast their commits for a moment, and so would count those twice.
+        let refilled = tallied.bytes.saturating_add(self.charge().utmost);
+        if quota.allows_bytes(refilled.max(0) as u64) {
+            self.end_rewrite(file, handle).await;
+        }
+    }
+
     /// Works out the charge of `file` anew, after a change that was not its own staged edit.
     pub(crate) async fn charge_again(&self, file: &OpenFile) {
         if !file.account.lock().is_in_use() {

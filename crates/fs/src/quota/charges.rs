@@ -135,6 +135,11 @@ impl Account {
         self.last_write = 0;
     }
 
+    /// Whether the file has been truncated through `handle`, and not written since.
+    pub(super) fn has_yet_to_rewrite(&self, handle: Handle) -> bool {
+        self.rewriters.contains(&handle) && self.last_write == 0
+    }
+
     /// Returns whether that was the last handle that could fill the file again.
     pub(super) fn end_rewrite(&mut self, handle: Handle) -> bool {
         let is_last = self.rewriters.remove(&handle) && self.rewriters.is_empty();
