@@ -9,6 +9,6 @@ and answered while the holder's mount had yet to read that request, or was askin
 the kernel's queue has been empty, every RELEASE that was read has begun (`fuse/src/requests/intake.rs`), and those of that file have ended. A mount asks itself in the same way.
 
 **Cost.** Four new messages, in version 13 of the protocol. A refusal takes two more round trips to the steward, and some milliseconds if the holder's mount is busy.
-A call that must not block cannot wait for a stalled holder, so after one second it is refused as before. Granted and blocking locks cost the same.
+A call that must not block cannot wait for a stalled holder, so if that is another mount, after one second it is refused as before. Granted and blocking locks cost the same.
 
 **Test.** `lock-held-after-its-process-has-ended`.

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::shared::{Mount, Shared};
 use crate::message::ToSteward;
-use crate::timing::RESPITE;
+use crate::timing::{OPERATION_DEADLINE, RESPITE};
 
 /// Ends once the locks on an inode whose files have been closed so far have been given up.
 pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -26,7 +26,7 @@ impl Mount {
     }
 
     /// Waits until `holder` has given up the locks on `ino` whose files have been closed. The caller has
-    /// asked not to block, so a holder that is stalled is not waited for long.
+    /// asked not to block, so another mount, which may be stalled, is not waited for long.
     pub async fn await_releases(&self, holder: WriterId, ino: Ino) {
         let answer = self.shared.with_state(|state| {
             if state.writer_id() == Some(holder) {
@@ -59,7 +59,7 @@ impl Shared {
 
     async fn finish_own_releases(&self, ino: Ino) {
         if let Some(finish) = self.finish_releases.get() {
-            let _ = timeout(RESPITE, finish(ino)).await;
+            let _ = timeout(OPERATION_DEADLINE, finish(ino)).await;
         }
     }
 }

@@ -54,20 +54,17 @@ impl LockOwners {
         });
     }
 
-    /// Waits for the releases of `ino`'s locks that are under way. False if there were none.
-    pub(super) async fn await_releases(&self, ino: Ino) -> bool {
+    /// Waits for the releases of `ino`'s locks that are under way.
+    pub(super) async fn await_releases(&self, ino: Ino) {
         let owners: Vec<_> = self
             .0
             .lock()
             .range((ino, (0, false))..=(ino, (u64::MAX, true)))
             .filter_map(|(_, owner)| owner.upgrade())
             .collect();
-        let mut has_waited = false;
-        for owner in owners.iter().filter(|owner| owner.releases.try_lock().is_err()) {
+        for owner in owners {
             drop(owner.releases.lock().await);
-            has_waited = true;
         }
-        has_waited
     }
 }
 

@@ -98,8 +98,7 @@ impl Locks {
 
     /// Waits for the releases of `ino`'s locks that have begun.
     pub(crate) async fn await_releases(&self, ino: Ino) {
-        // A release goes through its handle's owners one after another.
-        while self.lock_owners.await_releases(ino).await {}
+        self.lock_owners.await_releases(ino).await;
     }
 
     pub(crate) fn interrupt(&self, id: u64) {

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Request;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// A busy mount may never be seen with nothing to read, but by then it has read what came before.
+const PATIENCE: Duration = Duration::from_millis(250);
 
 /// Counts the reads that are under way, and the releases that have been read but not begun.
 #[derive(Default)]
@@ -37,11 +39,14 @@ impl Intake {
     pub(super) async fn drain(&self, device: &File) {
         let is_queue_empty =
             || poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) == Ok(0);
-        while !is_queue_empty() {
-            sleep(LOOK_INTERVAL).await;
-        }
-        while self.0.load(Ordering::SeqCst) > 0 {
-            sleep(LOOK_INTERVAL).await;
-        }
+        let drained = async {
+            while !is_queue_empty() {
+                sleep(LOOK_INTERVAL).await;
+            }
+            while self.0.load(Ordering::SeqCst) > 0 {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let _ = timeout(PATIENCE, drained).await;
     }
 }
