@@ -173,6 +173,7 @@ impl Filesystem {
 
     /// Commits everything, gives back the leases and stops. EIO if something could not be saved.
     pub async fn unmount(&self) -> Result<()> {
+        self.context.mount.begin_unmounting();
         let mut committed = Ok(());
         for file in self.context.open.files() {
             if self.commits.is_abandoned(&file.staged.lock()) {

@@ -80,6 +80,11 @@ impl Mount {
         Ok(mount)
     }
 
+    /// Says that the commits from now on are the last, so that a backlog need not slow them.
+    pub fn begin_unmounting(&self) {
+        self.shared.with_state(|state| state.is_unmounting = true);
+    }
+
     /// Makes everything durable, and gives back the leases. With a fast log, it fails if it may be
     /// leaving changes there that no mount will checkpoint.
     pub async fn leave(&self) -> Result<(), Unavailable> {

@@ -230,7 +230,8 @@ impl Shared {
             in_use: &self.in_use,
             has_leases: self.setup.may_store,
             may_write,
-            may_be_slowed,
+            // These go through many commits in turn, whose bytes programs have already written.
+            may_be_slowed: may_be_slowed && !state.must_redo() && !state.is_unmounting,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),

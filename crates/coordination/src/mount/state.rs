@@ -54,6 +54,8 @@ pub(super) struct State {
     pub(super) lost_earlier: BTreeSet<Ino>,
     pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
+    /// The last commits are being made, which comes before leaving.
+    pub(super) is_unmounting: bool,
     pub(super) is_leaving: bool,
 
     pub(super) liveness: Arc<Mutex<Liveness>>,
@@ -111,6 +113,7 @@ impl State {
             lost_earlier: BTreeSet::new(),
             reporting: Reporting::default(),
             mount_failure: None,
+            is_unmounting: false,
             is_leaving: false,
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),

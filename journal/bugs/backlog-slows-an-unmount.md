@@ -1,0 +1,11 @@
+# The waits for a backlog added up
+
+**How it showed.** While checkpoints were behind, a daemon with six unsaved files took 60 s to stop. A mount that was back from a stall took as long over six lost commits, while all its calls waited.
+
+**Cause.** A commit [waits up to ten seconds for a backlog](checkpoint-backlog-stalls-resume.md). An unmount and a redo make their commits one after another, and each waited.
+
+**Fix.** Neither is slowed (`mount/run.rs`). The wait is there to slow programs down, and these bytes have been written already.
+
+**Cost.** The lanes can pass their bound by what one mount had staged or left unstored.
+
+**Test.** `backlog-slows-an-unmount` and `backlog-slows-a-redo`.
