@@ -16,4 +16,4 @@ An unlock also used to go ahead after 40 s with its mount's changes unstored, if
 **Cost.** A call that only happens to arrive within half a second of such a failure, on the same file or on a path, fails at once. An unlock fails with `EIO` in an outage
 of over 40 s, where it used to hang and then succeed. Each request reads the clock once more.
 
-**Test.** `calls-wait-beyond-40-s`, `cold-read-gives-up-after-30-s`, `locked-close-outwaits-deadline` and `unlock-goes-on-after-outage`.
+**Test.** `calls-wait-beyond-40-s`, `cold-read-gives-up-after-30-s`, `locked-close-outwaits-deadline`, `unlock-goes-on-after-outage` and `unlock-goes-ahead-with-changes-unstored`.
