@@ -11,6 +11,11 @@ the daemon also looks at the caller after the grant, and undoes the lock if its 
 **What is left.** Of a caller that cannot be inspected, the daemon gets only a FLUSH during the wait. The close of a duplicate sends the same, and the lock must
 then be kept. So that lock lasts until the other process closes the file too.
 
+**Why no fix is possible** for that rest. When `fcntl_setlk` finds the descriptor gone, it calls `locks_remove_posix`, which returns at once if the kernel's own list of the inode's locks is empty,
+as it is where a daemon keeps them. Older kernels' `fuse_setlk` drops an unlock for a close anyway. A process that ends with no descriptor of the file sends nothing, and a caller outside
+the daemon's pid namespace has pid 0, so its end cannot be watched. Nor can the kernel be made to look at the descriptor again: `fuse_setlk` turns `EINTR` into a restart, but with no signal pending the program
+would get that internal error. What remains is to fail or unlock after every such FLUSH. The first fails a correct program, and the second gives its lock to two holders.
+
 **Cost.** Three looks in `/proc` for each `fcntl` lock.
 
 **Test.** `lock-granted-after-close-is-never-freed` and `late-lock-lasts-while-its-file-is-shared`. `unseen-late-lock-lasts` shows what is left.
