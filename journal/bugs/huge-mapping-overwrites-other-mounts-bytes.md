@@ -12,3 +12,5 @@ another 512 MiB of pages meanwhile.
 can also meet [a direct read into a mapping](direct-read-into-mapping-lost.md).
 
 **Test.** `huge-mapping-overwrites-other-mounts-bytes`.
+
+**Attacked.** No store was lost while the pages of 110 files were dropped again and again. But they [should not have been dropped](many-small-mappings-lose-their-pages.md).

@@ -12,4 +12,6 @@ cut the call into 16,384 stretches. To go further, the rollback would have to re
 
 **Cost.** None.
 
-**Test.** `killed-write-beside-many-stores-is-torn`. `killed-write-beside-scattered-stores-is-torn` shows what is left.
+**Test.** `killed-write-beside-many-stores-is-torn`, and `killed-write-puts-filler-back` for the filler. `killed-write-beside-scattered-stores-is-torn` shows what is left.
+
+**Attacked.** A killed call over a page with filler kept both the store and another mount's later write. That is now the second case.

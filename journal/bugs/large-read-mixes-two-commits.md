@@ -8,7 +8,7 @@
 **Fix.** At the first of several pieces, the daemon notes where every byte of the call is (`read/layout.rs`). A later piece that finds another version of the
 file is answered from that *layout*, since chunks never change. The thread's arguments show which piece is a call's first, so a new call never gets an old
 layout (`read_calls.rs`). If a commit falls between two pages, they are all planned again in one transaction. Where the layout is missing, for lack of memory or
-because a compaction has deleted its chunks, the call ends with a short count or `EINTR`.
+because a compaction has deleted its chunks, the piece [shows the latest commit](large-read-ends-short.md).
 
 **Why no fix is possible for the rest.** `fuse_direct_io` takes no lock for a read, and marks no piece. If the thread cannot be inspected, one call of 2 MiB sends the same
 requests as two of 1 MiB. The second of those must show a commit that had returned before it, and the one call must not. An io_uring entry
@@ -18,3 +18,5 @@ requests as two of 1 MiB. The second of those must show a commit that had return
 to 50 ms, in a debug build against a release build. Layouts take up to 64 MiB for a mount.
 
 **Test.** `large-read-mixes-two-commits`. `unseen-read-mixes-two-commits` shows what is left.
+
+**Attacked.** Random mixes of large reads, vectors, copies, writes and mappings on two mounts gave no old or wrong byte. A call without room for its layout [ended short](large-read-ends-short.md).

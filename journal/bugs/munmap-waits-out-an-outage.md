@@ -11,4 +11,6 @@ as a `write` does, to learn what came before them, since their pages were read f
 
 **Cost.** A file that is slow to read can be left in more fragments.
 
-**Test.** `munmap-waits-out-an-outage`.
+**Test.** `munmap-waits-out-an-outage`. `munmap-of-many-stores-waits-out-an-outage` shows what is left.
+
+**Attacked.** With 40,000 stores it did not wait, at the start of an outage or 4 s into it. With 8 million it waited, 4 s into it.

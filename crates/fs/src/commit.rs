@@ -235,7 +235,7 @@ impl Commits {
                 return Ok(Attempt::Unfounded);
             }
             let mut staged = file.staged.lock();
-            let superseded = staged.filler.superseded(transaction, file.ino, 0..u64::MAX)?;
+            let superseded = staged.superseded_filler(transaction, file.ino, 0..u64::MAX)?;
             if !superseded.is_empty() {
                 return Ok(Attempt::Superseded(superseded));
             }

@@ -4,26 +4,29 @@
 //! staged, with the file's own bytes between the stores. Nobody has written that *filler*, and it
 //! gives way wherever another mount has committed since it was copied.
 
+mod bitmap;
+
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
 use tarn_coordination::Transaction;
 use tarn_format::{ChunkId, Ino};
 
+use self::bitmap::Bitmap;
 use crate::extents::{self, Located};
 use crate::{Result, inode};
 
-/// A file with this many stretches is committed early.
+/// A file with this many stretches is committed early, so that there is room for all of them to give way.
 const STRETCHES_CROWDED: usize = 1 << 13;
-/// One that is being truncated may be half rewritten, so it waits for as many as it would if they were writes.
-const STRETCHES_CROWDED_WHEN_CUT: usize = 1 << 16;
-/// There is no room for more. Each may have to give way, and its commit must then still fit in a transaction.
-const STRETCHES_MAX: usize = 3 << 15;
-/// A write-back of up to this many separate stores finds room for its filler.
+/// That is looked into after no more separate stores than this.
 pub const STORES_AT_ONCE: usize = 1 << 12;
-/// Once all files together have this many, which takes about 20 MB, each is committed much
-/// sooner. At twice as many, there is no room for more.
-const MOUNT_STRETCHES_HIGH: usize = 1 << 19;
+/// A file has no room for more once they take this much memory, which serves for over 100 MiB of pages.
+const MEMORY_BYTES_MAX: usize = 16 << 20;
+/// Once all files together take this much, each is committed as soon as it has any. At twice as much,
+/// there is no room for more.
+const MOUNT_BYTES_HIGH: usize = 32 << 20;
+/// About what an entry of [`Filler::sources`] takes.
+const SOURCE_BYTES: usize = 96;
 
 /// Where committed bytes come from: a chunk, and where in the file that chunk would begin. `None`
 /// is a hole.
@@ -31,7 +34,7 @@ type Source = Option<(ChunkId, i128)>;
 
 #[derive(Default)]
 pub(crate) struct Filler {
-    gaps: RangeSet<u64>,
+    gaps: Bitmap,
     /// The committed file under `gaps`, when they were filled.
     sources: RangeMap<u64, Source>,
     /// The file's version then, if it was the same for all of them.
@@ -60,27 +63,22 @@ impl Beneath {
 }
 
 impl Filler {
-    pub(crate) fn stretches(&self) -> usize {
-        self.gaps.len().max(self.sources.len())
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.gaps.memory_bytes() + self.sources.len() * SOURCE_BYTES
     }
 
-    /// How many more stretches it can take, if all files together have `total`.
-    pub(crate) fn room(&self, total: usize) -> usize {
-        let own = STRETCHES_MAX.saturating_sub(self.stretches());
-        own.min((2 * MOUNT_STRETCHES_HIGH).saturating_sub(total))
+    /// Whether it can take more, if all files together take `total_bytes`.
+    pub(crate) fn has_room(&self, total_bytes: usize) -> bool {
+        self.memory_bytes() < MEMORY_BYTES_MAX && total_bytes < 2 * MOUNT_BYTES_HIGH
     }
 
-    /// Whether its file should be committed to make room, if all files together have `total` stretches.
-    pub(crate) fn is_crowded(&self, total: usize, is_cut: bool) -> bool {
-        self.stretches()
-            > match (is_cut, total < MOUNT_STRETCHES_HIGH) {
-                (true, true) => STRETCHES_CROWDED_WHEN_CUT,
-                (true, false) | (false, true) => STRETCHES_CROWDED,
-                (false, false) => 0,
-            }
+    /// Whether its file should be committed to make room, if all files together take `total_bytes`.
+    pub(crate) fn is_crowded(&self, total_bytes: usize) -> bool {
+        let stretches = self.gaps.stretches().max(self.sources.len());
+        stretches > if total_bytes < MOUNT_BYTES_HIGH { STRETCHES_CROWDED } else { 0 }
     }
 
-    pub(crate) fn gaps(&self) -> &RangeSet<u64> {
+    pub(crate) fn gaps(&self) -> &Bitmap {
         &self.gaps
     }
 
@@ -91,7 +89,7 @@ impl Filler {
         }
         let is_same = self.gaps.is_empty() || self.version == Some(beneath.version);
         self.version = is_same.then_some(beneath.version);
-        self.gaps.extend(gaps);
+        gaps.into_iter().for_each(|gap| self.gaps.insert(gap));
         self.sources.extend(beneath.sources);
     }
 
@@ -103,12 +101,13 @@ impl Filler {
         }
     }
 
-    /// The filler in `range` under which another mount has changed the file.
+    /// The filler in `range` under which another mount has changed the file, up to `room` stretches.
     pub(crate) fn superseded(
         &self,
         transaction: &mut Transaction<'_>,
         ino: Ino,
         range: Range<u64>,
+        room: usize,
     ) -> Result<RangeSet<u64>> {
         let mut superseded = RangeSet::new();
         if self.gaps.is_empty() || self.version == Some(inode::load(transaction, ino)?.version) {
@@ -117,7 +116,7 @@ impl Filler {
         for (stretch, then) in self.sources.overlapping(&range) {
             for (part, now) in sources(transaction, ino, common(stretch, &range))? {
                 if now != *then {
-                    superseded.extend(self.gaps.overlapping(&part).map(|gap| common(gap, &part)));
+                    superseded.extend(self.gaps.within(part).take(room - superseded.len()));
                 }
             }
         }

@@ -105,12 +105,16 @@ impl Reads {
             return Ok(first);
         }
         let (mut bytes, mut is_floating) = (Vec::from(first.bytes), first.is_floating);
+        let mut is_mixed = false;
         while has_more {
             yield_now().await;
             let rest = range.start + bytes.len() as u64..range.end;
             let (page, is_cut) = Box::pin(self.read_page(open, rest, None)).await?;
-            if page.version != first.version {
-                return Box::pin(self.read_afresh(open, range)).await;
+            if page.version != first.version && !is_mixed {
+                match Box::pin(self.read_afresh(open, range.clone())).await? {
+                    Some(excerpt) => return Ok(excerpt),
+                    None => is_mixed = true,
+                }
             }
             bytes.extend_from_slice(&page.bytes);
             (has_more, is_floating) = (is_cut, is_floating || page.is_floating);
@@ -275,7 +279,7 @@ impl Reads {
             let Located { start, extent } = located.clip(&range);
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
-        let superseded = staged.filler.superseded(transaction, ino, range.clone())?;
+        let superseded = staged.superseded_filler(transaction, ino, range.clone())?;
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let shown = start.max(range.start)..(start + piece.length()).min(range.end);
             for Range { start: from, end: to } in superseded.gaps(&shown) {

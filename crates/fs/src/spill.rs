@@ -182,9 +182,9 @@ impl Spiller {
         self.usage.stretches.load(Ordering::Relaxed)
     }
 
-    /// How many stretches of filler all files together have staged.
-    pub(crate) fn filler_stretches(&self) -> usize {
-        self.usage.filler_stretches.load(Ordering::Relaxed)
+    /// The memory that it takes to tell all files' filler from their stores.
+    pub(crate) fn filler_bytes(&self) -> usize {
+        self.usage.filler_bytes.load(Ordering::Relaxed)
     }
 
     /// Brings the totals up to date with `staged`, and returns its bytes.
@@ -193,9 +193,9 @@ impl Spiller {
         staged.memory_share = None;
         self.usage.bytes.fetch_add(bytes, Ordering::Relaxed);
         self.usage.stretches.fetch_add(stretches, Ordering::Relaxed);
-        let (total, filler_stretches) = (self.usage.clone(), staged.filler.stretches());
-        total.filler_stretches.fetch_add(filler_stretches, Ordering::Relaxed);
-        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_stretches });
+        let (total, filler_bytes) = (self.usage.clone(), staged.filler.memory_bytes());
+        total.filler_bytes.fetch_add(filler_bytes, Ordering::Relaxed);
+        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_bytes });
         bytes
     }
 

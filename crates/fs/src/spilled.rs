@@ -37,7 +37,7 @@ pub(crate) struct Upload {
 pub(crate) struct MemoryUse {
     pub(crate) bytes: AtomicUsize,
     pub(crate) stretches: AtomicUsize,
-    pub(crate) filler_stretches: AtomicUsize,
+    pub(crate) filler_bytes: AtomicUsize,
     /// Bytes that have been spilled, and whose uploads have yet to start.
     pub(crate) waiting_bytes: AtomicUsize,
 }
@@ -47,7 +47,7 @@ pub(crate) struct MemoryShare {
     pub(crate) total: Arc<MemoryUse>,
     pub(crate) bytes: usize,
     pub(crate) stretches: usize,
-    pub(crate) filler_stretches: usize,
+    pub(crate) filler_bytes: usize,
 }
 
 impl Spilled {
@@ -75,6 +75,6 @@ impl Drop for MemoryShare {
     fn drop(&mut self) {
         self.total.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
         self.total.stretches.fetch_sub(self.stretches, Ordering::Relaxed);
-        self.total.filler_stretches.fetch_sub(self.filler_stretches, Ordering::Relaxed);
+        self.total.filler_bytes.fetch_sub(self.filler_bytes, Ordering::Relaxed);
     }
 }

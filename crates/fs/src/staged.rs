@@ -9,12 +9,14 @@ mod savepoint;
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use tarn_coordination::Life;
-use tarn_format::{Attributes, Time};
+use tarn_coordination::{Life, Transaction};
+use tarn_format::{Attributes, Ino, Time};
 
 use self::savepoint::Savepoint;
+use crate::Result;
 use crate::baseline::Baseline;
 use crate::filler::Filler;
+use crate::limits::COST_MAX;
 use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
@@ -275,9 +277,25 @@ impl Staged {
         self.times = Some(Times { written: now, set: None });
     }
 
+    /// How many stretches of filler can be taken out. Each leaves one more piece, which must fit in the commit.
+    fn room_to_give_way(&self) -> usize {
+        (COST_MAX / 2).saturating_sub(self.stretches())
+    }
+
+    /// The filler in `range` that is to give way to another mount's commits.
+    pub(crate) fn superseded_filler(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        range: Range<u64>,
+    ) -> Result<RangeSet<u64>> {
+        self.filler.superseded(transaction, ino, range, self.room_to_give_way())
+    }
+
     /// Takes out filler, so that the committed bytes beneath it stay.
     pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
-        for range in superseded {
+        // Cutting a piece copies what follows the cut, so this goes from the end.
+        for range in superseded.into_iter().rev() {
             self.positioned.remove(range.clone());
             self.filler.remove(range);
         }
@@ -326,7 +344,7 @@ impl Staged {
     pub(crate) fn has_written_in(&self, committed_size: u64, range: Range<u64>) -> bool {
         self.overlapping(committed_size, range.clone()).any(|(start, piece)| {
             let common = start.max(range.start)..(start + piece.length()).min(range.end);
-            self.filler.gaps().gaps(&common).next().is_some()
+            self.filler.gaps().outside(common).next().is_some()
         })
     }
 

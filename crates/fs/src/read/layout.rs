@@ -11,11 +11,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::yield_now;
 
 use super::{Excerpt, Fill, Plan, Reads};
-use crate::errno::require;
 use crate::extents::Located;
 use crate::limits::{COST_MAX, FRAGMENTS_PER_PAGE};
 use crate::open::OpenHandle;
-use crate::{Errno, Handle, Result};
+use crate::{Handle, Result};
 
 /// The memory that a mount's layouts may take between them.
 pub(super) const LAYOUTS_BYTES_MAX: usize = 64 << 20;
@@ -48,6 +47,10 @@ impl Layout {
         self.is_floating
     }
 
+    fn covers(&self, range: &Range<u64>) -> bool {
+        self.is_complete || self.rest_of(range).is_empty()
+    }
+
     /// The part of `range` that is still to be laid out.
     fn rest_of(&self, range: &Range<u64>) -> Range<u64> {
         self.pages.last().map_or(range.start, |last| last.range.end)..range.end
@@ -60,20 +63,27 @@ impl Reads {
         self.lay_out_range(&*self.context.open.handle(handle)?, range).await
     }
 
-    /// Reads `range` through a layout. Where that stops short of appends, there are no bytes yet.
+    /// Reads `range` through a layout, if there is room for one. Where that stops short of appends, there
+    /// are no bytes yet.
     pub(super) async fn read_afresh(
         &self,
         open: &OpenHandle,
         range: Range<u64>,
-    ) -> Result<Excerpt> {
-        let layout = self.lay_out_range(open, range.clone()).await?;
-        let (is_floating, version) =
-            (layout.is_floating, layout.version.ok_or(Errno(libc::EINTR))?);
-        let bytes = match is_floating {
-            true => Bytes::new(),
-            false => self.read_laid_out(&layout, range).await?,
-        };
-        Ok(Excerpt { bytes, is_floating, version })
+    ) -> Result<Option<Excerpt>> {
+        loop {
+            let layout = self.lay_out_range(open, range.clone()).await?;
+            let Layout { version: Some(version), is_floating, .. } = layout else {
+                return Ok(None);
+            };
+            let bytes = match is_floating {
+                true => Some(Bytes::new()),
+                false if !layout.covers(&range) => return Ok(None),
+                false => self.read_laid_out(&layout, range.clone()).await?,
+            };
+            if let Some(bytes) = bytes {
+                return Ok(Some(Excerpt { bytes, is_floating, version }));
+            }
+        }
     }
 
     async fn lay_out_range(&self, open: &OpenHandle, range: Range<u64>) -> Result<Layout> {
@@ -115,15 +125,19 @@ impl Reads {
         !layout.is_complete && layout.pages.len() < PAGES_MAX
     }
 
-    /// The bytes that `layout` has in `range`. It fails with `EINTR` if they can no longer be found.
-    pub async fn read_laid_out(&self, layout: &Layout, range: Range<u64>) -> Result<Bytes> {
-        require(layout.is_complete || layout.rest_of(&range).is_empty(), libc::EINTR)?;
+    /// The bytes that `layout` has in `range`. `None` if it had no room for them, or a compaction has
+    /// since moved or deleted them.
+    pub async fn read_laid_out(&self, layout: &Layout, range: Range<u64>) -> Result<Option<Bytes>> {
+        if !layout.covers(&range) {
+            return Ok(None);
+        }
         let mut bytes = Vec::new();
         for part in layout.pages.iter().filter_map(|page| page.part(&range)) {
-            bytes.extend_from_slice(&self.carry_out(part).await?.ok_or(Errno(libc::EINTR))?);
+            let Some(part) = self.carry_out(part).await? else { return Ok(None) };
+            bytes.extend_from_slice(&part);
             yield_now().await;
         }
-        Ok(bytes.into())
+        Ok(Some(bytes.into()))
     }
 }
 

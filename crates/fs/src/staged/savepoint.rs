@@ -50,6 +50,7 @@ impl Staged {
 
     /// Saves what `edit` is about to replace, if it is part of the call.
     pub(super) fn save_from(&mut self, edit: &Edit<'_>) {
+        let room = self.room_to_give_way();
         match (&mut self.savepoint, edit) {
             (Some(Savepoint::Overlaying(call)), Edit::Write(..)) => {
                 let range = edit.replaces();
@@ -62,9 +63,9 @@ impl Staged {
                     call.displaced.absorb(self.positioned.take(gap), 0);
                 }
                 // Put back, filler would pass for a write.
-                for filler in Vec::from_iter(self.filler.gaps().overlapping(&range)).iter().rev() {
-                    call.displaced.remove(filler.start.max(range.start)..filler.end.min(range.end));
-                }
+                let room = room.saturating_sub(call.displaced.count());
+                let filler = Vec::from_iter(self.filler.gaps().within(range.clone()).take(room));
+                filler.into_iter().rev().for_each(|gap| call.displaced.remove(gap));
                 call.written.insert(range);
             }
             (Some(Savepoint::Appending(_)), Edit::Write(..)) if self.appended_length > 0 => {}

@@ -10,7 +10,7 @@ use tarn_coordination::Timing;
 use tokio::time::timeout;
 
 use super::{Writes, require_fits};
-use crate::filler::{Beneath, STORES_AT_ONCE};
+use crate::filler::Beneath;
 use crate::open::OpenHandle;
 use crate::staged::{Edit, Staged};
 use crate::{Handle, Result, inode};
@@ -59,9 +59,9 @@ impl Writes {
         let file = self.context.open.handle(handle)?.file.clone();
         let is_due = {
             let staged = file.staged.lock();
-            // Other mounts must not see an emptied file half filled. And only one write-back waits out an outage.
-            staged.filler.is_crowded(self.spiller.filler_stretches(), staged.cut.is_some())
-                && staged.cut != Some(0)
+            // Other mounts must not see a rewrite half done. And only one write-back waits out an outage.
+            staged.filler.is_crowded(self.spiller.filler_bytes())
+                && staged.cut.is_none()
                 && !staged.has_failed
         };
         if is_due {
@@ -128,8 +128,7 @@ impl Writes {
                 Ok(())
             };
         };
-        let total = self.spiller.filler_stretches();
-        let has_room = open.file.staged.lock().filler.room(total) > STORES_AT_ONCE;
+        let has_room = open.file.staged.lock().filler.has_room(self.spiller.filler_bytes());
         let Some((beneath, current)) = found.filter(|_| has_room || !are_few) else {
             let mut stores = Vec::from_iter(stretches(is_stored, true));
             if !are_few {
@@ -147,7 +146,10 @@ impl Writes {
         for ((merged, byte), is_stored) in merged.iter_mut().zip(pages).zip(is_stored) {
             *merged = if *is_stored { *byte } else { *merged };
         }
-        let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()], total);
+        let gaps = match has_room {
+            true => unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]),
+            false => Vec::new(),
+        };
         self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
         let mut staged = open.file.staged.lock();
         staged.filler.add(gaps, beneath);
@@ -174,9 +176,8 @@ impl Writes {
     }
 }
 
-/// The stretches from `offset` that neither these stores nor any staged change have touched, as many
-/// as the filler has room for while all files together have `total`.
-fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool], total: usize) -> Vec<Range<u64>> {
+/// The stretches from `offset` that neither these stores nor any staged change have touched.
+fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>> {
     let length = staged.kept(offset + is_stored.len() as u64).saturating_sub(offset);
     if length == 0 {
         return Vec::new();
@@ -184,14 +185,12 @@ fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool], total: usize) -> 
     let (mut is_written, pages) = (is_stored[..length as usize].to_vec(), offset..offset + length);
     for (start, piece) in staged.positioned.overlapping(pages.clone()) {
         let piece = start.max(pages.start)..(start + piece.length()).min(pages.end);
-        for written in staged.filler.gaps().gaps(&piece) {
+        for written in staged.filler.gaps().outside(piece) {
             is_written[(written.start - offset) as usize..(written.end - offset) as usize]
                 .fill(true);
         }
     }
-    // The filler that these pages hold now is about to be replaced.
-    let room = staged.filler.room(total) + staged.filler.gaps().overlapping(&pages).count();
-    let gaps = stretches(&is_written, false).take(room);
+    let gaps = stretches(&is_written, false);
     gaps.map(|gap| offset + gap.start as u64..offset + gap.end as u64).collect()
 }
 

@@ -206,16 +206,20 @@ impl Reads {
     }
 
     /// The bytes of `read` in the version that `layout` is of, given that `excerpt` has the latest.
+    ///
+    /// If that version cannot be had, the latest must do. After a short count, a program would either take
+    /// the file to end there, or go on to read the same bytes.
     pub(super) async fn as_laid_out(
         &self,
         layout: &Layout,
         read: Read,
         excerpt: Excerpt,
     ) -> Result<Bytes> {
-        match layout.is_of(excerpt.version) {
-            true => Ok(excerpt.bytes),
-            false => Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await,
+        if layout.is_of(excerpt.version) {
+            return Ok(excerpt.bytes);
         }
+        let earlier = Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await?;
+        Ok(earlier.unwrap_or(excerpt.bytes))
     }
 
     /// Stages the part of the bytes that have been `read` whose buffer is a mapping.

@@ -7,7 +7,7 @@
 //! Where there is no room for a copy, the twin is a hash. The file itself then serves as the copy if
 //! it still has that hash. If it has not, the stores cannot be told from what they would destroy.
 //!
-//! The kernel does not say when it lets go of a page. So before the room runs out, it is made to drop
+//! The kernel does not say when it lets go of a page. So before the room for hashes runs out, it is made to drop
 //! them all, and their twins are forgotten.
 
 use std::collections::BTreeMap;
@@ -19,12 +19,12 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use foldhash::quality::RandomState;
 use rustix::param::page_size;
 
-/// A page is copied while all the mount's twins take less than this.
+/// A page is copied while all the mount's copies take less than this.
 const COPIES_BYTES_MAX: usize = 64 << 20;
-/// After that it is hashed, up to this.
-const HASHES_BYTES_MAX: usize = 96 << 20;
+/// After that it is hashed, until the hashes take this much.
+const HASHES_BYTES_MAX: usize = 32 << 20;
 /// From here on they are crowded. The rest is for the 512 MiB of pages that may be read while room is made.
-const CROWDED_BYTES: usize = 88 << 20;
+const CROWDED_BYTES: usize = 24 << 20;
 /// A file's last page and its first few twins are copied up to this, so that one large mapping does
 /// not leave the others without.
 const RESERVE_BYTES_MAX: usize = 128 << 20;
@@ -33,7 +33,8 @@ const FEW_TWINS: usize = 256;
 const OVERHEAD_BYTES: usize = 64;
 
 /// A process serves one mount.
-static MEMORY_BYTES: AtomicUsize = AtomicUsize::new(0);
+static COPIES_BYTES: AtomicUsize = AtomicUsize::new(0);
+static HASHES_BYTES: AtomicUsize = AtomicUsize::new(0);
 static COHORT: AtomicU32 = AtomicU32::new(0);
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
@@ -63,7 +64,7 @@ enum Likeness {
 
 impl Twins {
     pub(crate) fn are_crowded() -> bool {
-        MEMORY_BYTES.load(Ordering::Relaxed) > CROWDED_BYTES
+        HASHES_BYTES.load(Ordering::Relaxed) > CROWDED_BYTES
     }
 
     /// Returns the cohort of the pages that have been read so far, and begins the next.
@@ -159,18 +160,18 @@ impl Twins {
     /// Adds the best twin that there is room for, if there is any.
     fn add(&mut self, start: u64, page: &[u8], beyond_size: usize, is_last: bool, cohort: Cohort) {
         let (page, is_reserved) = (trimmed(page), is_last || self.0.len() < FEW_TWINS);
-        let takes = |bytes: usize, room: usize| {
+        let takes = |total: &AtomicUsize, bytes: usize, room: usize| {
             let take = |used| Some(used + bytes + OVERHEAD_BYTES).filter(|used| *used <= room);
-            MEMORY_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
+            total.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok()
         };
-        let likeness =
-            if takes(page.len(), if is_reserved { RESERVE_BYTES_MAX } else { COPIES_BYTES_MAX }) {
-                Likeness::Copy(page.into())
-            } else if takes(0, HASHES_BYTES_MAX) {
-                Likeness::Hash(HASHER.hash_one(page))
-            } else {
-                return;
-            };
+        let room = if is_reserved { RESERVE_BYTES_MAX } else { COPIES_BYTES_MAX };
+        let likeness = if takes(&COPIES_BYTES, page.len(), room) {
+            Likeness::Copy(page.into())
+        } else if takes(&HASHES_BYTES, 0, HASHES_BYTES_MAX) {
+            Likeness::Hash(HASHER.hash_one(page))
+        } else {
+            return;
+        };
         self.0.insert(start, Twin { likeness, beyond_size, is_last, cohort });
     }
 }
@@ -183,7 +184,11 @@ impl Likeness {
 
 impl Drop for Twin {
     fn drop(&mut self) {
-        MEMORY_BYTES.fetch_sub(self.likeness.bytes().len() + OVERHEAD_BYTES, Ordering::Relaxed);
+        let total = match self.likeness {
+            Likeness::Copy(_) => &COPIES_BYTES,
+            Likeness::Hash(_) => &HASHES_BYTES,
+        };
+        total.fetch_sub(self.likeness.bytes().len() + OVERHEAD_BYTES, Ordering::Relaxed);
     }
 }
 
@@ -220,7 +225,7 @@ mod tests {
         let (size, mut twins) = (page_size(), Twins::default());
         let mut current = vec![b'.'; 2 * size];
         for (start, page) in pages(0, &current) {
-            MEMORY_BYTES.fetch_add(OVERHEAD_BYTES, Ordering::Relaxed);
+            HASHES_BYTES.fetch_add(OVERHEAD_BYTES, Ordering::Relaxed);
             let likeness = Likeness::Hash(HASHER.hash_one(page));
             twins.0.insert(
                 start,

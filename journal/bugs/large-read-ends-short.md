@@ -1,0 +1,14 @@
+# A large `read` ended short because its file was committed
+
+**How it showed.** A `read` of 96 MiB returned 17 MiB, while another thread synced the same file. No byte had changed. Many programs take a short count for the end of the file.
+
+**Cause.** [A call that had no layout](large-read-mixes-two-commits.md) for its next piece was ended at any commit. That came of more than 64 MiB of unsaved bytes in all the layouts, of
+a file in very many fragments, or of a compaction.
+
+**Fix.** Such a piece shows the latest commit. The short count had helped nobody, since a program that goes on reads those same bytes with its next call.
+
+**What is left.** If that commit has changed bytes on both sides of the piece's start, the call shows parts of two, as every large call did before there were layouts.
+
+**Cost.** None.
+
+**Test.** `large-read-ends-short`. `crowded-read-mixes-two-commits` shows what is left.
