@@ -2,6 +2,8 @@
 
 mod arguments;
 mod dispatcher;
+mod intake;
+mod queues;
 mod replayed;
 mod replies;
 mod request;
@@ -27,7 +29,7 @@ impl Dispatcher {
     /// Returns the reply, if there is one to send now.
     fn decode_and_start(&'static self, mut request: Request<'_>) -> Result<Option<Reply>> {
         let (adapter, id, node, caller) =
-            (&self.adapter, request.id(), request.node(), request.caller());
+            (&self.adapter, request.heading(), request.node(), request.caller());
         // A file's node id is its inode number. Only a directory can have a node with another id.
         let (file, thread) = (Ino(node.0), caller.thread);
         if adapter.replay.is_made_by(thread) && request.is_part_of_call() {
@@ -80,10 +82,7 @@ impl Dispatcher {
                 })
             }
             FUSE_READLINK => {
-                let may_write =
-                    async move { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
-                let work = adapter.cache.filesystem.inodes.read_link(file, may_write);
-                self.answer(id, Operation::Read, work)
+                self.answer(id, Operation::Read, adapter.cache.filesystem.inodes.read_link(file))
             }
             FUSE_STATFS => self.answer(id, Operation::Stat, async move {
                 adapter.namespace.cached_names.note_statfs(thread).await;
@@ -314,7 +313,7 @@ impl Dispatcher {
                 let set: fuse_lk_in = request.take()?;
                 let locking = match kind {
                     _ if set.lk.type_ == libc::F_UNLCK as u32 => Locking::Unlock,
-                    FUSE_SETLKW => Locking::Wait(id),
+                    FUSE_SETLKW => Locking::Wait(request.id()),
                     _ => Locking::Try,
                 };
                 self.answer(
@@ -336,7 +335,7 @@ impl Dispatcher {
 
     fn make(
         &'static self,
-        id: u64,
+        id: request::Heading,
         caller: Caller,
         dentry: Dentry,
         new: NewNode,

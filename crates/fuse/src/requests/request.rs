@@ -1,6 +1,8 @@
 //! One request as the kernel sends it: a header, then a structure and names that depend on its kind.
 
-use fuse_abi::linux::{FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_write_in};
+use fuse_abi::linux::{
+    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
+};
 use tarn_fs::{Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -19,6 +21,19 @@ pub(crate) struct Request<'a> {
     arguments: &'a [u8],
 }
 
+/// What is kept of a request until it is answered.
+#[derive(Clone, Copy)]
+pub(super) struct Heading {
+    /// The number that its reply must carry.
+    pub(super) id: u64,
+    pub(super) kind: Result<fuse_opcode>,
+    pub(super) node: NodeId,
+    pub(super) thread: Thread,
+    pub(super) is_part_of_call: bool,
+    /// It reads into the kernel's pages, and not into its caller's buffer.
+    pub(super) fills_pages: bool,
+}
+
 impl<'a> Request<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (header, arguments) = fuse_in_header::read_from_prefix(bytes).ok()?;
@@ -33,6 +48,10 @@ impl<'a> Request<'a> {
     /// Whether it is for a `close`, which may be one that `exec` makes.
     pub(crate) fn is_close(&self) -> bool {
         matches!(self.kind(), Ok(fuse_opcode::FUSE_FLUSH))
+    }
+
+    pub(super) fn is_release(&self) -> bool {
+        matches!(self.kind(), Ok(fuse_opcode::FUSE_RELEASE))
     }
 
     /// Whether it belongs to the call that its thread is making. The kernel sends the others on its
@@ -70,6 +89,15 @@ impl<'a> Request<'a> {
     /// The number that its reply must carry.
     pub(super) fn id(&self) -> u64 {
         self.header.unique
+    }
+
+    /// Call this before taking any argument.
+    pub(super) fn heading(&self) -> Heading {
+        let (id, kind, node, thread) = (self.id(), self.kind(), self.node(), self.caller().thread);
+        let fills_pages = kind == Ok(fuse_opcode::FUSE_READ)
+            && fuse_read_in::read_from_prefix(self.arguments)
+                .is_ok_and(|(read, _)| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        Heading { id, kind, node, thread, is_part_of_call: self.is_part_of_call(), fills_pages }
     }
 
     /// A kind that came with a newer kernel is not implemented.
