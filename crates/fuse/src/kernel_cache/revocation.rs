@@ -110,6 +110,10 @@ impl KernelCache {
         let _ = self.stopping.set(());
     }
 
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.stopping.initialized()
+    }
+
     /// Raises the kernel's size to the file's. The caller has the pages in `held` locked, and fills them
     /// afterwards.
     pub(crate) async fn raise_size(&self, ino: Ino, held: Range<u64>) -> Result<()> {

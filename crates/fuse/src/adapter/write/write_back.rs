@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rustix::param::page_size;
-use tarn_fs::{Errno, Handle, Result, STORES_AT_ONCE};
+use tarn_fs::{Began, Errno, Handle, Result, STORES_AT_ONCE};
 
 use super::Writes;
 use crate::adapter::open_files::OpenFile;
@@ -23,7 +23,13 @@ impl Writes {
     ) -> Result<()> {
         self.nodes.note_stored_to(file.ino, offset + pages.len() as u64);
         loop {
-            match self.stage_pages((handle, file), offset, pages.clone()).await {
+            let stage = self.stage_pages((handle, file), offset, pages.clone());
+            let staged = match self.cache.is_stopping() {
+                // The pages come one by one, and must not each wait out the deadline.
+                true => Began::Earlier.run(stage).await,
+                false => stage.await,
+            };
+            match staged {
                 Err(Errno(libc::EIO))
                     if self.cache.is_silent() && !self.filesystem.writes.is_refusing(handle) =>
                 {
@@ -50,7 +56,11 @@ impl Writes {
                 match Box::pin(self.filesystem.reads.read(handle, offset, pages.len() as u32)).await
                 {
                     // Without it, the whole page would replace other mounts' bytes.
-                    Err(errno @ Errno(libc::EIO)) if self.cache.is_silent() => return Err(errno),
+                    Err(errno @ Errno(libc::EIO))
+                        if self.filesystem.read_lease_left().is_zero() =>
+                    {
+                        return Err(errno);
+                    }
                     outcome => outcome.ok(),
                 }
             }
