@@ -16,6 +16,6 @@ the call go on after that would tear it.
 
 **Test.** `large-synchronous-write-is-short`. `unseen-synchronous-write-is-short` shows what is left.
 
-**Attacked.** It held for five threads that appended from two mounts under a signal each millisecond, killed programs, untouched buffers, one mapped from a cold file, and a limit on the
+**Attacked.** It held at a quota, through an outage of 8 s, and for five threads that appended from two mounts under a signal each millisecond, killed programs, untouched buffers, one mapped from a cold file, and a limit on the
 file's size. A buffer that maps the end of the very file that it is appended to can still give a short count, which is a true one. The call after one that met a bad address
 [was mistaken for it](synchronous-write-is-taken-for-the-last.md).

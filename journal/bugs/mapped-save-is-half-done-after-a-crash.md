@@ -3,13 +3,14 @@
 **How it showed.** A program set a file's size, mapped it, and copied new text in. The mount died before any close or sync, and the file had 2 MiB of the new text and the rest of the old.
 
 **Cause.** A truncated file was [committed early](scattered-stores-after-a-truncation-overwrite.md) at 65,536 stretches of filler. One byte in 14 of a new text equals the old one by chance, and each
-of those is a stretch, so a file of 1 MiB was enough.
+of those is a stretch, so a file of 1 MiB was enough. And once there was no room for filler, sparse stores were staged one by one without end, until the file was committed for having too many pieces.
 
 **Fix.** A truncated file is never committed for its filler. That is now kept as a bitmap (`filler/bitmap.rs`), so the number of stretches no longer takes room. It matters only where they give way.
+Stores are staged one by one only while their file has under 16,384 pieces, unless it cannot be read.
 
 **What is left.** One commit holds 131,072 pieces. If another mount writes between more stores than that, the further filler replaces its bytes. For a program that has copied a whole range in, that is
 the right outcome. A file's filler is not tracked beyond about 110 MiB of pages.
 
 **Cost.** About 600 bytes for each staged page that has filler, up to 16 MiB for a file and 64 MiB for a mount.
 
-**Test.** `mapped-save-is-half-done-after-a-crash`. `scattered-stores-outnumber-a-commit` shows what is left.
+**Test.** `mapped-save-is-half-done-after-a-crash` and `sparse-mapped-save-is-half-done`. `scattered-stores-outnumber-a-commit` shows what is left.

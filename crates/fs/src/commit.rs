@@ -235,11 +235,18 @@ impl Commits {
                 return Ok(Attempt::Unfounded);
             }
             let mut staged = file.staged.lock();
-            let superseded = staged.superseded_filler(transaction, file.ino, 0..u64::MAX)?;
+            let old = inode::load(transaction, file.ino)?;
+            let spared = match staged.cut {
+                Some(_) if !staged.filler.gaps().is_empty() => {
+                    Merge::of(transaction, file.ino, &old, &mut staged)?.spared
+                }
+                _ => Vec::new(),
+            };
+            let superseded =
+                staged.superseded_filler(transaction, file.ino, 0..u64::MAX, &spared)?;
             if !superseded.is_empty() {
                 return Ok(Attempt::Superseded(superseded));
             }
-            let old = inode::load(transaction, file.ino)?;
             let stamp = (self.context.host.random(), now);
             let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?
             else {

@@ -280,7 +280,8 @@ impl Reads {
             let Located { start, extent } = located.clip(&range);
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
-        let superseded = staged.superseded_filler(transaction, ino, range.clone())?;
+        let superseded =
+            staged.superseded_filler(transaction, ino, range.clone(), &merge.spared)?;
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let shown = start.max(range.start)..(start + piece.length()).min(range.end);
             for Range { start: from, end: to } in superseded.gaps(&shown) {

@@ -15,8 +15,10 @@ use tarn_format::{Attributes, Ino, Time};
 use self::savepoint::Savepoint;
 use crate::Result;
 use crate::baseline::Baseline;
+use crate::extents::Located;
 use crate::filler::Filler;
 use crate::limits::COST_MAX;
+use crate::merge::within;
 use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
@@ -282,14 +284,22 @@ impl Staged {
         (COST_MAX / 2).saturating_sub(self.stretches())
     }
 
-    /// The filler in `range` that is to give way to another mount's commits.
+    /// The filler in `range` that is to give way to another mount's commits. Beyond a truncation, all that
+    /// is left of those is what it has `spared`.
     pub(crate) fn superseded_filler(
         &self,
         transaction: &mut Transaction<'_>,
         ino: Ino,
         range: Range<u64>,
+        spared: &[Located],
     ) -> Result<RangeSet<u64>> {
-        self.filler.superseded(transaction, ino, range, self.room_to_give_way())
+        let (room, cut) = (self.room_to_give_way(), self.kept(range.end).max(range.start));
+        let mut superseded = self.filler.superseded(transaction, ino, range.start..cut, room)?;
+        let beyond = cut..range.end;
+        let parts = within(spared, &beyond).iter().map(|it| it.clip(&beyond).range());
+        let gaps = parts.flat_map(|part| self.filler.gaps().within(part));
+        superseded.extend(gaps.take(room - superseded.len()));
+        Ok(superseded)
     }
 
     /// Takes out filler, so that the committed bytes beneath it stay.

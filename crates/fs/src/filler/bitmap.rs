@@ -19,7 +19,7 @@ pub(crate) struct Bitmap {
 }
 
 impl Bitmap {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.blocks.is_empty()
     }
 

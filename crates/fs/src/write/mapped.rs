@@ -15,10 +15,11 @@ use crate::open::OpenHandle;
 use crate::staged::{Edit, Staged};
 use crate::{Handle, Result, inode};
 
-/// A write-back's stores that have no filler are staged one by one, if they are no more than this,
-const SEPARATE_STORES_MAX: usize = 256;
-/// or leave their file with no more stretches than this.
+/// Stores can do without filler, and be staged one by one, while their file has no more stretches than this.
+/// Many more would have it committed early.
 const SEPARATE_STRETCHES_MAX: usize = 1 << 14;
+/// If the bytes between them cannot be read, this many of a write-back's are staged like that in any case.
+const SEPARATE_STORES_MAX: usize = 256;
 /// How long stores that could do without filler wait to see their file. Whoever unmaps them waits too,
 /// and keeps its process from mapping memory or starting a thread meanwhile.
 const PATIENCE: Duration = Timing::READ_LEASE;
@@ -77,8 +78,7 @@ impl Writes {
     ) -> Result<()> {
         let file = &open.file;
         let stores = stretches(is_stored, true).count();
-        let are_few = stores <= SEPARATE_STORES_MAX
-            || file.staged.lock().stretches() + stores <= SEPARATE_STRETCHES_MAX;
+        let are_few = file.staged.lock().stretches() + stores <= SEPARATE_STRETCHES_MAX;
         let look = async {
             if stores > 0 && is_stored.contains(&false) {
                 return self.look_beneath(open, offset..offset + pages.len() as u64).await;
@@ -128,7 +128,7 @@ impl Writes {
         let has_room = open.file.staged.lock().filler.has_room(self.spiller.filler_bytes());
         let Some((beneath, current)) = found.filter(|_| has_room || !are_few) else {
             let mut stores = Vec::from_iter(stretches(is_stored, true));
-            if !are_few {
+            if !are_few && stores.len() > SEPARATE_STORES_MAX {
                 stores.truncate(1);
                 stores[0].end = last + 1;
             }
@@ -175,11 +175,7 @@ impl Writes {
 
 /// The stretches from `offset` that neither these stores nor any staged change have touched.
 fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>> {
-    let length = staged.kept(offset + is_stored.len() as u64).saturating_sub(offset);
-    if length == 0 {
-        return Vec::new();
-    }
-    let (mut is_written, pages) = (is_stored[..length as usize].to_vec(), offset..offset + length);
+    let (mut is_written, pages) = (is_stored.to_vec(), offset..offset + is_stored.len() as u64);
     for (start, piece) in staged.positioned.overlapping(pages.clone()) {
         let piece = start.max(pages.start)..(start + piece.length()).min(pages.end);
         for written in staged.filler.gaps().outside(piece) {

@@ -1,8 +1,4 @@
-"""A file is emptied, extended and stored to through a mapping. Before that is committed, another mount writes and syncs a byte elsewhere in the page. The commit makes it zero.
-
-Cause: beyond a staged truncation, the bytes between stores are not tracked as filler (crates/fs/src/write/mapped.rs). A linker's output would have millions of such stretches.
-Fix: a bitmap for each page, and a commit that patches its filler in place of taking it out.
-"""
+"""A file is emptied, extended and stored to through a mapping. Before that is committed, another mount writes and syncs a byte elsewhere in the page. The commit keeps it."""
 import mmap
 import os
 

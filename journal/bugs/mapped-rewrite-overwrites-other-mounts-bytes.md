@@ -1,0 +1,12 @@
+# A rewrite through a mapping overwrote another mount's bytes with zeros
+
+**How it showed.** A file was emptied, extended and stored to. Another mount wrote and synced a byte elsewhere in the page, and the commit made it zero.
+
+**Cause.** Beyond a staged truncation, the bytes between stores were not tracked as filler. A linker's output has millions of such stretches, and there was no room for them.
+
+**Fix.** Now that filler is [a bitmap](mapped-save-is-half-done-after-a-crash.md), it is tracked there too. It gives way to just the bytes that the truncation spares. So of two rewrites, the later still replaces the other whole.
+
+**Cost.** Copying 150 MiB of a program into an emptied file through a mapping took 4.4 s, against 2.4 s, in a debug build. A zero that is stored there changes nothing, and so
+[gives way too](same-stores-mix-with-other-mounts-write.md) if another mount overwrites that byte meanwhile.
+
+**Test.** `mapped-rewrite-overwrites-other-mounts-bytes`.
