@@ -16,3 +16,6 @@ by a cut of 5 s, or by a freeze of the whole machine. Such a writer now lapses, 
 connections for a machine that has gone, a writer still gets the further 30 s.
 
 **Test.** `newcomer-revives-a-zombie`, `newcomer-lapses-a-suspended-mount`, and both with a real outage in `tools/simulator/src/tests/newcomers.rs`.
+
+**Attacked.** A writer that was cut off for 7 s as an outage of 35 s ended did lapse (`a_writer_that_is_briefly_cut_off_as_an_outage_ends_outlasts_a_newcomer`, which is expected to fail). Before
+this fix it did not. But with one writer, the newcomer and the writer each see the same in both histories, so one of the two rules must give. The fix stays: its lapse is reported, and needs an outage, a newcomer and a cut at once.

@@ -17,3 +17,5 @@ Reporting the walk itself as a write would have needed no restart, but a `mkdir 
 
 **Not covered.** `bind`, which the kernel never starts again. Callers outside the daemon's pid namespace, which count as one thread, so that only the first is
 protected.
+
+**Attacked.** Both gaps are real: a socket, and two of three unseen callers' files, landed in the moved directory (`resumed-move-overtakes-a-bind-or-unseen-path`, which is expected to fail).

@@ -108,6 +108,31 @@ fn a_newcomer_refuses_a_writer_that_was_cut_off_but_not_one_that_stalls_as_an_ou
     }
 }
 
+/// The newcomer sees just what it would if the writer had been cut off all along.
+#[test]
+#[should_panic(expected = "the mount lapsed")]
+fn a_writer_that_is_briefly_cut_off_as_an_outage_ends_outlasts_a_newcomer() {
+    let mut synced = Ok(());
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let writer = mount(world).await;
+        make_file(&writer, "file").await;
+        chronicle::record(writer.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((None, Outage::Silent));
+        sleep(Duration::from_secs(35)).await;
+        let cut = Cut { process: writer.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        *world.bucket.outages.lock() = vec![(Some(writer.process.id), Outage::Silent)];
+        make_file(&mount(world).await, "other").await;
+        sleep(Duration::from_secs(5)).await;
+        world.bucket.outages.lock().clear();
+        world.switch.mend(cut);
+        synced = workload::sync(&writer).await;
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    synced.expect("the mount lapsed");
+}
+
 #[test]
 fn a_mount_that_has_queued_for_the_store_outlasts_a_read_that_times_out() {
     let outcome = simulate(&Plan::calm(), 0, async |world| {

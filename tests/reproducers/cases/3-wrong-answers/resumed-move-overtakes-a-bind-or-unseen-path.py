@@ -1,0 +1,45 @@
+"""A new name lands in a directory that a stalled mount had already moved, if the move is made again in the middle of its path.
+
+That is as in resumed-move-overtakes-a-path, for the calls that the daemon cannot have start again. The kernel never restarts a `bind`. And callers
+outside the daemon's pid namespace count as one thread, so only the first of two is restarted (journal/bugs/resumed-move-overtakes-a-path.md).
+"""
+import contextlib
+import os
+import subprocess
+import sys
+import threading
+import time
+
+from rig import sh
+
+BIND = "import socket, sys; socket.socket(socket.AF_UNIX).bind(sys.argv[1])"
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    b, unseen, a = rig.mount("b"), rig.mount("unseen", prefix=rig.container()), rig.mount("a", env=held)
+    rig.tarn("create", "s3://b/other", check=True)
+    other = rig.mount("other", url="s3://b/other")
+    (a / "dir/detour").mkdir(parents=True)
+    (a / "dir/old").write_text("")
+    sh("mount", "--bind", other, b / "dir/detour")
+    sh("mount", "--bind", other, unseen / "dir/detour")
+    may_store.clear()
+    os.rename(a / "dir", a / "dir.old"), (a / "dir/detour").mkdir(parents=True)
+    rig.pause("a")
+    assert (b / "dir/old").exists(), "the move was stored before the pause"
+    rig.pause("other")
+    makers = {"socket": subprocess.Popen([sys.executable, "-c", BIND, "dir/detour/../socket"], cwd=b)}
+    makers |= {name: subprocess.Popen(["sh", "-c", ': > "$0"', f"{unseen}/dir/detour/../{name}"]) for name in ("first", "second", "third")}
+    time.sleep(1)
+    assert all(maker.poll() is None for maker in makers.values()), "a walk was not held up"
+    may_store.set()
+    rig.resume("a")
+    with contextlib.suppress(OSError):
+        (a / "afterwards").write_text("")
+    rig.resume("other")
+    for name, maker in makers.items():
+        rig.expect(maker.wait() != 0 or (b / "dir" / name).exists(), f"{name} was made, and is not at its path")
