@@ -17,3 +17,5 @@ then writes to what it found, no longer stops a late swap. It looks the same as 
 **Why no fix is possible** for a lock on a directory (`resumed-removal-takes-a-locked-directory`). FUSE's operations for directories (`fuse_dir_operations` in `fs/fuse/dir.c`) have
 neither `flock` nor `lock`, so the kernel keeps such a lock to itself. The daemon sees only an open directory, as for any `ls` or watcher, and must not lapse a mount for that.
 Such a lock excludes no other mount in any case.
+
+**Attacked.** With a holder that was stalled too during the redo. Its lock file was removed ([since mended](redo-misjudges-old-and-dormant-locks.md)).

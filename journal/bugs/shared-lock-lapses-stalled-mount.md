@@ -12,3 +12,5 @@ Reporting locks as uses would have needed no room in the list, but a report can 
 spans, which may cover bytes that nobody locked. Earlier builds read a trace as a void lock, so the format's version stays.
 
 **Test.** `shared-lock-lapses-stalled-mount`, and `unsaved-lock-meets-a-passing-lock` for what must still conflict.
+
+**Attacked.** With [traces from an earlier absence](redo-misjudges-old-and-dormant-locks.md), which lapsed the mount, and with a lock that passed [while the mount had been given up](redo-misses-what-an-earlier-steward-knew.md), which was missed. Both are mended.

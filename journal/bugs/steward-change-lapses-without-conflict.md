@@ -17,3 +17,6 @@ for each absent writer. A resuming mount with a lost move may wait for up to 30 
 The old rules also apply if no mount that joins knew the present index, as when all had died, or the account for the head is over 256 KiB. Reads are not copied, so every redone save is still dated afresh.
 
 **Test.** `steward-change-lapses-without-conflict`, `directory-move-lapses-after-steward-change`, and `tools/simulator/src/tests/absences.rs`, which also has the true conflicts.
+
+**Attacked.** With random chains of stewards that leave, die, stall or are cut off, while the stalled mount wakes for moments. Two [true conflicts were missed](redo-misses-what-an-earlier-steward-knew.md), since mended.
+With witnesses left, none of 2,000 chains lapsed the mount needlessly. A head in format 7 was checked, forked, snapshotted, collected and mounted read-only, and the mount then resumed. An earlier build refused it cleanly, and read its fork.

@@ -355,6 +355,8 @@ pub(crate) struct Roster {
     pub(crate) absent: Vec<Absence>,
     /// The absent writers that cannot yet be told of all the writes that they have missed.
     pub(crate) gaps: BTreeMap<WriterId, Gap>,
+    /// Whether the head still lists a writer that has been given up, which a successor would take back.
+    pub(crate) has_revivable: bool,
 }
 
 impl Testimony {

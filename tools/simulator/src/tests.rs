@@ -15,6 +15,7 @@ mod read_appends;
 mod seals;
 mod stalls;
 mod standing_aside;
+mod witnesses;
 
 use std::sync::Arc;
 

@@ -18,13 +18,14 @@ impl Transaction<'_> {
     /// this mount has `taken` these locks.
     pub fn end_of_locks(&self, previous: &[FileLock], taken: &[FileLock]) -> Vec<FileLock> {
         let counter = self.counter_after(previous);
-        let are_needed = self.roster.absent.iter().any(|absence| !absence.has_lapsed);
+        let has_revivable = self.roster.has_revivable;
+        let are_needed = has_revivable || self.roster.absent.iter().any(|it| !it.has_lapsed);
         let mut traces: Vec<_> =
             previous.iter().copied().filter(|lock| are_needed && lock.is_trace()).collect();
         if traces.len() > TRACES_MAX {
             traces = merge(traces, &counter);
         }
-        if self.is_anybody_absent() {
+        if has_revivable || self.is_anybody_absent() {
             let new = taken.iter().map(|lock| lock.trace(&counter));
             let is_repeated = |old: FileLock| new.clone().any(|it| it == old);
             traces.retain(|old| !is_repeated(FileLock { owner: counter.owner, ..*old }));

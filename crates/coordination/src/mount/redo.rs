@@ -32,6 +32,8 @@ pub(super) struct Redo {
     pending: VecDeque<Step>,
     /// The other writers' tallies of each directory concerned, as they were at the suspension.
     tallies: BTreeMap<Ino, Option<Tallies>>,
+    /// Each file's list of locks as the first lost change to it found it.
+    first_locks: BTreeMap<Ino, Option<Bytes>>,
     /// The keys of the batches that the writer was carrying, on which its own changes may be built.
     dropped: BTreeMap<Key, BatchId>,
     pub(super) meanwhile: Meanwhile,
@@ -143,6 +145,7 @@ impl Redo {
 
     pub(super) fn end_absence(&mut self) {
         (self.meanwhile, self.dropped, self.resumed_after, self.last_batch) = Default::default();
+        self.first_locks.clear();
     }
 
     /// Notes the other writers' tallies, for comparison on resuming, and the `carried` changes that are
@@ -173,6 +176,9 @@ impl Redo {
                 Step::DropLocks(ino) => _ = dropped.insert(ino),
                 Step::ConfirmLocks(_) => {}
             }
+        }
+        for (ino, before, _) in lost.iter().filter_map(Change::lock_change) {
+            self.first_locks.entry(ino).or_insert_with(|| before.clone());
         }
         // Locks that were given up before anything else was lost have nothing left to protect.
         let leading = lost.iter().take_while(|change| change.lock_change().is_some()).count();

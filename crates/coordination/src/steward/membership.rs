@@ -99,6 +99,7 @@ impl Steward {
             .collect();
         sealed.into_iter().try_for_each(|(writer, slots)| self.account_for(writer, slots))?;
         self.advance_recovery()?;
+        self.advance_giving_up();
         let has_strays = self.now < self.strays_until;
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast_roster();

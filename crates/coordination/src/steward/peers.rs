@@ -15,13 +15,20 @@ pub(super) struct Peers {
     by_writer: BTreeMap<WriterId, Peer>,
     /// The mount in this process, whose lane stores what is on offer.
     pub(super) host: Option<WriterId>,
+    /// As in [`Roster`].
+    pub(super) has_revivable: bool,
     /// When all deferred messages were last sent.
     flushed_at: Moment,
 }
 
 impl Peers {
     pub(super) fn new(host: Option<WriterId>) -> Self {
-        Self { by_writer: BTreeMap::new(), host, flushed_at: Moment::default() }
+        Self {
+            by_writer: BTreeMap::new(),
+            host,
+            has_revivable: false,
+            flushed_at: Moment::default(),
+        }
     }
 
     pub(super) fn insert(&mut self, peer: Peer) {
@@ -98,6 +105,7 @@ impl Peers {
                 .map(|peer| (peer.record.writer, peer.record.address.clone()))
                 .collect(),
             has_strays,
+            has_revivable: self.has_revivable,
             absent: self.iter().filter_map(Peer::absence).collect(),
             gaps: (self.iter())
                 .filter_map(|peer| Some((peer.record.writer, self.gap_of(peer)?)))

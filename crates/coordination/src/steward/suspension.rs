@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tarn_format::{Garbage, WriterId};
+use tarn_format::{Garbage, Member, WriterId};
 
 use super::job::Applicant;
 use super::peer::Standing;
@@ -61,11 +61,25 @@ impl Steward {
             tracing::debug!(%writer, "a suspended mount has not come back");
             let peer = &mut self.peers[writer];
             (peer.standing, peer.missed) = (Standing::Ended, None);
+            self.peers.has_revivable = true;
             self.broadcast_roster();
         } else if is_in_the_way && peer.job.is_none() {
             self.summon(writer, Duration::ZERO);
         }
         Ok(())
+    }
+
+    /// Tells the mounts once the head has dropped every writer that was given up.
+    pub(super) fn advance_giving_up(&mut self) {
+        let mut sealed =
+            self.renewal.head().members.iter().filter(|it| it.end.is_some_and(|end| end.sealed));
+        let is_given_up = |member: &Member| {
+            self.peers.get(member.writer).is_none_or(|peer| peer.standing == Standing::Ended)
+        };
+        if self.peers.has_revivable && !sealed.any(is_given_up) {
+            self.peers.has_revivable = false;
+            self.broadcast_roster();
+        }
     }
 
     fn resume(&mut self, writer: WriterId) -> Result<(), End> {

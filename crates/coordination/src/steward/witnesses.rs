@@ -57,8 +57,9 @@ impl Steward {
 
     /// To be called when the recovery has published all that it found.
     pub(super) fn inherit_backlogs(&mut self, testimonies: &[Testimony]) {
-        let unjoined = self.peers.iter().filter(|peer| peer.last_join == 0);
-        let unjoined: BTreeSet<_> = unjoined.map(|peer| peer.record.writer).collect();
+        // One that the head no longer lists stays unheard for good.
+        let joined = self.peers.iter().filter(|peer| peer.last_join > 0);
+        let joined: BTreeSet<_> = joined.map(|peer| peer.record.writer).collect();
         for testimony in testimonies {
             let unseen = testimony.unseen_in(self.ledger.tail());
             for peer in self.peers.iter_mut() {
@@ -74,7 +75,7 @@ impl Steward {
                 if let Some(mut unheard) = unheard.filter(|_| since.is_none() || !is_live) {
                     inheritance.since = inheritance.since.max(since);
                     unheard.extend(unseen.iter().map(|it| it.batch.id.writer));
-                    unheard.retain(|writer| *writer != absent && unjoined.contains(writer));
+                    unheard.retain(|writer| *writer != absent && !joined.contains(writer));
                     // One witness that has heard all of a writer's uses is enough.
                     let known = inheritance.unheard.get_or_insert_with(|| unheard.clone());
                     known.retain(|writer| unheard.contains(writer));

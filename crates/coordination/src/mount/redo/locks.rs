@@ -29,10 +29,11 @@ pub(super) fn give_up(transaction: &mut Transaction<'_>, file: Ino) -> Result<()
 }
 
 /// Takes and removes again the locks by which `after` differs from `before`. Returns whether that
-/// conflicts with no lock that has been held since.
+/// conflicts with no lock that has been held since. `first` is what the file's first lost change found.
 pub(super) fn repeat(
     transaction: &mut Transaction<'_>,
     (file, before, after): (Ino, &Option<Bytes>, &Option<Bytes>),
+    first: &Option<Bytes>,
 ) -> Result<bool, Incomplete> {
     let (writer, now) =
         (transaction.writer(), transaction.get_bytes(&Key::new(file, Part::Locks))?);
@@ -42,7 +43,9 @@ pub(super) fn repeat(
     // A trace can claim more than its lock, if that keeps all other mounts away.
     let claims: Vec<_> =
         since(after).into_iter().filter(is_own).map(|it| FileLock { writer, ..it }).collect();
-    let is_contested = (since(&now).iter().filter(|lock| !is_own(lock)))
+    // A lost change may have cleared away the traces of an earlier absence, which are then back.
+    let old_traces = &locks_and_traces(first) - &held(first);
+    let is_contested = (since(&now).difference(&old_traces).filter(|lock| !is_own(lock)))
         .any(|rival| claims.iter().any(|claim| clash(claim, rival)));
 
     let (added, removed) = (&held(after) - &held(before), &held(before) - &held(after));

@@ -23,7 +23,7 @@ use crate::timing::{COMPLAINT, MOMENT, RESPITE};
 enum Setback {
     /// The mount must lapse, for this reason.
     Conflict(&'static str),
-    /// The step needs something from another absent writer: a change made again, or word of its uses.
+    /// The step needs something from another absent writer: a change made again, word of its uses, or of its locks.
     Early {
         is_maker_back: bool,
     },
@@ -85,7 +85,7 @@ impl Redo {
             Some(Step::DropLocks(ino)) => locks::give_up(transaction, *ino)?,
             Some(Step::Repeat(change)) => {
                 if let Some(lock_change) = change.lock_change() {
-                    if locks::repeat(transaction, lock_change)? {
+                    if locks::repeat(transaction, lock_change, &self.first_locks[&lock_change.0])? {
                         return Ok(());
                     }
                     let awaited = |premise| self.awaited_for(premise, transaction);
@@ -101,6 +101,9 @@ impl Redo {
                     }
                 }
                 holds &= !self.meanwhile.breaks_tie(change, transaction)?;
+                if self.meanwhile.may_break_tie(change, transaction)? {
+                    early = early.or(Some(Setback::Early { is_maker_back: false }));
+                }
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
                 if !holds || self.meanwhile.is_undone_by(change) {

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, WriterId};
 
 use super::Change;
 use super::locks::held;
@@ -22,26 +22,43 @@ impl Meanwhile {
         change: &Change,
         reader: &mut Transaction<'_>,
     ) -> Result<bool, Incomplete> {
-        let mut is_broken = false;
+        let mut is_broken = self.lock_holders(change, reader)?.iter().any(|it| reader.is_live(*it));
         for (name, old, _) in change.names() {
-            let Some(old) = old else { continue };
-            // A directory that is removed is empty, so whatever was locked in it has been judged.
-            let is_empty = old.kind == Kind::Directory && !change.moves(old);
-            for file in self.locked_at_or_below(old.ino).filter(|_| !is_empty) {
-                is_broken |= is_locked_by_another(file, reader)?;
-            }
-            if self.was_followed(old.ino) {
-                is_broken |= (destinations(name.ino(), old.ino, reader)?.into_iter())
+            if let Some(link) = old.filter(|old| self.was_followed(old.ino)) {
+                is_broken |= (destinations(name.ino(), link.ino, reader)?.into_iter())
                     .any(|destination| self.was_written(destination));
             }
         }
         Ok(is_broken)
     }
-}
 
-fn is_locked_by_another(file: Ino, reader: &mut Transaction<'_>) -> Result<bool, Incomplete> {
-    let locks = held(&reader.get_bytes(&Key::new(file, Part::Locks))?);
-    Ok(locks.iter().any(|lock| lock.writer != reader.writer() && reader.is_live(lock.writer)))
+    /// Whether it would if a suspended mount came back, and so kept its lock.
+    pub(super) fn may_break_tie(
+        &self,
+        change: &Change,
+        reader: &mut Transaction<'_>,
+    ) -> Result<bool, Incomplete> {
+        Ok(self.lock_holders(change, reader)?.iter().any(|it| reader.is_suspended(*it)))
+    }
+
+    /// The other writers with locks on the files that were locked meanwhile, and whose paths `change` takes.
+    fn lock_holders(
+        &self,
+        change: &Change,
+        reader: &mut Transaction<'_>,
+    ) -> Result<Vec<WriterId>, Incomplete> {
+        let mut holders = Vec::new();
+        // A directory that is removed is empty, so whatever was locked in it has been judged.
+        let taken = change.names().filter_map(|(_, old, _)| old);
+        for old in taken.filter(|old| old.kind != Kind::Directory || change.moves(*old)) {
+            for file in self.locked_at_or_below(old.ino) {
+                let locks = held(&reader.get_bytes(&Key::new(file, Part::Locks))?);
+                holders.extend(locks.iter().map(|lock| lock.writer));
+            }
+        }
+        holders.retain(|holder| *holder != reader.writer());
+        Ok(holders)
+    }
 }
 
 /// The inodes to which `link` in `directory` may lead. Where other mounts are mounted is not known, so
