@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_chunks::Reader;
-use tarn_coordination::{ChunkSource, Timing};
+use tarn_coordination::{Began, ChunkSource, Timing};
 use tarn_format::{Identity, ObjectId, PackBuilder, Place, frame};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
@@ -145,7 +145,8 @@ impl Spiller {
     /// Waits for an upload, or for its turn. That fails once packs have been failing for as long as an
     /// operation may wait, but not for a store that is only slow. The uploads go on regardless.
     pub(crate) async fn wait_for<T>(&self, upload: impl Future<Output = T>) -> Result<T> {
-        let (mut upload, began) = (pin!(upload), self.context.host.now());
+        let mut upload = pin!(upload);
+        let began = Began::current().map_or_else(|| self.context.host.now(), Began::moment);
         loop {
             if let Ok(outcome) = timeout(RETRY_PAUSE, &mut upload).await {
                 return Ok(outcome);
@@ -182,9 +183,9 @@ impl Spiller {
         self.usage.stretches.load(Ordering::Relaxed)
     }
 
-    /// How many stretches of filler all files together have staged.
-    pub(crate) fn filler_stretches(&self) -> usize {
-        self.usage.filler_stretches.load(Ordering::Relaxed)
+    /// The memory that it takes to tell all files' filler from their stores.
+    pub(crate) fn filler_bytes(&self) -> usize {
+        self.usage.filler_bytes.load(Ordering::Relaxed)
     }
 
     /// Brings the totals up to date with `staged`, and returns its bytes.
@@ -193,9 +194,9 @@ impl Spiller {
         staged.memory_share = None;
         self.usage.bytes.fetch_add(bytes, Ordering::Relaxed);
         self.usage.stretches.fetch_add(stretches, Ordering::Relaxed);
-        let (total, filler_stretches) = (self.usage.clone(), staged.filler.stretches());
-        total.filler_stretches.fetch_add(filler_stretches, Ordering::Relaxed);
-        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_stretches });
+        let (total, filler_bytes) = (self.usage.clone(), staged.filler.memory_bytes());
+        total.filler_bytes.fetch_add(filler_bytes, Ordering::Relaxed);
+        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_bytes });
         bytes
     }
 

@@ -54,6 +54,8 @@ pub(super) struct State {
     pub(super) lost_earlier: BTreeSet<Ino>,
     pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
+    /// The last commits are being made, which comes before leaving.
+    pub(super) is_unmounting: bool,
     pub(super) is_leaving: bool,
 
     pub(super) liveness: Arc<Mutex<Liveness>>,
@@ -66,6 +68,8 @@ pub(super) struct State {
     pub(super) watches: BTreeMap<Key, Vec<oneshot::Sender<()>>>,
     pub(super) taps: Vec<Tap>,
     pub(super) alerts: Option<mpsc::UnboundedSender<Alert>>,
+    /// Dropping a sender ends the wait for another mount to finish its releases of locks.
+    pub(super) release_questions: BTreeMap<u64, oneshot::Sender<()>>,
     pub(super) collections: Vec<oneshot::Sender<bool>>,
 }
 
@@ -109,6 +113,7 @@ impl State {
             lost_earlier: BTreeSet::new(),
             reporting: Reporting::default(),
             mount_failure: None,
+            is_unmounting: false,
             is_leaving: false,
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),
@@ -118,6 +123,7 @@ impl State {
             watches: BTreeMap::new(),
             taps: Vec::new(),
             alerts: None,
+            release_questions: BTreeMap::new(),
             collections: Vec::new(),
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Excerpt, Filesystem, Handle, Layout, Result};
+use tarn_fs::{Began, Errno, Excerpt, Filesystem, Handle, Layout, Result};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -96,6 +96,12 @@ impl Reads {
         }
         let _holding = self.notifier.holding(ino);
         let fill = async {
+            // A fault that fails kills its program, so it does not share another request's deadline.
+            if Began::current() == Some(Began::Earlier)
+                && !thread.waiting_call().await.is_some_and(|call| call.splices())
+            {
+                self.filesystem.begin_waiting().make_current();
+            }
             match access.executes() {
                 // A failure would kill the program, or make `execve` give ENOEXEC.
                 true => self.cache.outlast_silence().await,
@@ -206,16 +212,20 @@ impl Reads {
     }
 
     /// The bytes of `read` in the version that `layout` is of, given that `excerpt` has the latest.
+    ///
+    /// If that version cannot be had, the latest must do. After a short count, a program would either take
+    /// the file to end there, or go on to read the same bytes.
     pub(super) async fn as_laid_out(
         &self,
         layout: &Layout,
         read: Read,
         excerpt: Excerpt,
     ) -> Result<Bytes> {
-        match layout.is_of(excerpt.version) {
-            true => Ok(excerpt.bytes),
-            false => Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await,
+        if layout.is_of(excerpt.version) {
+            return Ok(excerpt.bytes);
         }
+        let earlier = Box::pin(self.filesystem.reads.read_laid_out(layout, read.bytes())).await?;
+        Ok(earlier.unwrap_or(excerpt.bytes))
     }
 
     /// Stages the part of the bytes that have been `read` whose buffer is a mapping.
