@@ -1,10 +1,10 @@
-"""A daemon that gets SIGTERM in an outage ends in time, though it has yet to be given many pages whose twins are only hashes."""
+"""A daemon that gets SIGTERM in an outage ends within two deadlines of 40 s, though it has yet to be given many pages whose twins are only hashes."""
 import mmap
 import os
 import signal
 import time
 
-TIMEOUT = 300
+TIMEOUT = 200
 SIZE = 66 << 20
 
 
@@ -26,7 +26,7 @@ def run(rig):
     rig.resume("a")
     time.sleep(3)
     os.kill(rig.pids["a"], signal.SIGTERM)
-    deadline = time.monotonic() + 200
+    deadline = time.monotonic() + 105
     while rig.alive("a") and time.monotonic() < deadline:
         time.sleep(0.5)
-    rig.expect(not rig.alive("a"), "the daemon is still there 200 s after SIGTERM")
+    rig.expect(not rig.alive("a"), "the daemon is still there 105 s after SIGTERM")
