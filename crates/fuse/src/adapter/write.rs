@@ -180,7 +180,9 @@ impl Writes {
             copy.note_writers_excluded();
         });
         let synced = self.filesystem.handles.sync(handle).await;
-        if synced.is_err() && self.nodes.may_be_dirty(file.ino) {
+        // Revoked pages are gone already, and a fault that is waiting for one would hold this call up.
+        let are_revoked = || self.nodes.has_lost_pages(file.ino) && self.cache.is_silent();
+        if synced.is_err() && self.nodes.may_be_dirty(file.ino) && !are_revoked() {
             // Pages may hold bytes that have been lost, and storing those again would change nothing.
             self.notifier.drop_pages_at_once(file.ino.into(), 0..i64::MAX as u64).await;
         }
