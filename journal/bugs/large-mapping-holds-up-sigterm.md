@@ -8,4 +8,6 @@
 
 **Cost.** Those stores are lost, as a stopping daemon's other unsaved changes are in an outage.
 
-**Test.** `large-mapping-holds-up-sigterm`.
+**What is left.** It now mostly ends within 80 s, but one run took over 105 s. Each fault probably still waits out a deadline of its own.
+
+**Test.** `large-mapping-holds-up-sigterm` is expected to fail, now and then.

@@ -1,4 +1,7 @@
-"""A daemon that gets SIGTERM in an outage ends within two deadlines of 40 s, though it has yet to be given many pages whose twins are only hashes."""
+"""A daemon that gets SIGTERM in an outage can take minutes to end, if a program keeps storing to pages whose twins are only hashes. It is a race, so the case may hold.
+
+Its write-backs share one deadline. The likely cause of the rest is that each fault still waits 40 s, with a page that the daemon is trying to drop.
+"""
 import mmap
 import os
 import signal
@@ -30,3 +33,4 @@ def run(rig):
     while rig.alive("a") and time.monotonic() < deadline:
         time.sleep(0.5)
     rig.expect(not rig.alive("a"), "the daemon is still there 105 s after SIGTERM")
+    rig.control(down=False)
