@@ -54,6 +54,43 @@ No run since ae38934 has lost confirmed data. The roots are traced below.
 | 71 | `steward-change-lapses-without-conflict`, or its kin `directory-move-lapses-after-steward-change`. |
 | 75 | `close-eio-after-only-reading`. |
 
+## Runs after pages were tied to the read lease
+
+The profile `aimed` is new. At d77f543, with seed 481207, each of its additions finds its bug: `..` leads to the old parent (2, 11), a moved directory's lock has two holders (49),
+a directory's time is late (11), a large read mixes two commits (13), a large synchronous write is short (64), a mount that is cut off shows an old page (43), and
+three mounts lapse over a move of a directory when the steward changes (71). None of those shows in any run below.
+
+No run lost confirmed data. The machine's load average was between 70 and 660, but the check itself never lagged. Each run had its profile's faults once, except the two that are marked,
+which had long and overlapping faults: `cut:shared:50:both`, `outage:50`, `cut:apart:10:both&kill:steward`, `cut:reader:8:store`, `cut:steward:8:peers`, `flaky:15&handover&cut:shared:5:any` and
+`outage:8&cut:reader:12:both`. The first also had `pause:shared+reader:40`, `pause:beside:8&kill:steward`, `cut:reader:8:peers` and `blackout`, and the second `pause:beside:8&handover`.
+
+| Commit | Profile | Seed | Broken at the root |
+| --- | --- | --- | --- |
+| 83e6aff0 | `last-calls` | 353275 | none |
+| 83e6aff0 | `last-calls` | 336898 | none; this seed once showed an old size after an outage |
+| 83e6aff0 | `mixed` | 591435 | 43, 64, 67 |
+| 83e6aff0 | `load` | 733500 | 43, 64; 2,156 changes and 357 fsyncs a second |
+| 83e6aff0 | `overlaps` | 874316 | 43, 64 |
+| 83e6aff0 | `flags` | 527803 | 43, 56, 64, 67 |
+| 83e6aff0 | `fast-log` | 361663 | 43, 64, 66, 67 |
+| 83e6aff0 | `aimed` | 902655 | 43, 64 |
+| 83e6aff0 | `aimed`, long faults | 157394 | 43, 64, 67 |
+| 6b3abc3d | `aimed`, long faults | 630918 | 43, 67 |
+| 6b3abc3d | `mixed` | 268041 | 43, 64 |
+| e686746f | `overlaps` | 745120 | 43, 64, 66 |
+| e686746f | `aimed` | 583014 | 43, 64 |
+| e686746f | `flags` | 419276 | 43, 64, 67 |
+
+| Root | Reproducer |
+| --- | --- |
+| 43, on a paused mount | `stale-pages-after-pause`. |
+| 43, on a dead mount | `stale-pages-after-daemon-ends`, found here. d77f543 has it too. Some of these are only a `sendfile` that ends short at the first page which its dead daemon cannot fill. |
+| 56 | One transaction, on a mount that lapsed in a pause of 40 s, gave `SQLITE_CORRUPT`. That is SQLite's name for `EIO` from a read, and a read under a lost lock gave just that in a trial. The record cannot tell it from wrong bytes, so the rule stays. Every audit found the database intact. |
+| 64 and 66 | `crash-fails-a-write-beside-appends`: the steward had been killed, paused or cut off, or another mount suspended. Once in `fast-log` the steward only unmounted, but that was taken for a crash, after an earlier outage of the log (`steward-never-asks-again`). |
+| 67, at 83e6aff0 | `calls-wait-beyond-40-s`, `locked-close-outwaits-deadline` and `revoked-page-outwaits-deadline`, which was found here. All three hold at 6b3abc3d. |
+| 67, for a file that is mapped | `waiting-fault-outwaits-deadline`, found here. It is the price of [revoking pages](bugs/stale-pages-after-stall.md), and holds at d77f543. |
+| 67, for a listing at e686746f | `listing-behind-a-rename-outwaits-deadline`, found here. |
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
@@ -89,3 +126,9 @@ Each was reviewed by somebody who had not written it.
   but is not the errno that 79 names.
 - **64.** A close whose bytes met another mount's appends was excused during a fault or an export, and always after preallocating. *Not as strict:* that hid
   `handover-fails-a-write-beside-appends`, and would have hidden a refusal with no fault at all. The excuse is gone, and the verdict says which of the three it was.
+
+The next change has not been reviewed by a second person.
+
+- **13, again.** A mode that grants nothing no longer commits a file that has been emptied ([why](bugs/writers-chmod-publishes-half-a-rewrite.md)). No promise says that `fchmod` commits, and 23 forbids
+  half a rewrite, so the rule was wrong. For that one case it now forbids the state that it used to require. Every other `fchmod` must still commit.
+- **76 and 77 are unchanged.** After a rejoin, a process that holds a lost lock gets `EIO` for every change. The programs close their files at the first error, so the rule needed no new excuse.
