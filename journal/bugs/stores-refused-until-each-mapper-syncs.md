@@ -4,7 +4,7 @@
 
 **Cause.** A handle that has lost writes refuses more until an fsync through it has said so. That went for written-back pages too, which come through whichever handle was mapped last.
 
-**Fix.** Pages are refused only until the fsync of any program that can have stored has reported the file's loss. The other handle's own `write`, close and next fsync still fail.
+**Fix.** Pages are refused only until the fsync of any program that can have stored, and may have lost writes, has reported the file's loss. The other handle's own `write`, close and next fsync still fail.
 
 **Cost.** Stores by a program that has not been told yet can then be committed without its earlier ones.
 

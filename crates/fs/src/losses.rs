@@ -71,10 +71,6 @@ impl Losses {
         self.counts[ino.0 as usize % COUNTS].load(Ordering::Relaxed)
     }
 
-    pub(crate) fn is_unreported(&self, ino: Ino) -> bool {
-        self.unreported.lock().contains(&ino.0)
-    }
-
     /// Forgets the losses of `ino`, and returns whether any had not been reported.
     pub(crate) fn take(&self, ino: Ino) -> bool {
         let mut unreported = self.unreported.lock();
@@ -107,6 +103,11 @@ impl HandleLosses {
 
     pub(crate) fn has_lost_writes(&self) -> bool {
         self.has_lost_writes
+    }
+
+    /// Whether it may have lost writes, and an fsync through it has reported the latest loss.
+    pub(crate) fn has_been_told(&self) -> bool {
+        self.has_lost_writes && self.unreported.is_none()
     }
 
     /// Fails a write that would otherwise be committed without those that came before it.

@@ -240,15 +240,13 @@ impl OpenFiles {
     }
 
     /// Fails stores that come through `open` as its writes would fail, unless they may be those of a
-    /// program that has been told of the loss through another handle.
+    /// program that has lost writes too, and has been told so through another handle.
     pub(crate) fn check_stores(&self, open: &OpenHandle) -> Result<()> {
-        let check = |open: &OpenHandle| open.losses.lock().check_write();
-        let may_store = |other: &Arc<OpenHandle>| other.may_have_stored() && check(other).is_ok();
-        let ino = open.file.ino;
-        check(open).or_else(|errno| {
-            let is_reported = !self.losses.is_unreported(ino);
-            require(is_reported && self.handles_of(ino).iter().any(may_store), errno.0)
-        })
+        let may_store = |other: &Arc<OpenHandle>| {
+            other.may_have_stored() && other.losses.lock().has_been_told()
+        };
+        let own = open.losses.lock().check_write();
+        own.or_else(|errno| require(self.handles_of(open.file.ino).iter().any(may_store), errno.0))
     }
 
     /// Fails if the file has lost writes that an fsync through `open` must report.
