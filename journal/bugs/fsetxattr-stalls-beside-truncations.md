@@ -12,3 +12,6 @@ stacked filesystem, and the earlier holder may be asleep on a page that it has y
 **Cost.** One read of `/proc` for a refresh that takes over 1 ms.
 
 **Test.** `fsetxattr-stalls-beside-truncations`, and `fsetxattr-stalls-behind-a-sleeper`, which needs no race.
+
+**Attacked.** Threads on two mounts mixed `fsetxattr`, `fremovexattr`, `futimens`, `fchown`, `fchmod`, writes and truncations, with no stall or error. Beside `fchmod` and `fsetxattr`,
+`fstat` never showed an old size after another mount's append.

@@ -12,3 +12,5 @@
 a name carries no lock owner. So their requests are the same as the holder's, and to let them pass would let it overwrite the next holder's work. `hostPID` avoids this.
 
 **Test.** `lost-lock-stops-other-unseen-users`. `lost-lock-stops-its-users-unseen-programs` is expected to fail.
+
+**Attacked.** The holder's user can write again once the holder has ended. A child with another user id does write under the lost lock (`unseen-child-writes-under-a-lost-lock`, open).

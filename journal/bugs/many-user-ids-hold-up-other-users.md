@@ -14,3 +14,6 @@ and for those that inspect callers or search for watches.
 to let the kernel go by an old mode. So eight ids can still make such a call fail (`stalled-listings-of-many-ids-fail-others-calls`, which is expected to fail).
 
 **Test.** `many-user-ids-hold-up-other-users`, `stalled-writes-of-many-ids-hold-up-unseen-closes` and `containers-ids-take-many-shares`.
+
+**Attacked.** With every thread taken, eight programs made writes of 1 kB to 30 MB beside closes. No call hung, and each file had the size that its writes had returned. But even small
+writes got `EINTR` (`stalled-writes-of-many-ids-fail-others-writes`, open), where they hung before.

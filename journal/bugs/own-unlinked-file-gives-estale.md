@@ -10,3 +10,5 @@ removed the file, and that its name is worth another try.
 **Cost.** None.
 
 **Test.** `own-unlinked-file-gives-estale`.
+
+**Attacked.** `write`, `fsync`, `ftruncate`, `fallocate`, `sendfile` and `SEEK_DATA` give `EIO` too. `SEEK_END` gives `ESTALE`, as `fstat` does.

@@ -5,7 +5,7 @@
 **Cause.** Only the mount that removed a file, and those that wrote to it afterwards, charged for it. A reservation was one sum, so if readers
 had charged too, a file would have counted once for each of them.
 
-**Fix.** Every mount that holds a nameless file charges for it, and its reservation lists the 64 largest by inode, so that each counts once
+**Fix.** Every mount that holds a nameless file charges for it, and its reservation lists the 1,024 largest by inode, so that each counts once
 (`fs/src/quota/nameless.rs`). A mount learns of the removal from its feed. Its kernel takes such a file for one with a name, and keeps it cached. So the mount
 asks five times a second whether the file is still held, as a compaction would (`fs/src/quota/following.rs`).
 
@@ -13,5 +13,5 @@ asks five times a second whether the file is still held, as a compaction would (
 
 **Test.** `quota-evaded-by-reading-on-another-mount` and `quota-evaded-by-holding-on-another-mount`.
 
-**Attacked.** Watches on files that another mount removed or replaced got the same events of removal with a quota as without. Two gaps have cases, and are open:
-`quota-evaded-by-reading-on-a-read-only-mount`, and `many-nameless-files-count-twice`, which came with this fix.
+**Attacked.** Watches on files that another mount removed or replaced got the same events of removal with a quota as without. Two gaps have cases:
+`quota-evaded-by-reading-on-a-read-only-mount`, which is open, and [one that came with this fix](many-nameless-files-count-twice.md).

@@ -25,3 +25,10 @@ and two mounts reached 1.4 times the limit, and no close failed on one mount. Th
 `close-fails-at-twice-the-quota` and `lent-room-runs-out`. Withholding the room was tried, by charging what a file may come back for in `Account::charge_for` and
 `charge_after_commit`. That keeps the limit and every rewrite. But it fails the four cases of [truncations that free no room](truncation-frees-no-quota-until-close.md), and a shell's `>`
 then frees nothing until its command ends. No rule has all three: once the other file's write is accepted, the rewrite is either refused or over the limit.
+
+**Why no fix is possible** for those three, while the cases that protect data hold. Each contradicts cases that hold:
+
+- `rewrites-take-a-volume-over-its-quota`. `small-truncations-free-no-quota` needs the other file's write to be accepted, and `quota-evaded-by-borrowing-again-and-again` then needs the rewrite to be.
+- `lent-room-runs-out`. If such truncations freed room without bound, and every one could be filled again, there would be no limit at all. The last of those cases needs both the rewrites and a limit.
+- `close-fails-at-twice-the-quota`. Neither mount knows of the other's write, and neither leaves the file with more bytes than it had. To keep both without bound breaks `quota-evaded-by-merging-rewrites`.
+  Refusing a rewrite that ends beyond the old size was considered. It would not help a file with holes, whose bytes can move within its size.

@@ -11,3 +11,5 @@
 **What is left.** A mount that has moved in the daemon's namespace alone, to a place that the command does not name, is still taken to have gone.
 
 **Test.** `umount-of-a-copy-stops-a-moved-mount`.
+
+**Attacked.** Busy mounts were moved to names with a space, a newline or a byte that is not UTF-8, and named directly and through a link. None was stopped until it was idle.

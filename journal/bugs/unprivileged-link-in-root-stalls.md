@@ -11,3 +11,6 @@ or to one that is being written at that moment.
 **Cost.** Such a link takes 20 ms longer than others. A daemon without `CAP_DAC_READ_SEARCH` keeps one name for each file that its kernel has cached.
 
 **Test.** `unprivileged-link-in-root-stalls`.
+
+**Attacked.** Files that were deep, new, open, linked before, renamed, or below a directory that either mount had renamed, were linked quickly. If the daemon cannot see its callers either,
+a link after this mount's own `chmod` or `link` still stalls (`unseen-unprivileged-link-stalls`, open).

@@ -13,3 +13,5 @@ each SETATTR would race with the other mount, and keep the mount busy at an unmo
 but that would slow a common call on every volume. Neither was built.
 
 **Test.** `unseen-makers-file-stalls-link`.
+
+**Attacked.** Links to new files, closed or open and never written, were quick under a container's daemon, with privilege or without, and showed the right size and mode.

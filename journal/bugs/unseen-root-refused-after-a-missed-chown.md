@@ -14,3 +14,6 @@ those that differ (`fuse/src/adapter/alerts.rs`).
 **What is left.** A call that is made before the mount is back has been checked by the old owner, and so has the first on a FIFO after such a stall. They still get `ESTALE` once.
 
 **Test.** `unseen-root-refused-after-a-missed-chown`.
+
+**Attacked.** A `chown` woke no reader that was waiting to open the FIFO, and changed no time. One of 300 FIFOs took under 5 s. After a pause in which 2,000 open files were given away, the mount wrote
+again within 5 s, and `fchmod` worked on each. That daemon could see its callers.

@@ -14,7 +14,7 @@ use super::Quotas;
 use crate::open::OpenFile;
 
 /// How many files a reservation lists. Smaller ones count once for each mount that holds them.
-const LISTED_MAX: usize = 64;
+const LISTED_MAX: usize = 1024;
 
 /// Those that one mount holds.
 #[derive(Default)]

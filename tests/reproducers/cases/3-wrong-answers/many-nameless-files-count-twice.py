@@ -1,7 +1,4 @@
-"""Beyond the 64 largest, a removed file counts against the quota once for each mount that holds it.
-
-A reservation lists only that many by inode, and has one sum for the rest (crates/fs/src/quota/nameless.rs).
-"""
+"""Over a hundred removed files that two mounts hold count against the quota once each."""
 import os
 import time
 

@@ -1,0 +1,14 @@
+# Removed files that two mounts held counted twice
+
+**How it showed.** Two mounts had the same 128 files open when they were removed. `df` showed half as much again as the files held.
+
+**Cause.** A reservation [lists nameless files by inode](quota-evaded-by-reading-on-another-mount.md), but only the 64 largest, and has one sum for the rest.
+
+**Fix.** It lists 1,024, which is all that a program can open under the usual limit on descriptors. That moves the bound, and does not remove it.
+
+**Cost.** Every write under a quota reads all the lists. In a debug build, a small write took 120 µs in place of 29 while another mount held that many, and nothing changes with 64 or fewer.
+
+**What is left.** Files beyond those still count once for each mount (`thousands-of-nameless-files-count-twice`). With no bound, a user who held a million would slow every write on every
+mount. To leave the rest out, or to count only one mount's sum, would let a user keep more than the quota.
+
+**Test.** `many-nameless-files-count-twice`.

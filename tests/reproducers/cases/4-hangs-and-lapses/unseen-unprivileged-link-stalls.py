@@ -1,0 +1,17 @@
+"""Under a daemon in a container and without CAP_DAC_READ_SEARCH, a link into the root takes 9 s, if this mount has set the file's mode and another has then changed it.
+
+The daemon cannot see that the reply to the SETATTR has been taken, and its own call on the file needs the root's lock, which the `link` holds.
+"""
+import os
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b", prefix=(*rig.container(), "setpriv", "--bounding-set", "-dac_read_search"))
+    (a / "file").write_text("short")
+    (b / "file").chmod(0o640)
+    (a / "file").write_text("a little longer"), (a / "file").chmod(0o600)
+    began = time.time()
+    os.link(b / "file", b / "link")
+    rig.expect(time.time() - began < 3, f"the link took {time.time() - began:.1f} s")
