@@ -10,4 +10,4 @@ offset again, so it was never mistaken, unless it appends. One that appends stil
 
 **Cost.** One more look in `/proc` for each piece of such a call.
 
-**Test.** `synchronous-write-is-taken-for-the-last`.
+**Test.** `synchronous-write-is-taken-for-the-last`. `appending-pwrite-is-taken-for-the-last` shows what is left.
