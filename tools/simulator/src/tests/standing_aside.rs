@@ -11,7 +11,9 @@ use super::{assert_sound, mount};
 use crate::client::Client;
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
 use crate::run::simulate;
+use crate::workload::Role;
 use crate::world::World;
 use crate::{Plan, chronicle};
 
@@ -122,6 +124,38 @@ fn a_successor_that_has_heard_from_nobody_gives_the_full_grace() {
             };
             let stats = clients[1..].iter().map(|it| it.call(Call::Stat(Ino::ROOT)));
             join(mishap, join_all(stats)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// A read-only mount has answered, so the only other writer gets the shorter grace. But the silence is
+/// the new steward's own, and began a moment after the swap that still entitles it to blame others.
+#[test]
+#[should_panic(expected = "an unharmed mount was sealed")]
+fn a_new_steward_that_is_briefly_cut_off_suspends_no_healthy_mount() {
+    for seed in 0..SEEDS {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = [mount(world).await, mount(world).await, mount(world).await];
+            let node = world.add_node(Role::ReadOnlyMount, None);
+            let reader = world.mount(&node).await.unwrap().unwrap();
+            chronicle::record(STEWARD, Fact::Harmed);
+            clients[0].process.pause();
+            let lists =
+                [&clients[1], &clients[2], &reader].map(|it| it.call(Call::List(Ino::ROOT)));
+            let strike = async {
+                let process = chronicle::next_mention("is now the steward").await.unwrap();
+                let slow = clients[1..].iter().find(|it| it.process.id != process).unwrap();
+                slow.process.pause();
+                sleep(Duration::from_millis(30)).await;
+                chronicle::record(process, Fact::Harmed);
+                let cut = Cut { process, kind: CutKind::Both };
+                world.switch.cut(cut);
+                slow.process.resume();
+                world.outage((Some(process), Outage::Silent), Duration::from_secs(1)).await;
+                world.switch.mend(cut);
+            };
+            join(join_all(lists), strike).await;
         });
         assert_sound(&outcome);
     }
