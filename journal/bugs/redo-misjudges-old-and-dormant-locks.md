@@ -12,3 +12,5 @@ back, which is a conflict, or has been given up.
 **Cost.** That wait lasts for up to 30 s, if the holder has died.
 
 **Test.** `a_lock_from_an_earlier_absence_is_no_conflict`, `a_removal_waits_for_a_stalled_mount_that_has_locked_the_file`.
+
+**Attacked.** With an unmount during the wait, which took 29 s and lost nothing, and with a third mount that had built on the waiting one's changes. That [lapsed](redo-outwaits-a-waiting-maker.md), since mended.

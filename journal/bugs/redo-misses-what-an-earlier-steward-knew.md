@@ -11,8 +11,9 @@ open files go with it. Locks leave traces until the head has dropped the writer 
 
 **Cost.** After a change of steward, a mount with a lost move of a directory waits for up to 30 s for any other that is stalled, or whose machine has vanished. The roster has one more field.
 
-**Still open.** A lost removal, replacement or swap of a link does not wait, and under one steward nothing does. So a mount that is cut off just as it opens a file can still have it
-taken. The same wait would cure that, but editors lose such changes in every stall, and would stand still for 30 s whenever a second mount was away too. Having the steward confirm
-each open would not help if that mount is the steward.
+**Still open.** A lost removal, replacement or swap of a link does not wait. So a steward that is cut off just as it opens a file can still have it taken
+([other mounts cannot](late-removal-takes-an-unheard-open.md)). The same wait would cure that, but editors lose such changes in every stall, and would stand still for 30 s whenever a steward was away too.
 
 **Test.** `tools/simulator/src/tests/witnesses.rs`. Its random chains of stewards showed the first in 3 of 1,500 seeds, and nothing in 10,000 afterwards.
+
+**Attacked.** By reading for waits in a circle, of which there are none, since a join needs no redo. A wait can [lapse a third mount](redo-outwaits-a-waiting-maker.md), since mended.

@@ -61,6 +61,7 @@ impl Handles {
         let writes = mode.write || mode.truncate;
         require(!(writes && self.context.options.read_only), libc::EROFS)?;
         let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
+        let mut is_anybody_absent = false;
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
@@ -77,6 +78,7 @@ impl Handles {
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
             transaction.note_use(ino, Use::Write);
+            is_anybody_absent = transaction.is_anybody_absent();
             if let Some(directory) = self.rebuildable.directory_of(ino) {
                 uses::note_write_in(transaction, directory)?;
             }
@@ -89,6 +91,8 @@ impl Handles {
         let (mut stat, moment, stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
+        } else if is_anybody_absent {
+            Box::pin(uses::confirm_open(&self.context, ino, moment.1)).await?;
         }
         let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
         if let Some(directory) = self.rebuildable.directory_of(ino) {

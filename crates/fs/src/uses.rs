@@ -1,10 +1,12 @@
 //! What a mount that is back from a stall needs to know, to make its lost changes again without harm.
 
 use parking_lot::Mutex;
-use tarn_coordination::{Timing, Transaction, Use};
+use tarn_coordination::{Hearing, Timing, Transaction, Use};
 use tarn_format::{Attributes, Ino, Key, Time};
 
 use crate::Result;
+use crate::context::Context;
+use crate::errno::require;
 use crate::limits::ANCESTORS_MAX;
 
 const RECENT_FILES: u64 = 1024;
@@ -12,6 +14,18 @@ const RECENT_FILES: u64 = 1024;
 /// Notes that something is being written in `directory`, so that no late rename carries it off.
 pub(crate) fn note_write_in(transaction: &mut Transaction<'_>, directory: Ino) -> Result<()> {
     note_below(transaction, directory, Use::Write)
+}
+
+/// Waits until an open of `file` for writing, noted during `hearing`, will stop any late removal. If word of
+/// it was lost and the file has gone meanwhile, ESTALE has the kernel walk the path again.
+pub(crate) async fn confirm_open(context: &Context, file: Ino, hearing: Hearing) -> Result<()> {
+    context.mount.confirm_use(file).await?;
+    let confirmed = context.inspect(|transaction| {
+        let is_there = transaction.hearing() == hearing
+            || context.stat_in(transaction, file)?.attributes.links > 0;
+        require(is_there, libc::ESTALE)
+    });
+    confirmed.await
 }
 
 /// Notes a new lock on `file`, which was found in `directory`, so that no late change takes it from its path.

@@ -5,7 +5,8 @@
 //! changes no key, so the absent writer's premises would not show that (`redo/meanwhile.rs`).
 //!
 //! A use is reported before the lease under which it was made is given back. So the absent writer has
-//! heard of it by the time that it is granted the inode.
+//! heard of it by the time that it is granted the inode. A mount that is cut off loses its leases without
+//! a word, so an open for writing also waits until the steward has heard of it.
 //!
 //! The mount also keeps a copy of what the steward knows about each absence, for the next steward
 //! (`steward/witnesses.rs`).
@@ -16,7 +17,9 @@ use parking_lot::Mutex;
 use tarn_format::{DurableBatch, Ino, Key, KeyRange, Manifest, Place, WriterId};
 use tarn_host::Link;
 
+use super::shared::Mount;
 use super::writer::Writer;
+use crate::Unavailable;
 use crate::message::{Account, Roster, Sender, Testimony, ToSteward, Use, Welcome};
 use crate::missed::Missed;
 
@@ -43,7 +46,30 @@ struct Noted {
     missed: Option<Missed>,
 }
 
+impl Mount {
+    /// Waits until the steward has heard of this mount's uses so far, if an absent writer may know of `ino`.
+    pub async fn confirm_use(&self, ino: Ino) -> Result<(), Unavailable> {
+        let shared = &self.shared;
+        if !shared.with_state(|state| state.uses.concerns(ino)) {
+            return Ok(());
+        }
+        // Links are ordered, and a join on a new link brings all the uses again.
+        let asked_at = {
+            let mut liveness = shared.liveness.lock();
+            let now = shared.setup.host.now();
+            liveness.beat(now);
+            now
+        };
+        let is_answered = || shared.liveness.lock().answered_for() >= Some(asked_at);
+        shared.wait(|_| is_answered().then_some(())).await
+    }
+}
+
 impl Uses {
+    fn concerns(&self, ino: Ino) -> bool {
+        self.by_absent.lock().values().any(|noted| !noted.unknown.contains(&Key::first_of(ino)))
+    }
+
     /// Starts afresh for each writer that has become absent, and forgets those that no longer are.
     pub(super) fn follow(&self, roster: &Roster, own: &Writer) {
         let mut before = self.by_absent.lock();

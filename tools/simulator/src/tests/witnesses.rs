@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::RenameMode;
+use tarn_fs::{Errno, RenameMode};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -100,7 +100,7 @@ fn a_move_waits_for_a_stalled_steward_that_may_have_opened_a_file_below_it() {
     }
 }
 
-/// Only a move of a directory waits for a mount that may have more to tell.
+/// A steward hears of its own opens at once, and only a move of a directory waits for it to tell its successor.
 #[test]
 #[should_panic(expected = "the file was removed")]
 fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
@@ -129,6 +129,82 @@ fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
     });
     assert_sound(&outcome);
     synced.expect_err("the file was removed");
+}
+
+/// Word of the open is lost on its way, so the open must not succeed if the file is removed after all.
+#[test]
+fn an_open_for_writing_that_the_steward_never_heard_of_does_not_outlive_a_late_removal() {
+    for is_remover_first in [true, false] {
+        let outcome = simulate(&Plan::calm(), 0, async |world| {
+            let (steward, victim, opener) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let _spare = mount(world).await;
+            let ino = make_file(&victim, "file").await;
+            victim.call(Call::Unlink(root("file"))).await.unwrap();
+            [&opener, &victim].into_iter().for_each(harm);
+            victim.process.pause();
+            opener.call(Call::Lookup(root("file"))).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let cut = Cut { process: opener.process.id, kind: CutKind::Both };
+            world.switch.cut(cut);
+            let comebacks = async {
+                sleep(Duration::from_secs(3)).await;
+                if !is_remover_first {
+                    world.switch.mend(cut);
+                    sleep(Duration::from_secs(5)).await;
+                }
+                victim.process.resume();
+                let synced = workload::sync(&victim).await;
+                if is_remover_first {
+                    world.switch.mend(cut);
+                }
+                synced
+            };
+            let (opened, synced) = futures::join!(opener.open(ino, true), comebacks);
+            assert_eq!(opened.err(), is_remover_first.then_some(Errno(libc::ESTALE)));
+            assert_eq!(synced.is_ok(), is_remover_first);
+            assert_eq!(steward.call(Call::Lookup(root("file"))).await.is_err(), is_remover_first);
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The maker is back, but its own redo waits for the holder. That is no sign of a conflict.
+#[test]
+fn a_change_outwaits_a_maker_that_is_waiting_for_a_third_mount() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let mut clients = Vec::new();
+        for _ in 0..7 {
+            clients.push(mount(world).await);
+        }
+        let [maker, builder, holder, other, ..] = &clients[..] else { unreachable!() };
+        let lock = make_file(maker, "lock").await;
+        let baits = [make_file(builder, "one").await, make_file(holder, "two").await];
+        [maker, builder, holder].into_iter().for_each(harm);
+        for client in [maker, builder] {
+            world.bucket.outages.lock().push((Some(client.process.id), Outage::Laneless));
+        }
+        maker.call(Call::Unlink(root("lock"))).await.unwrap();
+        maker.call(Call::Make(root("file"), Kind::File)).await.unwrap();
+        builder.call(Call::Rename(root("file"), root("built"), RenameMode::Replace)).await.unwrap();
+        [maker, builder].iter().for_each(|client| client.process.pause());
+        other.call(Call::SetMode(baits[0], 0o600)).await.unwrap();
+        holder.call(Call::Lookup(root("lock"))).await.unwrap();
+        holder.call(Call::Lock(lock, 2)).await.unwrap();
+        workload::sync(holder).await.unwrap();
+        world.kill(&world.node(holder.process.id).unwrap());
+        other.call(Call::SetMode(baits[1], 0o600)).await.unwrap();
+        world.bucket.outages.lock().clear();
+        [maker, builder].iter().for_each(|client| client.process.resume());
+        assert_eq!(
+            futures::join!(workload::sync(maker), workload::sync(builder)),
+            (Ok(()), Ok(()))
+        );
+        other.call(Call::Lookup(root("built"))).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
 }
 
 /// The holder keeps its lock if it comes back, and then the file must still be at its path.
@@ -160,6 +236,30 @@ fn a_removal_waits_for_a_stalled_mount_that_has_locked_the_file() {
         });
         assert_sound(&outcome);
     }
+}
+
+/// Unmounting gives up on nothing while the redo waits.
+#[test]
+fn an_unmount_keeps_the_changes_that_wait_for_a_dead_holder() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, holder) =
+            (mount(world).await, mount(world).await, mount(world).await);
+        let (ino, bait) = (make_file(&victim, "lock").await, make_file(&holder, "bait").await);
+        victim.call(Call::Unlink(root("lock"))).await.unwrap();
+        victim.call(Call::Make(root("work"), Kind::File)).await.unwrap();
+        [&victim, &holder].into_iter().for_each(harm);
+        victim.process.pause();
+        holder.call(Call::Lookup(root("lock"))).await.unwrap();
+        holder.call(Call::Lock(ino, 2)).await.unwrap();
+        workload::sync(&holder).await.unwrap();
+        world.kill(&world.node(holder.process.id).unwrap());
+        steward.call(Call::SetMode(bait, 0o600)).await.unwrap();
+        victim.process.resume();
+        sleep(Duration::from_secs(1)).await;
+        world.leave(&world.node(victim.process.id).unwrap()).await;
+        steward.call(Call::Lookup(root("work"))).await.unwrap();
+    });
+    assert_sound(&outcome);
 }
 
 /// The stalled mount's first lock clears the list of old traces, and that is lost along with the rest.

@@ -25,7 +25,7 @@ enum Setback {
     Conflict(&'static str),
     /// The step needs something from another absent writer: a change made again, word of its uses, or of its locks.
     Early {
-        is_maker_back: bool,
+        is_maker_free: bool,
     },
     Unavailable(Unavailable),
 }
@@ -50,11 +50,11 @@ pub(in crate::mount) async fn redo_whatever_is_lost(shared: Arc<Shared>) {
         let outcome = step.await;
         let waited_before = std::mem::take(&mut waited);
         let reason = match outcome {
-            // A maker that is back needs only moments. If it takes longer, it has met a conflict
-            // itself, and may be waiting for this mount in turn.
+            // A maker that is free to go on needs only moments. If it takes longer, it has met a
+            // conflict itself, and may be waiting for this mount in turn.
             Err(Setback::Early { .. }) if waited_before > COMPLAINT => BASIS_CHANGED,
-            Err(Setback::Early { is_maker_back }) => {
-                waited = if is_maker_back { waited_before + MOMENT } else { Duration::ZERO };
+            Err(Setback::Early { is_maker_free }) => {
+                waited = if is_maker_free { waited_before + MOMENT } else { Duration::ZERO };
                 sleep(MOMENT).await;
                 continue;
             }
@@ -102,7 +102,7 @@ impl Redo {
                 }
                 holds &= !self.meanwhile.breaks_tie(change, transaction)?;
                 if self.meanwhile.may_break_tie(change, transaction)? {
-                    early = early.or(Some(Setback::Early { is_maker_back: false }));
+                    early = early.or(Some(Setback::Early { is_maker_free: false }));
                 }
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
@@ -112,7 +112,7 @@ impl Redo {
                 early.map_or(Ok(()), Err)?;
                 let gap = transaction.roster.gaps.get(&transaction.writer());
                 match gap.filter(|_| self.meanwhile.needs_all_writes(change)) {
-                    Some(Gap::Awaited) => return Err(Setback::Early { is_maker_back: false }),
+                    Some(Gap::Awaited) => return Err(Setback::Early { is_maker_free: false }),
                     Some(Gap::Lost) => return Err(WRITES_UNKNOWN),
                     None => {}
                 }
@@ -129,9 +129,9 @@ impl Redo {
             Premise::Unknown => return None,
         };
         let mut batches = self.dropped.range(keys).map(|(_, batch)| *batch);
-        let missing =
-            batches.find(|it| Fate::of(*it, reader.roster, reader.view) == Fate::Undecided)?;
-        Some(Setback::Early { is_maker_back: !reader.is_suspended(missing.writer) })
+        batches.find(|it| Fate::of(*it, reader.roster, reader.view) == Fate::Undecided)?;
+        // A maker that is back may itself be waiting for any mount that is not.
+        Some(Setback::Early { is_maker_free: reader.roster.suspended.is_empty() })
     }
 
     /// What `change` writes this time. That differs from the first time only in its times.

@@ -1,0 +1,12 @@
+# A mount lapsed because the one that it was waiting for was itself waiting
+
+**How it showed.** In the simulator. Two mounts stalled together, and the second had renamed a file that the first had not stored. Both came back, and the first
+[waited for a dead mount's lock](redo-misjudges-old-and-dormant-locks.md). The second lapsed after 5 s, though nothing conflicted.
+
+**Cause.** A redo gives a maker that is back 5 s, and then assumes that the two are waiting for each other. That was written when a maker had nobody else to wait for.
+
+**Fix.** Those 5 s count only while no mount is suspended.
+
+**Cost.** Two mounts that do wait for each other find that out up to 30 s later, if a third is away.
+
+**Test.** `a_change_outwaits_a_maker_that_is_waiting_for_a_third_mount`.
