@@ -5,9 +5,9 @@ the second returned its full count, though its first pieces were not written and
 
 **Cause.** The daemon still awaited the pieces of [the call that it had saved](large-synchronous-write-is-short.md). The kernel sends nothing when it gives up on a call, and the new pieces looked the same.
 
-**Fix.** A descriptor's position moves only as a call ends. If it has moved to where the last piece ended, the next piece is a new call's (`write_calls/saved.rs`). A `pwrite` begins at its own
-offset again, so it was never mistaken, unless it appends. One that appends still can be: it moves no position, and not every kernel counts a thread's calls.
+**Fix.** A piece belongs to the saved call only while its thread's count of finished writes (`syscw` in `/proc`) is the same (`write_calls/saved.rs`). A call is saved whole only if that count can be read.
+The descriptor's position was tried first, but an appending `pwrite` does not move it, and an `lseek` can move it back.
 
-**Cost.** One more look in `/proc` for each piece of such a call.
+**Cost.** One more look in `/proc` for each piece of such a call, and another to save it. A kernel without `CONFIG_TASK_IO_ACCOUNTING` has no count, so such calls return a short count there, as they used to.
 
-**Test.** `synchronous-write-is-taken-for-the-last`. `appending-pwrite-is-taken-for-the-last` shows what is left.
+**Test.** `synchronous-write-is-taken-for-the-last` and `appending-pwrite-is-taken-for-the-last`.

@@ -167,6 +167,12 @@ impl Thread {
         None
     }
 
+    /// How many calls of `write` and its like it has finished, whatever they returned. Only a kernel with
+    /// `CONFIG_TASK_IO_ACCOUNTING` shows that.
+    pub(crate) fn finished_writes(self) -> Option<u64> {
+        field(&self.read("io")?, "syscw:")?.parse().ok()
+    }
+
     /// Whether the GETATTR that it waits for is known to serve only a check of permissions. A `stat` makes
     /// such checks too, on its way, and only root may see from the thread's stack which is which.
     pub(crate) async fn is_checking_permissions(self) -> bool {

@@ -162,15 +162,20 @@ impl WriteCalls {
     }
 
     /// Notes that the call which begins with `piece` has been saved up to `end`, and must go no further.
-    pub(crate) fn note_saved(&self, piece: Piece, end: u64, is_whole: bool) {
-        *self.saved.lock() = Saved::new(piece, end, is_whole).if_awaited();
+    pub(crate) fn note_saved(&self, piece: Piece, calls_before: u64, end: u64, is_whole: bool) {
+        *self.saved.lock() = Saved { piece, end, is_whole, calls_before }.if_awaited();
     }
 
     /// The answer to `piece`, if its call has been saved. Call it for every piece that the kernel sends.
     pub(crate) fn saved_already(&self, piece: Piece) -> Option<Result<u32>> {
         let mut saved = self.saved.lock();
-        let call = saved.take()?.continued_by(piece)?;
-        *saved = call.if_awaited();
+        let call = saved.take()?;
+        match call.is_continued_by(piece) {
+            Some(true) => *saved = Saved { piece, ..call }.if_awaited(),
+            Some(false) => return None,
+            // It can be neither confirmed unwritten nor written twice.
+            None => return Some(Err(Errno(libc::EINTR))),
+        }
         Some(match piece.bytes().end.min(call.end) - piece.bytes().start {
             // This makes the call return the count that was saved.
             0 => Err(Errno(libc::EINTR)),

@@ -95,7 +95,9 @@ impl Writes {
             return Ok(length);
         }
         let outcome = match meaning.syncing {
-            Syncing::Call => Box::pin(self.save_call((handle, &file), write, meaning)).await,
+            Syncing::Call { calls_before } => {
+                Box::pin(self.save_call((handle, &file), write, meaning, calls_before)).await
+            }
             Syncing::Piece | Syncing::No => self.write_piece((handle, &file), write, meaning).await,
         };
         if outcome.is_err() {

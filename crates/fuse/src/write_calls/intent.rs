@@ -10,7 +10,7 @@ use tarn_format::Ino;
 
 use super::queued::find_queued;
 use super::unfinished::Status;
-use crate::threads::{Buffers, SystemCall, Thread, field};
+use crate::threads::{Buffers, SystemCall, Thread};
 
 /// The kernel shortens any longer call to this.
 const CALL_BYTES_MAX: u64 = 0x7fff_f000;
@@ -108,15 +108,6 @@ impl Intent {
     /// Whether it was read from the caller's registers, and not picked from a queue.
     pub(crate) fn is_certain(&self) -> bool {
         self.call.is_some()
-    }
-
-    /// The position of the call's descriptor, if the call is one that moves it. It does so only as it ends.
-    pub(super) fn position(&self, thread: Thread) -> Option<u64> {
-        let SystemCall { number, arguments: [descriptor, _, _, offset, ..], .. } = self.call?;
-        let moves_it = [SYS_write, SYS_writev, NARROW_WRITE, NARROW_WRITEV].contains(&number)
-            || number == SYS_pwritev2 && offset == u64::MAX;
-        let info = moves_it.then(|| thread.descriptor_info(descriptor as u32))??;
-        field(&info, "pos:")?.parse().ok()
     }
 
     /// How many bytes the call is to write, if that can be learnt without reading its memory.

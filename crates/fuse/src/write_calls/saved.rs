@@ -10,25 +10,18 @@ pub(super) struct Saved {
     pub(super) end: u64,
     /// The call has no others.
     pub(super) is_whole: bool,
-    /// Its descriptor's position for as long as it lasts.
-    position: Option<u64>,
+    /// How many calls its thread had finished before it.
+    pub(super) calls_before: u64,
 }
 
 impl Saved {
-    /// Its caller must be waiting for our reply to `piece`.
-    pub(super) fn new(piece: Piece, end: u64, is_whole: bool) -> Self {
-        Self { piece, end, is_whole, position: piece.intent.position(piece.writer.thread) }
-    }
-
-    /// The call once `piece` has been sent, if that is its next. A call that meets a bad address returns
+    /// Whether `piece` is the call's next, if that can be seen. A call that meets a bad address returns
     /// without a word to us, and the one after it may have the same arguments.
-    pub(super) fn continued_by(self, piece: Piece) -> Option<Self> {
-        let sent = self.piece.bytes().end;
-        let has_returned = || {
-            self.position.is_some_and(|position| position != sent)
-                && self.piece.intent.position(piece.writer.thread) == Some(sent)
-        };
-        (piece.may_continue(&self.piece) && !has_returned()).then_some(Self { piece, ..self })
+    pub(super) fn is_continued_by(&self, piece: Piece) -> Option<bool> {
+        Some(
+            piece.may_continue(&self.piece)
+                && piece.writer.thread.finished_writes()? == self.calls_before,
+        )
     }
 
     /// `None` if the kernel will send no further piece. A short count ends a call.

@@ -1,8 +1,5 @@
 """A large synchronous `pwrite` to a descriptor with `O_APPEND` stops at an address that another thread has spoilt meanwhile. The next call has the same arguments.
-It returns its full count, but not all its bytes are written.
-
-Cause: its pieces are taken for the rest of the first call, which was saved whole. Such a call moves no position (crates/fuse/src/write_calls/saved.rs).
-Fix: learn from inotify that the first call has returned, as for calls that cannot be inspected.
+It writes its own bytes, and all of them.
 """
 import ctypes
 import mmap

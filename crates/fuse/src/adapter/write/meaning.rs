@@ -29,8 +29,11 @@ pub(super) enum Syncing {
     No,
     /// The piece, which is made the last of its call.
     Piece,
-    /// The whole call, with the pieces that are yet to come.
-    Call,
+    /// The whole call, with the pieces that are yet to come. Only its thread's count of calls tells
+    /// those from the next call's.
+    Call {
+        calls_before: u64,
+    },
 }
 
 impl Writes {
@@ -68,7 +71,9 @@ impl Writes {
             _ => Position::At(offset),
         };
         let syncing = match needs_sync {
-            true if piece.intent.is_certain() && !piece.is_surely_last() => Syncing::Call,
+            true if piece.intent.is_certain() && !piece.is_surely_last() => thread
+                .finished_writes()
+                .map_or(Syncing::Piece, |calls_before| Syncing::Call { calls_before }),
             true => Syncing::Piece,
             false => Syncing::No,
         };

@@ -18,6 +18,7 @@ impl Writes {
         (handle, file): (Handle, &OpenFile),
         first: Write,
         meaning: Meaning,
+        calls_before: u64,
     ) -> Result<u32> {
         let (piece, thread) = (meaning.piece, first.caller.thread);
         let open_flags = first.open_flags & !libc::O_DSYNC;
@@ -34,7 +35,7 @@ impl Writes {
             (end, is_whole) = (piece.bytes().end, !piece.may_have_sequel());
         }
         self.sync(handle, thread).await?;
-        file.write_calls.note_saved(piece, end, is_whole);
+        file.write_calls.note_saved(piece, calls_before, end, is_whole);
         Ok(length)
     }
 }
