@@ -12,3 +12,5 @@ a file in very many fragments, or of a compaction.
 **Cost.** None.
 
 **Test.** `large-read-ends-short`. `crowded-read-mixes-two-commits` shows what is left.
+
+**Attacked.** Reads of 130 MiB were whole and right while two mounts rewrote and synced the same bytes, up to 80 MiB at a time.

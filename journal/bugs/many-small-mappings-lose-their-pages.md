@@ -10,3 +10,5 @@ file's first 256 twins are copies, so 88 MiB of small files did it too.
 **Cost.** Twins can take 160 MiB, where they took 128.
 
 **Test.** `many-small-mappings-lose-their-pages`.
+
+**Attacked.** 200 mappings of 1 MiB were stored to while another mount wrote to their files. No byte was lost silently. Beyond the room for copies, a page that both had changed gave `EIO`, as documented.

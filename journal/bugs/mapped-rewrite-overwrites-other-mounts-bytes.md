@@ -10,3 +10,6 @@
 [gives way too](same-stores-mix-with-other-mounts-write.md) if another mount overwrites that byte meanwhile.
 
 **Test.** `mapped-rewrite-overwrites-other-mounts-bytes`.
+
+**Attacked.** 1,200 random mixes of stores, writes, holes, truncations and syncs, with another mount's writes to other bytes, agreed with a model on both mounts and on a fresh one.
+The other mount's holes [did not](mapped-rewrite-fills-other-mounts-hole.md). And if a shortened file has filler and another mount rewrites it, a `read` can show zeros beyond the truncation where the commit keeps that rewrite's bytes (`mapped-truncation-shows-half-a-rewrite`).

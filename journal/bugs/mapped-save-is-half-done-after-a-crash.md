@@ -14,3 +14,6 @@ the right outcome. A file's filler is not tracked beyond about 110 MiB of pages.
 **Cost.** About 600 bytes for each staged page that has filler, up to 16 MiB for a file and 64 MiB for a mount.
 
 **Test.** `mapped-save-is-half-done-after-a-crash` and `sparse-mapped-save-is-half-done`. `scattered-stores-outnumber-a-commit` shows what is left.
+
+**Attacked.** Another mount saw nothing of a dense save of 130 MiB, a sparse one of 60 MiB, or one into a shortened file, until each was synced. 430 random races between two mounts' stores and writes
+to alternate bytes, in files of up to 6 MiB, lost none.

@@ -39,6 +39,8 @@ pub(crate) struct Filler {
     sources: RangeMap<u64, Source>,
     /// The file's version then, if it was the same for all of them.
     version: Option<u64>,
+    /// Some beyond a staged truncation is not zero, since it was copied from bytes that this spared.
+    pub(crate) has_spared_bytes: bool,
     /// Set once the file could not be read, so that only one write-back waits out an outage.
     pub(crate) is_unreadable: bool,
     /// Set while it cannot be read promptly.

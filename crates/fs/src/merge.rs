@@ -62,7 +62,7 @@ impl Merge {
         let reach = Reach { from, written, minds_writes: staged.has_failed };
         let arrivals = baseline.arrivals(transaction, (ino, committed), reach)?;
         let (hearing, is_same_lineage) = (baseline.hearing, baseline.shares_lineage(committed));
-        let has_rival = baseline.has_rival_rewrite(committed) && staged.is_rewrite();
+        let has_rival = staged.has_rival(committed);
 
         let is_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Append;
         let (writes, tail) =

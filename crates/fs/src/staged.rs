@@ -13,7 +13,6 @@ use tarn_coordination::{Life, Transaction};
 use tarn_format::{Attributes, Ino, Time};
 
 use self::savepoint::Savepoint;
-use crate::Result;
 use crate::baseline::Baseline;
 use crate::extents::Located;
 use crate::filler::Filler;
@@ -24,6 +23,7 @@ use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
 use crate::quota::{Allowance, Removal};
 use crate::spilled::{MemoryShare, Upload};
+use crate::{Result, inode};
 
 #[derive(Default)]
 pub(crate) struct Staged {
@@ -173,6 +173,12 @@ impl Staged {
         })
     }
 
+    /// Whether it is a rewrite, and another mount has committed one since it began.
+    pub(crate) fn has_rival(&self, committed: &Attributes) -> bool {
+        self.baseline.as_ref().is_some_and(|it| it.has_rival_rewrite(committed))
+            && self.is_rewrite()
+    }
+
     /// Whether it must be committed along with a change of attributes, which would otherwise describe the old
     /// bytes. A rewrite is not, if that could show other mounts an empty file or half of the new one.
     pub(crate) fn goes_with_attributes(&self, author: Author) -> bool {
@@ -299,6 +305,11 @@ impl Staged {
         let parts = within(spared, &beyond).iter().map(|it| it.clip(&beyond).range());
         let gaps = parts.flat_map(|part| self.filler.gaps().within(part));
         superseded.extend(gaps.take(room - superseded.len()));
+        // Those may have been punched out or cut off since. A rival rewrite is replaced whole, though.
+        if self.filler.has_spared_bytes && !self.has_rival(&inode::load(transaction, ino)?) {
+            let room = room - superseded.len();
+            superseded.extend(self.filler.superseded(transaction, ino, beyond, room)?);
+        }
         Ok(superseded)
     }
 

@@ -158,6 +158,9 @@ impl Writes {
         };
         self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
         let mut staged = open.file.staged.lock();
+        let cut = staged.cut.unwrap_or(u64::MAX);
+        let mut beyond_cut = gaps.iter().flat_map(|gap| gap.start.max(cut)..gap.end);
+        staged.filler.has_spared_bytes |= beyond_cut.any(|at| merged[(at - offset) as usize] != 0);
         staged.filler.add(gaps, beneath);
         self.spiller.account(&mut staged);
         Ok(())
