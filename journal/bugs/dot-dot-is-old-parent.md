@@ -7,7 +7,7 @@ and a watch on it missed what its own mount did there. The same went for every d
 
 **Fix.** The daemon has the kernel move the node, by a lookup of its own, which it can repeat until the kernel gets the locks (`fuse/src/namespace/moves.rs`).
 So no program's call can meet that `ESTALE`. It does so when a program looks the new name up, and before it answers a GETATTR of a directory that the kernel has
-in the wrong parent, since one comes before every `..` (`parents.rs`). If that parent cannot be reached, as when it has been removed too, the call gives `ESTALE`.
+in the wrong parent, since one comes before every `..` (`parents.rs`). If that parent cannot be reached, [`..` gives `ESTALE`](unreachable-parent-stops-all-work.md).
 A rename is let through when the locks are taken, since they may be its own. The replay for inotify raises the events of a move that has been followed already.
 
 **Cost.** The first call after a move waits for two to four calls of the daemon's own, and for the parents' locks. A call from inside also lists the new parent, to find the name.
@@ -17,3 +17,8 @@ A contended rename of a directory waits some 20 ms for each end, or half a secon
 If a program then uses that, the locks and watches stay behind, though `..` is right (`busy-parent-leaves-a-lock-behind`).
 
 **Test.** `dot-dot-is-old-parent`, `directory-lock-has-two-holders-after-a-move`, `inotify-watch-left-behind`, `moved-directory-keeps-its-place` and `dot-dot-among-busy-parents`.
+
+**Attacked.** Eight processes made, renamed and removed names, and ran `find` and `rm -rf`, in five directories that another mount moved, exchanged and nested ten times a second: under a daemon with root, one in a container and one
+without rights, and with watches, SIGTERM, SIGKILL, a detached mount and a stalled one. Nothing deadlocked, and `..` ended up right. That and single moves showed [a made-up name in `getcwd`](getcwd-shows-a-made-up-name.md) and
+[a directory in which nothing worked](unreachable-parent-stops-all-work.md). Under a daemon that cannot inspect its callers, renames queued behind each other for up to 14 s, and a few calls gave `ESTALE`
+(`unseen-rename-in-a-moved-directory-stalls`). That is open: a shorter wait would take a starved thread's lock for the caller's own, and give the wrong `..` again.

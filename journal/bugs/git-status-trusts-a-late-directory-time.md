@@ -20,3 +20,5 @@ the lease first looks in `/proc`, and does without if the call is no `stat`, or 
 A call that takes the lease also waits, as a listing does, for a stalled mount that holds a name there. Under a daemon that cannot inspect its callers, that is every call that passes through.
 
 **Test.** `git-status-trusts-a-late-directory-time` and `directory-time-is-never-late`.
+
+**Attacked.** A mount that had just made names in the root and in a busy directory was paused. Under a daemon with root, the calls of another mount waited for at most 1.6 s, and none failed.

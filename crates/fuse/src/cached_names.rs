@@ -13,19 +13,18 @@
 //! than the reply. So expiry is counted from a *receipt*, which is proof that the caller has run
 //! (`nodes/receipts.rs`).
 //!
-//! overlayfs uses a layer's names without passing the gate, so none is cached once one has been mounted.
+//! overlayfs uses a layer's names without passing the gate, so none is cached in a layer.
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tarn_format::Ino;
+use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, Result};
 use tokio::time::sleep;
 
+use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
 use crate::nodes::{CachedName, NAME_LIFE, Nodes, Receipts, Unsent};
@@ -41,42 +40,40 @@ pub(crate) struct CachedNames {
     receipts: Receipts,
     /// These must not be cached for the present.
     barred: Mutex<Vec<Dentry>>,
-    is_layer: AtomicBool,
 }
 
 impl CachedNames {
     pub(crate) fn new(cache: &'static KernelCache) -> Self {
-        let (barred, is_layer) = Default::default();
-        Self { cache, nodes: &cache.nodes, receipts: Receipts::new(), barred, is_layer }
+        Self { cache, nodes: &cache.nodes, receipts: Receipts::new(), barred: Mutex::default() }
     }
 
     /// Call this for each STATFS. overlayfs sends one to every layer as it is mounted.
-    pub(crate) async fn note_statfs(&self, thread: Thread) {
+    pub(crate) async fn note_statfs(&self, caller: Caller, node: NodeId) -> Result<()> {
         let is_mounting =
             |call: SystemCall| [libc::SYS_mount, libc::SYS_fsconfig].contains(&call.number);
-        if thread.waiting_call().await.is_some_and(is_mounting) {
-            self.become_layer().await;
-        }
-    }
-
-    /// Whether overlayfs may hold the kernel's names. It would follow one that moved, under its old path.
-    pub(crate) fn is_layer(&self) -> bool {
-        self.is_layer.load(SeqCst)
-    }
-
-    async fn become_layer(&self) {
-        if !self.is_layer.swap(true, SeqCst) {
-            tracing::info!("no more names are cached, since a filesystem is stacked on this one");
-            sleep(2 * NAME_LIFE).await;
+        match caller.thread.waiting_call().await.is_some_and(is_mounting) {
+            true => Box::pin(self.become_layer(caller, node)).await,
+            false => Ok(()),
         }
     }
 
     /// Call this for each GETXATTR. Since Linux 6.8 overlayfs asks every layer for its own attributes as it
     /// is mounted, which shows even if its caller cannot be seen.
-    pub(crate) async fn note_xattr(&self, name: &[u8]) {
-        if name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
-            self.become_layer().await;
+    pub(crate) async fn note_xattr(&self, caller: Caller, node: NodeId, name: &[u8]) -> Result<()> {
+        match name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
+            true => Box::pin(self.become_layer(caller, node)).await,
+            false => Ok(()),
         }
+    }
+
+    /// All who use a layer pay for it, so only root and the directory's owner are taken at their word.
+    async fn become_layer(&self, caller: Caller, node: NodeId) -> Result<()> {
+        let attributes = self.cache.filesystem.inodes.stat(self.nodes.ino(node)).await?.attributes;
+        let has_right = caller.user == 0 || caller.owns(&attributes);
+        if attributes.kind == Kind::Directory && has_right && self.nodes.note_layer(node) {
+            sleep(2 * NAME_LIFE).await;
+        }
+        Ok(())
     }
 
     /// Decides whether the kernel may cache the directory `node`, which `thread` has just found at `dentry`.
@@ -92,7 +89,10 @@ impl CachedNames {
     ) -> Option<Unsent> {
         // Where directories are being replaced, names would soon be false. The kernel may also have the old
         // one there still. The caller then waits for the parent's lock, and gives no receipt meanwhile.
-        if !thread.is_visible() || self.is_layer() || self.nodes.is_unsettled(dentry.directory) {
+        if !thread.is_visible()
+            || self.nodes.is_in_layer(dentry.directory)
+            || self.nodes.is_unsettled(dentry.directory)
+        {
             return None;
         }
         let (receipt, unsent) = self.receipts.expect(thread);

@@ -13,7 +13,7 @@ mod unlinked;
 use std::any::Any;
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
 use dashmap::mapref::one::RefMut;
@@ -24,7 +24,7 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
-pub(crate) use self::directories::Position;
+pub(crate) use self::directories::{LIMBO, Position};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -52,6 +52,8 @@ pub(crate) struct Nodes {
     directories: Mutex<Directories>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
+    /// Spares the other mounts the search for a layer of overlayfs above each directory.
+    has_had_layer: AtomicBool,
     /// Whether the kernel evicts a file only if it is told the file's names.
     needs_names: bool,
     keeps_last_names: bool,
@@ -66,6 +68,8 @@ struct Node {
     position: Position,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
+    /// overlayfs has been seen to use the directory.
+    is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
     names: Box<[Dentry]>,
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
@@ -157,6 +161,7 @@ impl Nodes {
             nodes: sharded(),
             directories: Mutex::default(),
             clock: AtomicU64::new(0),
+            has_had_layer: AtomicBool::new(false),
             needs_names,
             keeps_last_names,
         };

@@ -2,7 +2,8 @@
 //!
 //! The kernel does that when a lookup finds the node under a new name. Within one parent it always can.
 //! Across parents it only tries to take the locks, so a thread of ours makes that lookup, under a made-up
-//! name, and repeats it until it works. Any lookup of the real name then does the rest.
+//! name, and repeats it until it works. Any lookup of the real name then does the rest. A node that gets no
+//! real name is left with none, since `getcwd` would show the made-up one.
 //!
 //! Our lookup needs the new parent's lock. So it also proves that no rename is between its two lookups
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
@@ -17,12 +18,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, mkdirat};
 use tarn_format::Ino;
-use tarn_fs::Result;
+use tarn_fs::{Errno, Result};
 use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::Position;
+use crate::nodes::{LIMBO, Position};
 use crate::own_calls::{NAME_BYTES, step};
 use crate::threads::{Shares, Thread};
 
@@ -94,7 +95,8 @@ pub(super) type Outcome<T = ()> = std::result::Result<T, Obstacle>;
 impl Namespace {
     /// Tries to have the main node of `ino` take the place of its stand-in at `dentry`.
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
-        if let Some(node) = self.nodes.main_node(ino).filter(|_| !self.cached_names.is_layer()) {
+        if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
+        {
             let _waiting = self.moves.lookups.clone();
             let bring = self.bring(caller, node, dentry.directory, Some(&dentry.name));
             let _ = timeout(LOOKUP_PATIENCE, bring).await;
@@ -167,14 +169,17 @@ impl Namespace {
             return Ok(None);
         }
         let attempt = self.moves.under_way.lock().values().find(|it| it.dentry == *dentry).cloned();
-        let attempt = attempt.ok_or(UNANSWERED)?;
+        // ENOENT makes the kernel drop a name that a move has left, but would let a `mkdir` go ahead.
+        let is_left = dentry.name.len() == NAME_BYTES + 1;
+        let attempt = attempt.ok_or(if is_left { Errno(libc::ENOENT) } else { UNANSWERED })?;
         let (node, mark) = (attempt.node, self.nodes.mark());
         let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
         let mut left = attempt.left.lock();
         // After ESTALE the kernel asks once more by itself.
         if left.is_none()
             && !attempt.is_abandoned.load(SeqCst)
-            && stat.attributes.parent == self.nodes.ino(dentry.directory)
+            && (dentry.directory == LIMBO
+                || stat.attributes.parent == self.nodes.ino(dentry.directory))
         {
             *left = self.nodes.begin_move(node, attempt.from);
         }
@@ -205,18 +210,32 @@ impl Namespace {
         let _pinned = self.nodes.pin(*node);
         let outcome = self.look_up_made_up_name(caller, &attempt).await;
         let left = attempt.left.lock().clone();
-        if outcome == Ok(true) {
-            self.nodes.end_move(*node, dentry.directory, Some(dentry.clone()));
-            if let Some(goal) = goal
-                && self.cached_names.may_arrive(*node, from.parent, &goal).await
-            {
-                self.nodes.end_move(*node, goal.directory, Some(goal));
-            }
-        } else if let Some(left) = left {
-            self.nodes.end_move(*node, from.parent, left);
+        if outcome != Ok(true) {
+            left.map(|left| self.nodes.end_move(*node, from.parent, left));
+            self.moves.under_way.lock().remove(node);
+            return outcome;
         }
         self.moves.under_way.lock().remove(node);
+        let Some(goal) = goal else {
+            // Calls in the directory go ahead once the move has ended.
+            self.take_back(caller, dentry.clone(), None).await;
+            self.nodes.end_move(*node, dentry.directory, None);
+            return outcome;
+        };
+        self.nodes.end_move(*node, dentry.directory, None);
+        if self.cached_names.may_arrive(*node, from.parent, &goal).await {
+            self.nodes.end_move(*node, goal.directory, Some(goal));
+        }
+        // A lookup of the real name may be waiting for this attempt, and ours would wait for that.
+        tokio::spawn(self.take_back(caller, dentry.clone(), self.nodes.dentry_of(*node)));
         outcome
+    }
+
+    /// Has the kernel exchange a `made_up` name for the `real` one, or else drop it.
+    async fn take_back(&'static self, caller: Thread, made_up: Dentry, real: Option<Dentry>) {
+        for dentry in real.iter().chain([&made_up]) {
+            let _ = self.show(caller, dentry).await;
+        }
     }
 
     async fn look_up_made_up_name(

@@ -2,7 +2,8 @@
 //!
 //! The kernel follows `..` by itself, to the parent under which it has the directory. But it first checks
 //! that the caller may search that directory, for which it sends a GETATTR. **That is answered only once the
-//! kernel has the directory in its true parent.**
+//! kernel has the directory in its true parent.** If that is out of our reach, the directory is put in
+//! [`LIMBO`] instead. Work inside it then goes on, and only a path that leaves it by `..` fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use tokio::time::sleep;
 use super::Namespace;
 use super::moves::{Obstacle, Outcome};
 use crate::dentry::{Dentry, NodeId};
+use crate::nodes::LIMBO;
+use crate::own_calls::NAME_BYTES;
 use crate::threads::Thread;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -21,6 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const TRIES_MAX: usize = 200;
 /// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
 const UNSEEN_TRIES_MAX: usize = 24;
+/// How often a parent must prove to be out of reach, since other moves can make it seem so.
+const UNREACHABLE_TRIES_MAX: usize = 4;
 const NAMES_PER_FETCH: usize = 512;
 
 impl Namespace {
@@ -31,6 +36,9 @@ impl Namespace {
         directory: NodeId,
         stat: &Stat,
     ) -> Result<()> {
+        if directory == LIMBO {
+            return Err(Errno(libc::ESTALE));
+        }
         if self.is_in_parent(directory, stat) && !self.nodes.is_stand_in(directory) {
             return Ok(());
         }
@@ -39,7 +47,7 @@ impl Namespace {
     }
 
     fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
-        let is_true = |parent| self.nodes.ino(parent) == stat.attributes.parent;
+        let is_true = |parent| parent != LIMBO && self.nodes.ino(parent) == stat.attributes.parent;
         directory == NodeId::ROOT
             || self.nodes.position(directory).is_none_or(|position| is_true(position.parent))
     }
@@ -57,15 +65,25 @@ impl Namespace {
             self.nodes.promote(directory);
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
+        let mut unreachable_tries = 0;
         while !self.is_in_parent(directory, &stat) {
             tries += 1;
-            // The kernel cannot be given a parent that has been removed too.
-            if stat.attributes.links == 0
-                && self.filesystem.inodes.stat(stat.attributes.parent).await?.attributes.links == 0
-            {
-                return Err(Errno(libc::ESTALE));
+            let mut outcome = self.bring_to_parent(caller, directory, &stat).await;
+            if outcome == Err(Obstacle::Unreachable) {
+                if self.nodes.position(directory).is_some_and(|it| it.parent == LIMBO) {
+                    break;
+                }
+                unreachable_tries += 1;
+                if unreachable_tries >= UNREACHABLE_TRIES_MAX {
+                    outcome = self.bring_to_limbo(caller, directory).await;
+                    match outcome {
+                        Ok(()) => break,
+                        Err(Obstacle::Unreachable) => return Err(Errno(libc::ESTALE)),
+                        Err(_) => {}
+                    }
+                }
             }
-            match (self.bring_to_parent(caller, directory, &stat).await, is_rename) {
+            match (outcome, is_rename) {
                 (Ok(()), _) if self.is_in_parent(directory, &stat) => break,
                 // Only a rename asks while it holds such a lock, and it has walked its paths by then.
                 (Err(Obstacle::Lock), Some(true)) => break,
@@ -99,7 +117,7 @@ impl Namespace {
             pinned.push(self.nodes.withhold(parent));
         }
         let is_main = self.nodes.main_node(stat.ino) == Some(directory);
-        let name = match is_main && !self.cached_names.is_layer() {
+        let name = match is_main && !self.nodes.is_in_layer(directory) {
             true => self.name_of(stat).await.ok(),
             false => None,
         };
@@ -114,6 +132,18 @@ impl Namespace {
             let _ = self.show(caller, &dentry).await;
         }
         Ok(())
+    }
+
+    async fn bring_to_limbo(&'static self, caller: Thread, directory: NodeId) -> Outcome {
+        let mark = self.nodes.mark();
+        let root =
+            self.filesystem.inodes.stat(Ino::ROOT).await.map_err(|_| Obstacle::Unreachable)?;
+        // It is too long for a real name.
+        let dentry = Dentry { directory: NodeId::ROOT, name: vec![b'-'; NAME_BYTES + 1] };
+        self.nodes.introduce_limbo(dentry.clone(), &root, mark);
+        let _pinned = self.nodes.withhold(LIMBO);
+        self.show(caller, &dentry).await?;
+        self.bring(caller, directory, LIMBO, None).await
     }
 
     /// Does what a program's lookup of a directory would. The node has one lookup too many afterwards.

@@ -11,17 +11,21 @@
 
 use std::collections::HashMap;
 use std::iter::successors;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tarn_format::Ino;
-use tarn_fs::RenameMode;
+use tarn_fs::{RenameMode, Stat};
 
-use super::{Node, Nodes};
+use super::{Node, Nodes, ReplyMark};
 use crate::dentry::{Dentry, NodeId};
 
 /// A directory's second and later nodes are numbered from here. No inode has so high a number,
 /// since that would take two billion mounts.
 const FIRST_ALIAS: u64 = 1 << 63;
+/// The parent that the kernel is given for a directory whose true one is out of reach. It is a node of the
+/// root, through which no program may pass.
+pub(crate) const LIMBO: NodeId = NodeId(FIRST_ALIAS);
 const UNSETTLED: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -176,6 +180,32 @@ impl Nodes {
             self.dentry_of(directory).map(|former| self.vacate(directories, &former));
             self.put(directories, directory, dentry);
         }
+    }
+
+    /// Like [`Self::introduce`], for [`LIMBO`].
+    pub(crate) fn introduce_limbo(&self, dentry: Dentry, root: &Stat, mark: ReplyMark) {
+        let directories = &mut self.directories.lock();
+        self.name(&mut self.entry(LIMBO, root.ino), root, mark);
+        self.put(directories, LIMBO, dentry);
+    }
+
+    /// Notes that overlayfs uses `directory`, and returns whether that is news.
+    pub(crate) fn note_layer(&self, directory: NodeId) -> bool {
+        let is_known = self.is_in_layer(directory);
+        self.has_had_layer.store(true, SeqCst);
+        self.with(directory, |node| node.is_layer = true);
+        !is_known
+    }
+
+    /// Whether overlayfs may hold `directory`. It would follow the node if that moved, under its old path.
+    pub(crate) fn is_in_layer(&self, directory: NodeId) -> bool {
+        if !self.has_had_layer.load(SeqCst) {
+            return false;
+        }
+        let lineage = successors(Some(directory), |child| Some(self.position(*child)?.parent));
+        // As in `dentries_of`, there can be a loop.
+        let depth_max = self.directories.lock().by_dentry.len() + 2;
+        lineage.take(depth_max).any(|node| self.with(node, |node| node.is_layer))
     }
 
     /// Whether one directory has lately taken the name of another in `parent`.

@@ -1,0 +1,42 @@
+"""Under a daemon in a container, renames in a directory stall for seconds, or fail with ESTALE, when another mount moves that directory.
+
+Cause: a rename checks its permissions while it holds the locks that the daemon needs to follow the move. crates/fuse/src/namespace/parents.rs
+cannot see that the caller is that rename, and concludes it only after many tries, for each of the rename's checks.
+Fix: unknown. Fewer tries would give the old parent as `..` whenever another thread is slow to let go of those locks.
+"""
+import os
+import threading
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", prefix=rig.container())
+    (a / "left/work/inner").mkdir(parents=True)
+    (a / "right").mkdir()
+    os.chdir(a / "left/work")
+    end, waits = time.time() + 6, [0]
+
+    def keep_renaming(name):
+        os.mkdir(name)
+        old, new = name, f"inner/{name}"
+        try:
+            while time.time() < end:
+                began = time.time()
+                os.rename(old, new)
+                waits.append(time.time() - began)
+                old, new = new, old
+        except OSError as error:
+            rig.expect(False, f"a rename failed: {error.strerror}")
+
+    threads = [threading.Thread(target=keep_renaming, args=[name]) for name in "xyz"]
+    for thread in threads:
+        thread.start()
+    old, new = "left", "right"
+    while time.time() < end:
+        time.sleep(0.5)
+        (b / old / "work").rename(b / new / "work")
+        old, new = new, old
+    for thread in threads:
+        thread.join()
+    rig.expect(max(waits) < 1, f"a rename took {max(waits):.1f} s")
