@@ -211,7 +211,9 @@ impl Namespace {
         let outcome = self.look_up_made_up_name(caller, &attempt).await;
         let left = attempt.left.lock().clone();
         if outcome != Ok(true) {
-            left.map(|left| self.nodes.end_move(*node, from.parent, left));
+            if let Some(left) = left {
+                self.nodes.end_move(*node, from.parent, left);
+            }
             self.moves.under_way.lock().remove(node);
             return outcome;
         }

@@ -12,13 +12,12 @@ import time
 def run(rig):
     rig.start(latency="5")
     b, a = rig.mount("b"), rig.mount("a", prefix=rig.container())
-    (a / "left/work/inner").mkdir(parents=True)
-    (a / "right").mkdir()
-    os.chdir(a / "left/work")
-    end, waits = time.time() + 6, [0]
+    (a / "0/work/inner").mkdir(parents=True)
+    os.chdir(a / "0/work")
+    end, waits = time.time() + 4, [0]
 
     def keep_renaming(name):
-        os.mkdir(name)
+        open(name, "w").close()
         old, new = name, f"inner/{name}"
         try:
             while time.time() < end:
@@ -29,14 +28,13 @@ def run(rig):
         except OSError as error:
             rig.expect(False, f"a rename failed: {error.strerror}")
 
-    threads = [threading.Thread(target=keep_renaming, args=[name]) for name in "xyz"]
+    threads = [threading.Thread(target=keep_renaming, args=[name]) for name in "uvwxyz"]
     for thread in threads:
         thread.start()
-    old, new = "left", "right"
-    while time.time() < end:
-        time.sleep(0.5)
-        (b / old / "work").rename(b / new / "work")
-        old, new = new, old
+    for number in range(12):
+        time.sleep(0.3)
+        (b / f"{number + 1}").mkdir()
+        (b / f"{number}/work").rename(b / f"{number + 1}/work")
     for thread in threads:
         thread.join()
     rig.expect(max(waits) < 1, f"a rename took {max(waits):.1f} s")
