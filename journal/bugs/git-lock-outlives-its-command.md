@@ -13,3 +13,5 @@
 `git status` after a change went from 63 to 90 ms, `git add` from 87 to 115, and `git commit` from 440 to 576. Other saves cost the same.
 
 **Test.** `git-lock-outlives-its-command`.
+
+**Attacked.** Under `tarn batch` and `--async-close`, making and removing a lock file took 2 to 3 ms, as any other file does. The rule knows a lock file only by its name and its thread, so one with another name, or that `rm` removes, is outside it.

@@ -22,3 +22,4 @@ would get that internal error. What remains is to fail or unlock after every suc
 
 **Attacked.** With an inherited descriptor the lock stayed, which is mended as above.
 That [dropped a second thread's lock](late-lock-takes-a-live-one.md), which is mended too. Locks on unlinked and replaced files, through very long paths, a detached mount and a thread's own table of descriptors were kept.
+The argument that no fix is possible was checked against the source of `fcntl_setlk`, `locks_remove_posix` and `fuse_setlk`, and holds. Kernels from before July 2024 sent an unlock in that race.

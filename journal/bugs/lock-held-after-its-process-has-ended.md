@@ -12,3 +12,5 @@ the kernel's queue has been empty, every RELEASE that was read has begun (`fuse/
 A call that must not block cannot wait for a stalled holder, so if that is another mount, after one second it is refused as before. Granted and blocking locks cost the same.
 
 **Test.** `lock-held-after-its-process-has-ended`.
+
+**Attacked.** Two mounts that tried each other's locks were refused within 5 ms, and six processes that raced for `flock` and open-file-description locks within 20 ms, with never two holders. `F_GETLK` took 1 s while the holder was stalled. Nothing broke.

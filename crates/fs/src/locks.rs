@@ -123,6 +123,8 @@ impl FileLocks {
             deferring = earlier.or(is_queued.then(|| (obstacle, self.context.host.now())));
             let _ = timeout(if is_queued { DEFERENCE } else { SUSPICION }, change).await;
             let now = self.context.host.now();
+            // A wait for a lock has no deadline, and so does not use up that of its call.
+            Began::At(now).make_current();
             manners.queues = now >= began + Self::QUEUE_AFTER;
             manners.overtakes = deferring.filter(|(_, since)| now >= *since + DEFERENCE).unzip().0;
         }

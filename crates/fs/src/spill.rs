@@ -20,12 +20,11 @@ use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::Result;
 use crate::context::Context;
-use crate::errno::require;
 use crate::open::OpenFile;
 use crate::spilled::{MemoryShare, MemoryUse, Spilled, SpilledBytes, Upload};
 use crate::staged::Staged;
+use crate::{Errno, Result};
 
 const PACK_BYTES: usize = 4 << 20;
 /// A pack takes about a tenth of a second, so this sets the rate of a large write, and its memory.
@@ -153,7 +152,10 @@ impl Spiller {
             }
             let (now, failing_since) = (self.context.host.now(), *self.failing_since.lock());
             let is_overdue = |since: Moment| now - since.max(began) >= Timing::OPERATION_DEADLINE;
-            require(!failing_since.is_some_and(is_overdue), libc::EIO)?;
+            if failing_since.is_some_and(is_overdue) {
+                self.context.mount.note_giving_up();
+                return Err(Errno(libc::EIO));
+            }
         }
     }
 

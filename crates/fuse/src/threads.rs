@@ -15,8 +15,10 @@ use std::time::Duration;
 use std::{fs, iter, process};
 
 use rustix::io::Errno;
+use rustix::param::clock_ticks_per_second;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::{CapabilitySets, capabilities};
+use rustix::time::{ClockId, clock_gettime};
 use tarn_format::Ino;
 use tarn_fs::CallerId;
 use tokio::time::sleep;
@@ -137,6 +139,14 @@ impl Thread {
         // The processor is the 39th field. The second is the thread's name, in brackets, which may
         // hold spaces and brackets of its own.
         self.read("stat")?.rsplit_once(')')?.1.split_whitespace().nth(36)?.parse().ok()
+    }
+
+    /// How long ago it was started. This blocks while its process is in `exec`.
+    pub(crate) fn age(self) -> Option<Duration> {
+        let stat = self.read("stat")?;
+        let ticks: u64 = stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.parse().ok()?;
+        let started = Duration::from_millis(ticks * 1000 / clock_ticks_per_second());
+        Some(Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.saturating_sub(started))
     }
 
     /// Whether it is one of the kernel's own threads, or works for a process's io_uring.

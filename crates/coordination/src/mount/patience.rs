@@ -28,11 +28,14 @@ tokio::task_local! {
 pub enum Began {
     /// At this time.
     At(Moment),
-    /// Before it arrived. It was queued behind a call whose time has run out, and shares that deadline.
-    Earlier,
+    /// Before it arrived, but not before this time. It may have been queued behind a call whose time has run out.
+    Since(Moment),
 }
 
 impl Began {
+    /// A call whose time has run out already, if there is an outage.
+    pub const LONG_AGO: Self = Self::Since(Moment(Duration::ZERO));
+
     /// Runs `work` as one call, whose waits have one deadline between them.
     pub fn run<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
         BEGAN.scope(Cell::new(self), work)
@@ -48,12 +51,15 @@ impl Began {
         let _ = BEGAN.try_with(|began| began.set(self));
     }
 
-    /// The time, for a call that has one, and else the earliest that there is.
+    /// The start of a call that may have been queued for up to `age` before this.
+    pub fn queued_for(self, age: Duration) -> Self {
+        Self::Since(Moment(self.moment().0.saturating_sub(age)))
+    }
+
+    /// The time from which its deadline runs.
     pub fn moment(self) -> Moment {
-        match self {
-            Self::At(moment) => moment,
-            Self::Earlier => Moment::default(),
-        }
+        let (Self::At(moment) | Self::Since(moment)) = self;
+        moment
     }
 }
 
@@ -65,6 +71,11 @@ impl Mount {
             let has_just_given_up = self.shared.liveness.lock().has_just_given_up(state.now);
             state.is_out_of_reach() || (has_just_given_up && state.may_go_on())
         })
+    }
+
+    /// Says that a wait for the store has run out, in a part of the mount that keeps its own deadline.
+    pub fn note_giving_up(&self) {
+        self.shared.note_giving_up();
     }
 
     /// Whether [`Self::outlast_outage`] would have to wait.
@@ -107,8 +118,12 @@ impl Shared {
     /// Notes it if `error` says that a read has waited for as long as an operation may.
     pub(super) fn note_failed_read(&self, error: &ReadError) {
         if matches!(error, ReadError::Store(StoreError::Unavailable(_))) {
-            self.liveness.lock().note_giving_up(self.setup.host.now());
+            self.note_giving_up();
         }
+    }
+
+    fn note_giving_up(&self) {
+        self.liveness.lock().note_giving_up(self.setup.host.now());
     }
 
     /// The deadline starts again whenever the state `gives_hope`.
@@ -131,7 +146,7 @@ impl Shared {
             let has_hope = self.with_state(|state| gives_hope(state));
             waited = if has_hope { Duration::ZERO } else { waited + step };
             if waited >= OPERATION_DEADLINE || self.is_overdue() {
-                self.liveness.lock().note_giving_up(self.setup.host.now());
+                self.note_giving_up();
                 return Err(Unavailable::Unreachable);
             }
         }

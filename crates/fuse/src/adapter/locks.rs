@@ -61,7 +61,7 @@ impl Locks {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
         if let Locking::Unlock = locking {
-            self.unlock(&file, request, proof).await?;
+            self.unlock_without_deadline(&file, request, proof).await?;
             self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
@@ -281,7 +281,25 @@ impl Locks {
         self.unlock(file, request, proof).await
     }
 
-    /// If an outage outlasts the caller's patience, this fails and the unlock goes on without it.
+    /// An unlock that a program has asked for must not fail for an outage. Some programs would go on as
+    /// if they had the lock and others as if they had not, so it could be neither freed nor kept.
+    async fn unlock_without_deadline(
+        &'static self,
+        file: &Arc<OpenFile>,
+        request: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        self.lock_owners.note_unlock(file.ino, request);
+        match self.try_unlock(file, request, proof).await {
+            Some(outcome) => outcome,
+            // A task of its own is not part of the call, whose time has run out.
+            None => (tokio::spawn(self.unlock_after_outage(file.clone(), request)).await)
+                .unwrap_or(Err(Errno(libc::EIO))),
+        }
+    }
+
+    /// If an outage outlasts the caller's patience, this fails and the unlock goes on without it. So it is
+    /// for calls that end a lock even when they fail, as `close` does.
     async fn unlock(
         &'static self,
         file: &Arc<OpenFile>,
@@ -300,19 +318,24 @@ impl Locks {
 
     /// Spares what the owner has locked again meanwhile, in the same way as [`Self::undo_lock`]. It holds
     /// nothing while the outage lasts, so the file's other calls keep their deadlines.
-    async fn unlock_after_outage(&'static self, file: Arc<OpenFile>, request: LockRequest) {
-        let owner = self.lock_owners.of(file.ino, request);
+    async fn unlock_after_outage(
+        &'static self,
+        file: Arc<OpenFile>,
+        request: LockRequest,
+    ) -> Result<()> {
+        let (owner, mut outcome) = (self.lock_owners.of(file.ino, request), Ok(()));
         'outage: loop {
             self.filesystem.outlast_outage().await;
             let mut releases = owner.releases.lock().await;
             *releases += 1;
             for stretch in owner.unclaimed(stretch_of(request)) {
                 let part = LockRequest { first: stretch.start, last: stretch.end - 1, ..request };
-                if self.try_unlock(&file, part, Proof::Nothing).await.is_none() {
-                    continue 'outage;
+                match self.try_unlock(&file, part, Proof::Nothing).await {
+                    Some(unlocked) => outcome = outcome.and(unlocked),
+                    None => continue 'outage,
                 }
             }
-            return;
+            return outcome;
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) struct OpenFile {
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.
-    pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<()>>>,
+    pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<Result<()>>>>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
     pub(super) access: Access,

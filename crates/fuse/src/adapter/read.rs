@@ -97,7 +97,7 @@ impl Reads {
         let _holding = self.notifier.holding(ino);
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.
-            if Began::current() == Some(Began::Earlier)
+            if matches!(Began::current(), Some(Began::Since(_)))
                 && !thread.waiting_call().await.is_some_and(|call| call.splices())
             {
                 self.filesystem.begin_waiting().make_current();

@@ -10,7 +10,7 @@ use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
-use tarn_fs::{Began, Errno, Result};
+use tarn_fs::{Errno, Result};
 use tokio::runtime::{EnterGuard, Handle};
 use zerocopy::IntoBytes;
 
@@ -150,8 +150,9 @@ impl Dispatcher {
         let stopwatch = self.meter.start(operation);
         let filesystem = &self.adapter.cache.filesystem;
         let mut work = Box::pin(match heading.is_part_of_call {
-            true if self.queues.follows_failure(heading) => Began::Earlier.run(work).left_future(),
-            true => filesystem.begin_waiting().run(work).left_future(),
+            true => {
+                self.queues.start_of(heading, filesystem.begin_waiting()).run(work).left_future()
+            }
             // A write-back that fails loses its stores, so it is not hurried.
             false => work.right_future(),
         });

@@ -4,56 +4,79 @@
 //! its names, and one for the whole mount throughout a move between directories. A call that needs the same
 //! lock sends nothing until then, and its request does not say when it began. If each had a deadline of its
 //! own, the tenth would wait ten times as long. So a request that arrives just after such a failure, and
-//! could have been held up by it, shares its deadline.
+//! could have been held up by it, shares its deadline. But no call is older than its thread, or than that
+//! thread's last failure. Otherwise a script's commands would each fail the next, for the rest of the outage.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
+use tarn_fs::{Began, Timing};
 
 use super::request::Heading;
+use crate::threads::Thread;
 
 /// Long enough for the kernel to wake the next in line, on a busy machine.
 const SUCCESSION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Queues {
-    /// The requests that an outage has just failed, oldest first.
-    failures: Mutex<VecDeque<(Instant, Heading)>>,
-    /// Spares every other request the lock.
+    failures: Mutex<Failures>,
+    /// Whether any failure is fresh. It spares every other request the lock.
     has_failures: AtomicBool,
+}
+
+/// The requests that an outage has failed.
+#[derive(Default)]
+struct Failures {
+    /// Those that have only just failed, oldest first.
+    fresh: VecDeque<(Instant, Heading)>,
+    last_of: HashMap<Thread, Instant>,
 }
 
 impl Queues {
     /// Call this before the reply is sent.
     pub(super) fn note_failure(&self, request: Heading) {
-        let mut failures = self.failures.lock();
-        failures.push_back((Instant::now(), request));
+        let (mut failures, now) = (self.failures.lock(), Instant::now());
+        failures.fresh.push_back((now, request));
+        failures.last_of.retain(|_, at| now - *at < Timing::OPERATION_DEADLINE);
+        failures.last_of.insert(request.thread, now);
         self.has_failures.store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn follows_failure(&self, request: Heading) -> bool {
+    /// When the call that has sent `request` began, given its `arrival`.
+    pub(super) fn start_of(&self, request: Heading, arrival: Began) -> Began {
         if !self.has_failures.load(Ordering::Relaxed) {
-            return false;
+            return arrival;
         }
         let mut failures = self.failures.lock();
-        while failures.pop_front_if(|(at, _)| at.elapsed() > SUCCESSION).is_some() {}
-        self.has_failures.store(!failures.is_empty(), Ordering::Relaxed);
-        failures.iter().any(|(_, failed)| may_have_awaited(request, *failed))
+        while failures.fresh.pop_front_if(|(at, _)| at.elapsed() > SUCCESSION).is_some() {}
+        self.has_failures.store(!failures.fresh.is_empty(), Ordering::Relaxed);
+        if failures.fresh.iter().any(|(_, failed)| repeats(request, *failed)) {
+            return Began::LONG_AGO;
+        }
+        if !failures.fresh.iter().any(|(_, failed)| may_have_awaited(request, *failed)) {
+            return arrival;
+        }
+        let since_failure = failures.last_of.get(&request.thread).map(Instant::elapsed);
+        drop(failures);
+        // A close may be part of an `exec`, during which a look at its thread would wait for us.
+        let age = || (request.kind != Ok(FUSE_FLUSH)).then(|| request.thread.age())?;
+        since_failure.or_else(age).map_or(Began::LONG_AGO, |age| arrival.queued_for(age))
     }
 }
 
+/// Whether it is the kernel's second try within one call, and not its program's next call.
+fn repeats(request: Heading, failed: Heading) -> bool {
+    let subject = |it: Heading| (it.thread, it.node, it.kind, it.looked_up);
+    subject(request) == subject(failed) && (request.fills_pages || request.looked_up.is_some())
+}
+
 fn may_have_awaited(request: Heading, failed: Heading) -> bool {
-    match request.thread == failed.thread {
-        // This is the program's next call, unless the kernel is trying again within the same one.
-        true => {
-            (request.node, request.kind) == (failed.node, failed.kind)
-                && (request.fills_pages || request.kind == Ok(FUSE_LOOKUP))
-        }
-        false => request.node == failed.node || (is_on_path(request) && is_on_path(failed)),
-    }
+    request.thread != failed.thread
+        && (request.node == failed.node || (is_on_path(request) && is_on_path(failed)))
 }
 
 /// Whether a call that holds directories' locks may send it. It does not say which those are.

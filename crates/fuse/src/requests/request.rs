@@ -1,5 +1,7 @@
 //! One request as the kernel sends it: a header, then a structure and names that depend on its kind.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use fuse_abi::linux::{
     FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
 };
@@ -32,6 +34,8 @@ pub(super) struct Heading {
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
+    /// A hash of the name, if it is a LOOKUP.
+    pub(super) looked_up: Option<u64>,
 }
 
 impl<'a> Request<'a> {
@@ -97,7 +101,10 @@ impl<'a> Request<'a> {
         let fills_pages = kind == Ok(fuse_opcode::FUSE_READ)
             && fuse_read_in::read_from_prefix(self.arguments)
                 .is_ok_and(|(read, _)| read.read_flags & FUSE_READ_LOCKOWNER == 0);
-        Heading { id, kind, node, thread, is_part_of_call: self.is_part_of_call(), fills_pages }
+        let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
+            .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
+        let is_part_of_call = self.is_part_of_call();
+        Heading { id, kind, node, thread, is_part_of_call, fills_pages, looked_up }
     }
 
     /// A kind that came with a newer kernel is not implemented.

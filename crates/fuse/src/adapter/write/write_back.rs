@@ -26,7 +26,7 @@ impl Writes {
             let stage = self.stage_pages((handle, file), offset, pages.clone());
             let staged = match self.cache.is_stopping() {
                 // The pages come one by one, and must not each wait out the deadline.
-                true => Began::Earlier.run(stage).await,
+                true => Began::LONG_AGO.run(stage).await,
                 false => stage.await,
             };
             match staged {

@@ -1,0 +1,11 @@
+# A lock was given up without a large write that was made under it
+
+**How it showed.** The store refused a mount's packs for 50 s, and nothing else. An unlock failed after 40 s, and the next holder found the file without the last one's 12 MiB.
+
+**Cause.** An unlock is held back only by an outage, and the wait for an upload did not say that it had run out. So its failure counted as that of a file which can never be saved.
+
+**Fix.** That wait says so, as the others do (`fs/src/spill.rs`).
+
+**Cost.** The lock stays for as long as the packs are refused.
+
+**Test.** `unlock-goes-ahead-with-packs-unstored`.
