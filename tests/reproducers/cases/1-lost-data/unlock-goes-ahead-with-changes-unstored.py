@@ -1,9 +1,9 @@
 """While the store refuses the lanes' writes, though not the head's, an exclusive lock is not given up before its holder's changes are stored."""
-import contextlib
 import fcntl
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 TIMEOUT = 150
 
@@ -26,10 +26,9 @@ def run(rig):
     fcntl.flock(holder, fcntl.LOCK_EX)
     is_down.set()
     (a / "journal").unlink()
-    with contextlib.suppress(OSError):
-        fcntl.flock(holder, fcntl.LOCK_UN)
-        rig.expect(False, "the unlock succeeded though nothing could be stored")
-    time.sleep(3)
+    unlock = ThreadPoolExecutor().submit(fcntl.flock, holder, fcntl.LOCK_UN)
+    time.sleep(46)
+    rig.expect(not unlock.done() or unlock.exception(), "the unlock succeeded though nothing could be stored")
     rig.expect(not is_free(), "the lock was given up with the removal of the journal unstored")
     is_down.clear()
     deadline = time.monotonic() + 20

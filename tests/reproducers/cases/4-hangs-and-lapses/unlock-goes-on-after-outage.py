@@ -1,7 +1,7 @@
-"""An unlock that an outage has failed takes effect once the store is back, and the next holder finds what was written under the lock.
+"""An unlock in a long outage takes effect once the store is back, and the next holder finds what was written under the lock.
 
-That goes for an explicit unlock and for a close, with each kind of lock. Meanwhile other calls on the file keep their deadline. A lock that its
-owner takes again as the outage ends is kept.
+That goes for an explicit unlock, which succeeds then, and for a close, which has failed, with each kind of lock. Meanwhile other calls on the file
+keep their deadline. A lock that is taken again through another descriptor as the outage ends is kept.
 """
 import contextlib
 import fcntl
@@ -31,7 +31,8 @@ def run(rig):
             file = os.open(a / name, os.O_RDWR | os.O_CREAT)
             lock(file, fcntl.LOCK_EX)
             os.write(file, b"under the lock")
-            files[name] = file, lock, ending
+            other = None if ending == "close" else os.open(a / name, os.O_RDWR)
+            files[name] = file, other, lock, ending
 
     def fails_in_time(name, call, *args):
         start = time.monotonic()
@@ -41,23 +42,27 @@ def run(rig):
         rig.expect(time.monotonic() - start < BOUND, f"{name}: {call.__name__} waited {time.monotonic() - start:.0f} s")
 
     def end(name):
-        file, lock, ending = files[name]
-        if ending == "close":
-            return fails_in_time(name, os.close, file)
-        fails_in_time(name, lock, file, fcntl.LOCK_UN)
-        fails_in_time(name, os.fsync, file)
+        file, other, lock, ending = files[name]
+        if ending == "unlock":
+            unlock = pool.submit(lock, file, fcntl.LOCK_UN)
+            time.sleep(BOUND)
+            fails_in_time(name, os.fsync, file)
+            rig.expect(not unlock.done(), f"{name}: the unlock ended in an outage")
+            return unlock.result()
+        fails_in_time(name, os.close, file)
         if ending == "relock":
-            lock(file, fcntl.LOCK_EX)
+            fails_in_time(name, os.fsync, other)
+            lock(other, fcntl.LOCK_EX)
 
     rig.control(down=True)
-    with ThreadPoolExecutor(len(files)) as pool:
+    with ThreadPoolExecutor(2 * len(files)) as pool:
         endings = [pool.submit(end, name) for name in files]
         time.sleep(OUTAGE)
         rig.control(down=False)
     for ending in endings:
         ending.result()
     time.sleep(8)
-    for name, (_, lock, ending) in files.items():
+    for name, (_, _, lock, ending) in files.items():
         if ending == "relock":
             rig.expect(not is_free(b / name, lock), f"{name}: the late unlock took away a lock that had been taken again")
         else:
