@@ -9,3 +9,5 @@
 **Cost.** The lanes can pass their bound by what one mount had staged or left unstored.
 
 **Test.** `backlog-slows-an-unmount` and `backlog-slows-a-redo`.
+
+**Attacked.** Both cases held with eight at a time on two processors. But `backlog-slows-a-redo` broke if its closes came a second after the cut, so it now sets itself up again when that happens.
