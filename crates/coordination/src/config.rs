@@ -16,6 +16,9 @@ pub struct Setup {
     pub store: Store,
     /// Whether the store accepts this mount's writes. If it does not, this is a *read-only mount*.
     pub may_store: bool,
+    /// Whether this is a command that joins the volume for one task. Nobody is waiting for its files, so
+    /// it replaces a steward only once it has seen the head stand still.
+    pub is_errand: bool,
     /// The way to the other mounts.
     pub network: Arc<dyn Network>,
     /// The sizes and location of the mount's caches.

@@ -93,6 +93,8 @@ pub(crate) struct Facts {
     pub(crate) is_served: bool,
     /// Whether the mount is still starting, and has not yet been served by any steward.
     pub(crate) is_mounting: bool,
+    /// As in [`crate::Setup`].
+    pub(crate) is_errand: bool,
     pub(crate) is_leaving: bool,
     /// Whether the mount cannot reach the fast log, although it may still reach the head.
     pub(crate) is_cut_off_from_log: bool,
@@ -355,11 +357,12 @@ impl Election {
             return self.next_read_at = self.read_at + TRIP;
         }
         self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
-        // Only a newcomer takes a refused connection for a crash. For a running mount the refusal
-        // may come from a firewall, and haste would gain little, since writes must wait out the old
-        // read leases anyway.
+        // The refusal may come from a firewall, so only a newcomer that programs are waiting for takes
+        // it for a crash. For a running mount haste would gain little, since writes must wait out the
+        // old read leases anyway.
         if let Phase::Watching(watch) = &self.phase
             && facts.is_mounting
+            && !facts.is_errand
             && self.may_store
             && !self.has_held_office
             && let Some(current) = watch.may_have_crashed(ended.steward.epoch)

@@ -121,6 +121,7 @@ impl Volume {
             host: self.host,
             store: self.store,
             may_store: true,
+            is_errand: true,
             network: Arc::new(network),
             cache,
         })

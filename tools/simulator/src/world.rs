@@ -117,6 +117,7 @@ impl World {
             host: process.clone(),
             store: self.store_for(process, node.role),
             may_store: node.role == Role::Writer,
+            is_errand: false,
             network: self.switch.plug(process.clone(), node.address.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },
         };

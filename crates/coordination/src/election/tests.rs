@@ -143,3 +143,19 @@ fn a_mount_that_finds_the_fast_log_slow_lets_the_others_go_first() {
     rig.facts.is_log_swamped = true;
     assert!(rig.time_to_claim().0 >= PATIENCE + READ_LEASE);
 }
+
+#[test]
+fn a_command_lets_the_steward_renew_a_head_that_an_outage_has_made_old() {
+    let Rig { mut election, head, facts: Facts { now, .. }, .. } = Rig::unserved();
+    let current = Box::new(Versioned { head, version: Version(String::new()) });
+    for (watched, claims) in [(Duration::ZERO, false), (PATIENCE, false), (READ_LEASE, true)] {
+        let facts =
+            Facts { now: now + watched, is_mounting: true, is_errand: true, ..Facts::default() };
+        let answer =
+            Answer::Head { current: current.clone(), age: Some(2 * LEASE), identity: None };
+        election.handle(&facts, Event::Answered { answer, pause: Duration::ZERO });
+        election.handle(&facts, Event::LinkEnded { was_refused: true });
+        let mut actions = std::iter::from_fn(|| election.poll_action());
+        assert_eq!(actions.any(|action| matches!(action, Action::Claim { .. })), claims);
+    }
+}

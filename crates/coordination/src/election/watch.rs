@@ -118,6 +118,11 @@ impl Watch {
     ) -> Option<Succession> {
         let (now, seen) = (facts.now, self.sighting.as_ref()?);
         let (head, age) = (&seen.current.head, seen.age(now));
+        // The head's age may be that of an outage which has only just ended.
+        let watched = now - seen.first_read.max(self.answering_since);
+        if facts.is_errand && facts.is_mounting && head.steward.is_some() && watched < READ_LEASE {
+            return None;
+        }
         if age > LEASE && facts.is_mounting {
             return Some(Succession::Abandonment);
         }

@@ -104,6 +104,7 @@ impl Supervisor {
             read_lease_max: state.read_lease_max,
             is_cut_off_from_log: self.shared.setup.store.is_cut_off_from_log(),
             is_log_swamped: self.shared.setup.store.is_log_swamped(),
+            is_errand: self.shared.setup.is_errand,
             is_served: state.is_served(),
             ..self.shared.liveness.lock().facts(state.now)
         });

@@ -212,6 +212,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     })?;
     let control = Control::listen(mount.place())?;
     let mut setup = volume.setup(&args.network, disk_cache).await?;
+    setup.is_errand = false;
     let mut hold = None;
     if is_snapshot {
         hold = Hold::take(&setup.store).await?;
