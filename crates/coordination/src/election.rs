@@ -192,6 +192,9 @@ pub(crate) struct Claim {
     pub(crate) silent_since: Moment,
     /// Whether the claimant is leaving and replaces itself, so the successor that it named never took over.
     pub(crate) undoes_handover: bool,
+    /// Whether the claimant was welcomed by the steward that it replaces. If not, that steward may have
+    /// stood aside during its recovery, in vain.
+    pub(crate) is_first_successor: bool,
     /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
     pub(crate) writer: Option<WriterId>,
 }
@@ -396,6 +399,7 @@ impl Election {
             inherited_read_lease: seen + read_lease + DRIFT,
             silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
             undoes_handover: facts.is_leaving && replaces_itself,
+            is_first_successor: told.is_some(),
             writer,
         };
         self.phase = Phase::Claiming(watch);

@@ -149,6 +149,8 @@ impl Watch {
             // cut off.
             _ if facts.is_leaving && awaits_successor => RESPITE,
             true => EXCHANGE,
+            // So does one that has reached a successor, and waits for its recovery to end.
+            false if self.has_reached_successor(facts) => HICCUP,
             false => Duration::ZERO,
         };
         let is_dead = match urged_since {
@@ -200,6 +202,11 @@ impl Watch {
     pub(super) fn steward_gives_no_read_lease(&self, facts: &Facts) -> bool {
         let is_answering = facts.heard_at.is_some() && facts.now - facts.answered_at < RESPITE;
         is_answering && facts.now - self.began > 2 * (READ_LEASE + FLUSH)
+    }
+
+    fn has_reached_successor(&self, facts: &Facts) -> bool {
+        let is_successor = facts.read_lease_max.is_some_and(|(epoch, _)| epoch < facts.epoch);
+        is_successor && self.connected_at.is_some()
     }
 
     /// One renewal proves nothing: a steward may die with a swap on its way.

@@ -95,6 +95,7 @@ impl Steward {
             now: self.now,
             succession: self.succession,
             is_recovering: self.recovery.is_some(),
+            is_first_successor: self.recovery.as_ref().is_some_and(|it| it.is_first_successor),
             holds_others_up: self.holds_others_up(),
         }
     }

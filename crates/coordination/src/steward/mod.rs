@@ -162,7 +162,7 @@ impl Steward {
             wakes_at: now,
             quorum_check: QuorumCheck::default(),
             succession: claim.succession,
-            recovery: Some(Recovery::new(now, claim.silent_since)),
+            recovery: Some(Recovery::new(now, claim)),
             inherited_read_lease: claim.inherited_read_lease,
             strays_until: match has_inherited_strays {
                 true => claim.inherited_read_lease,

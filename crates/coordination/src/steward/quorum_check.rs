@@ -35,6 +35,8 @@ pub(super) struct Situation {
     pub(super) now: Moment,
     pub(super) succession: Succession,
     pub(super) is_recovering: bool,
+    /// Whether this is the first recovery since a steward last served this mount.
+    pub(super) is_first_successor: bool,
     /// Whether the steward's own mount is stuck while others are waiting.
     pub(super) holds_others_up: bool,
 }
@@ -134,8 +136,10 @@ impl Situation {
             // The listed mounts let the head stand for seconds without taking over, so the steward
             // does not wait for their support.
             (true, Succession::Desertion | Succession::Abandonment) => 0,
-            // During a recovery one supporter is enough. If most mounts have died, the survivors
-            // would otherwise keep standing aside for each other.
+            // Whichever mount is quickest takes over, and it may be cut off from the majority.
+            (true, _) if self.is_first_successor => rivals / 2,
+            // After that one supporter is enough. If most mounts have died, the survivors would
+            // otherwise keep standing aside for each other.
             (true, _) => (rivals / 2).min(1),
         };
         supporters >= needed && !self.holds_others_up

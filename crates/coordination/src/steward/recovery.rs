@@ -10,6 +10,7 @@ use std::time::Duration;
 use tarn_format::{DurableBatch, LooseBatch, WriterId};
 use tarn_host::Moment;
 
+use crate::election::Claim;
 use crate::message::Testimony;
 use crate::timing;
 
@@ -18,6 +19,8 @@ pub(super) struct Recovery {
     began: Moment,
     /// From when the predecessor's silence is counted.
     silent_since: Moment,
+    /// As in [`Claim`].
+    pub(super) is_first_successor: bool,
     /// When another mount last joined, or answered its summons.
     pub(super) last_answered_at: Option<Moment>,
     pub(super) durable: Vec<DurableBatch>,
@@ -28,9 +31,18 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub(super) fn new(now: Moment, silent_since: Moment) -> Self {
+    pub(super) fn new(now: Moment, claim: Claim) -> Self {
+        let Claim { silent_since, is_first_successor, .. } = claim;
         let (durable, offers, testimonies) = Default::default();
-        Self { began: now, silent_since, last_answered_at: None, durable, offers, testimonies }
+        Self {
+            began: now,
+            silent_since,
+            is_first_successor,
+            last_answered_at: None,
+            durable,
+            offers,
+            testimonies,
+        }
     }
 
     /// How long a mount has to answer its summons after the last steward has fallen silent.

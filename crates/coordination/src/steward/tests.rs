@@ -55,6 +55,7 @@ impl Rig {
             inherited_read_lease: BEGAN,
             silent_since: Moment::default(),
             undoes_handover: false,
+            is_first_successor: true,
             writer: Some(HOST),
         };
         adjust(&mut head, &mut claim);

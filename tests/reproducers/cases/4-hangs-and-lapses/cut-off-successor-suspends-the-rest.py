@@ -1,9 +1,7 @@
-"""A healthy mount loses its lock and lapses, because a mount that cannot reach it has become the steward.
+"""A mount that is cut off from the majority does not suspend it, even if it is the first to take over.
 
-The steward loses the store while one mount is cut off from all the others but the steward. If that mount is the first to take over, it suspends
-the majority, who reach each other and the store, and gives their locks away. Which mount is first is a race, so each is cut off in turn.
-Cause: in crates/coordination/src/steward/quorum_check.rs one supporter is enough during a recovery, and the old steward counts as one.
-Fix: do not count the predecessor, or have a successor with a minority stand aside once before it suspends anybody.
+The steward loses the store while one mount is cut off from all the others but the steward. A healthy mount keeps its lock.
+Which mount is first is a race, so each is cut off in turn.
 """
 import fcntl
 import os
