@@ -58,6 +58,8 @@ pub(crate) struct Election {
     /// How many links in a row have fallen silent after their welcome. If that keeps happening, this
     /// mount is probably stuck itself, and would depose each healthy steward in turn.
     silent_links: u32,
+    /// As in the last [`Claim`] that won.
+    failed_handovers: u32,
     actions: VecDeque<Action>,
 }
 
@@ -190,8 +192,9 @@ pub(crate) struct Claim {
     pub(crate) inherited_read_lease: Moment,
     /// From when the predecessor's silence is counted.
     pub(crate) silent_since: Moment,
-    /// Whether the claimant is leaving and replaces itself, so the successor that it named never took over.
-    pub(crate) undoes_handover: bool,
+    /// How many times in a row the claimant, which is leaving, has had to replace itself because the
+    /// successor that it named never took over.
+    pub(crate) failed_handovers: u32,
     /// Whether the claimant was welcomed by the steward that it replaces. If not, that steward may have
     /// stood aside during its recovery, in vain.
     pub(crate) is_first_successor: bool,
@@ -229,6 +232,7 @@ impl Election {
             has_held_office: false,
             reluctant_until: Moment::default(),
             silent_links: 0,
+            failed_handovers: 0,
             actions: VecDeque::new(),
         }
     }
@@ -298,6 +302,7 @@ impl Election {
             (Answer::Won { claim, current, sent }, _) if current.head.epoch >= facts.epoch => {
                 let epoch = current.head.epoch;
                 (self.phase, self.has_held_office) = (Phase::InOffice { epoch, since: now }, true);
+                self.failed_handovers = claim.failed_handovers;
                 let steward = Whereabouts { epoch, address: self.address.clone() };
                 self.link = Some(Link { steward, began: now });
                 self.actions.push_back(Action::TakeOffice { claim, current, sent });
@@ -390,6 +395,7 @@ impl Election {
         let told = facts.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch);
         let read_lease = told.map_or(READ_LEASE_MAX, |(_, longest)| longest);
         let replaces_itself = head.steward.as_ref().is_some_and(|it| Some(it.writer) == writer);
+        let undoes_handover = facts.is_leaving && replaces_itself;
         head.epoch.0 += 1;
         head.steward =
             Some(Steward { address: self.address.clone(), writer: writer.unwrap_or_default() });
@@ -398,7 +404,7 @@ impl Election {
             // If the swap wins, no renewal has followed the one that was seen.
             inherited_read_lease: seen + read_lease + DRIFT,
             silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
-            undoes_handover: facts.is_leaving && replaces_itself,
+            failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),
             writer,
         };

@@ -15,11 +15,13 @@ use crate::head::Versioned;
 use crate::message::{ToMount, Whereabouts};
 use crate::timing;
 
+const FAILURES_MAX: u32 = 2;
+
 pub(super) struct Handover {
     /// How this steward came to office.
     succession: Succession,
-    /// Whether this mount has tried to hand over already, and had to take the office back.
-    has_failed: bool,
+    /// How often this mount has tried to hand over already, and had to take the office back.
+    failures: u32,
     /// A random number, which varies the choice of a successor.
     luck: u64,
     successor: Option<NamedSuccessor>,
@@ -35,7 +37,7 @@ impl Handover {
     pub(super) fn new(claim: Claim, luck: u64) -> Self {
         Self {
             succession: claim.succession,
-            has_failed: claim.undoes_handover,
+            failures: claim.failed_handovers,
             luck,
             successor: None,
         }
@@ -46,10 +48,10 @@ impl Handover {
         self.successor.is_some()
     }
 
-    /// Whether the only candidate is one that has just failed to take over. Naming it again would stall
-    /// every mount once more, and could go on for as long as it is stuck.
+    /// Whether to name no more successors. Each that fails stalls every mount for as long as a crash
+    /// would, and a mount that could take over would have done so before the office was taken back.
     pub(super) fn is_futile(&self, now: Moment, peers: &Peers) -> bool {
-        self.has_failed && candidates(now, peers).count() == 1
+        self.failures >= if candidates(now, peers).count() == 1 { 1 } else { FAILURES_MAX }
     }
 
     /// Asks one candidate after another whether it can succeed the steward. Returns false once all

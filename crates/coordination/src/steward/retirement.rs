@@ -95,9 +95,7 @@ impl Steward {
         if self.renewal.has_unrecorded_changes() {
             self.renewal.record_promptly();
         } else if self.handover.is_futile(self.now, &self.peers) {
-            tracing::warn!(
-                "the only other writer did not take over, so it will take this for a crash"
-            );
+            tracing::warn!("no other writer took over, so they will take this for a crash");
             return self.say_goodbye();
         } else {
             self.name_successor(successor);

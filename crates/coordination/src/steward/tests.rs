@@ -54,7 +54,7 @@ impl Rig {
             succession: Succession::Silence(PREDECESSOR),
             inherited_read_lease: BEGAN,
             silent_since: Moment::default(),
-            undoes_handover: false,
+            failed_handovers: 0,
             is_first_successor: true,
             writer: Some(HOST),
         };

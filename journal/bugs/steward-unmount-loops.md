@@ -1,0 +1,12 @@
+# A steward's unmount went round in circles for a minute
+
+**How it showed.** Two other mounts accepted their nominations, but their swaps of the head never arrived. The steward named one, took the office back, named the other, and so on.
+
+**Cause.** It gave up only if there was exactly one candidate.
+
+**Fix.** The mount counts the handovers that it has had to undo, and after the second it leaves as if it had crashed. It need not try every candidate:
+it lets the others go first before it takes the office back, so one that could take over has had its chance twice.
+
+**Cost.** None. The other mounts recover as from a crash once they can.
+
+**Test.** `steward-unmount-loops`.
