@@ -61,7 +61,14 @@ impl Handover {
             || self.nominate_next(now, peers)
     }
 
+    /// Asks every candidate, and asks again those that could not accept a while ago.
     pub(super) fn nominate_all(&self, now: Moment, peers: &mut Peers) {
+        for peer in peers.iter_mut() {
+            if matches!(peer.candidacy, Candidacy::Nominated(at) if now - at > timing::RENOMINATION)
+            {
+                peer.candidacy = Candidacy::Unasked;
+            }
+        }
         while self.nominate_next(now, peers) {}
     }
 
@@ -103,6 +110,11 @@ impl Handover {
         peers.broadcast(&ToMount::Redirect(Whereabouts { epoch: Epoch(epoch.0 + 1), address }));
         true
     }
+}
+
+/// To be called while no successor is wanted. What a mount could do then says nothing about the next time.
+pub(super) fn forget_candidacies(peers: &mut Peers) {
+    peers.iter_mut().for_each(|peer| peer.candidacy = Candidacy::Unasked);
 }
 
 /// A mount that has shown that it can succeed the steward.

@@ -277,6 +277,8 @@ impl Steward {
         // reach the log itself, so if the log is down for everybody, the steward stays.
         if (self.holds_others_up() || self.is_cut_off_from_log) && !self.handover.has_successor() {
             self.give_way();
+        } else if self.retirement.is_none() {
+            handover::forget_candidacies(&mut self.peers);
         }
         Ok(())
     }
