@@ -75,7 +75,7 @@ impl Lane {
 
     /// Reads what the lane holds so far from slot `first`, which does its writer no harm.
     pub(crate) async fn survey(&self, first: u64) -> Result<Slots, ReadError> {
-        self.fetch(self.list(first).await?).await
+        self.fetch(self.list(first).await?.into_keys().collect()).await
     }
 
     /// Ends the lane, and returns all its segments from slot `first`. After a [survey](Self::survey)
@@ -86,14 +86,19 @@ impl Lane {
         surveyed: Option<Slots>,
     ) -> Result<Vec<Stored>, ReadError> {
         let (mut slots, unread) = match surveyed {
-            Some(slots) => (slots, Vec::new()),
+            Some(slots) => (slots, BTreeMap::new()),
             None => (Slots::new(), self.list(first).await?),
         };
         let next = first + (slots.len() + unread.len()) as u64;
         // A hole may be a lost object. Find out before covering it with a seal.
-        let has_hole = slots.keys().chain(&unread).any(|&slot| slot >= next);
-        let seal = async { if has_hole { Ok(Slots::new()) } else { self.fill(vec![next]).await } };
-        let (read, sealed) = try_join(self.fetch(unread), seal).await?;
+        let has_hole = slots.keys().chain(unread.keys()).any(|&slot| slot >= next);
+        // If each attempt added a seal, they would reach the slots in which the lane resumes.
+        let has_seal =
+            slots.values().any(Option::is_none) || unread.values().any(|&size| size == 0);
+        let seal = async {
+            if has_hole || has_seal { Ok(Slots::new()) } else { self.fill(vec![next]).await }
+        };
+        let (read, sealed) = try_join(self.fetch(unread.into_keys().collect()), seal).await?;
         slots.extend(read.into_iter().chain(sealed));
         let end = loop {
             let end =
@@ -121,14 +126,16 @@ impl Lane {
         Ok(slots.into_iter().filter_map(stored).collect())
     }
 
-    async fn list(&self, first: u64) -> Result<Vec<u64>, ReadError> {
+    /// The size of what each slot holds, from slot `first`.
+    async fn list(&self, first: u64) -> Result<BTreeMap<u64, u64>, ReadError> {
         let after = self.object(first - 1).to_string();
         let listing = self.store.list(&ObjectId::lane_prefix(self.writer), Some(&after)).await;
         let slot = |key: &str| match ObjectId::parse(key)? {
             ObjectId::Segment { slot, .. } => Some(slot),
             _ => None,
         };
-        Ok(listing.map_err(ReadError::Store)?.iter().filter_map(|it| slot(&it.key)).collect())
+        let listing = listing.map_err(ReadError::Store)?;
+        Ok(listing.iter().filter_map(|it| Some((slot(&it.key)?, it.size))).collect())
     }
 
     async fn fetch(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {
