@@ -161,6 +161,7 @@ impl Steward {
         self.broadcast_roster();
         self.peers[writer].standing = Standing::Present;
         self.peers[writer].heard_at = self.now;
+        self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
         reports.into_iter().for_each(|report| self.peers[writer].defer(report));
         if self.handover.has_successor() {

@@ -211,8 +211,11 @@ impl Steward {
             match decision {
                 Decision::Recall { seat, recall, claims } => {
                     let peer = self.peers.in_seat(seat);
-                    peer.demand(Demand::Recall(recall), now);
-                    peer.send(&ToMount::Recall { recall, claims });
+                    // A mount that waits for its welcome hears nothing, and is asked after it.
+                    if peer.standing != Standing::Joined {
+                        peer.demand(Demand::Recall(recall), now);
+                        peer.send(&ToMount::Recall { recall, claims });
+                    }
                 }
                 Decision::Grant { seat, request, leases } => {
                     let peer = self.peers.in_seat(seat);

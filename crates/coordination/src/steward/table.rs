@@ -225,11 +225,16 @@ impl LeaseTable {
         self.must_review = true;
     }
 
+    /// Stops waiting for `seat` to answer. Whatever is still in the way will be recalled again.
+    pub(super) fn forget_recalls(&mut self, seat: Seat) {
+        self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
+    }
+
     /// Takes everything from `seat` but `leases`.
     pub(super) fn reset(&mut self, seat: Seat, leases: &[Lease]) {
         self.cancel_requests(seat);
         self.grants.remove(&seat);
-        self.active.iter_mut().for_each(|request| request.recalled &= !bit(seat));
+        self.forget_recalls(seat);
         self.update(&Key::everything(), |holders| holders.lowered(seat, None));
         for Lease { range, mode } in leases {
             self.update(range, |holders| holders.raised(seat, *mode));

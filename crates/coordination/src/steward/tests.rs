@@ -289,3 +289,18 @@ fn a_mount_that_joins_again_must_still_tell_its_kernel() {
     rig.answer_alerts(LATE);
     assert!(rig.is_announced());
 }
+
+#[test]
+fn a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards() {
+    let mut rig = Rig::with_silent_holder();
+    rig.silent.clear();
+    // No mount is welcomed before the head records it.
+    rig.steward.peers[LATE].recorded_in = rig.steward.renewal.head().revision + 2;
+    rig.join(LATE);
+    let kept = lease::Lease { range: Key::everything(), mode: Mode::Exclusive };
+    rig.steward.table.reset(rig.steward.peers[LATE].record.seat, &[kept]);
+    rig.ask_for_everything(PROMPT);
+    assert_eq!(rig.steward.peers[LATE].standing, Standing::Joined);
+    rig.run(GRACE);
+    assert!(rig.messages(LATE).iter().any(|message| matches!(message, ToMount::Recall { .. })));
+}

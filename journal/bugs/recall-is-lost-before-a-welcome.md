@@ -1,0 +1,11 @@
+# A mount could be suspended for a recall that was never sent
+
+**How it showed.** Found by reading. A mount that joins keeps its leases, and its welcome is put off while the log's tail is too long for one message.
+
+**Cause.** Nothing is sent to a mount before its welcome. A recall in that time was dropped, but the steward still waited for its answer, and suspended the mount after 1.5 s.
+
+**Fix.** Such a mount is not held to a recall. Whatever is still in another's way when it is welcomed is recalled then.
+
+**Cost.** Whoever needs those keys waits for the checkpoint that lets the welcome go.
+
+**Test.** `a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards`.
