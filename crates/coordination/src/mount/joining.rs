@@ -34,17 +34,23 @@ pub(super) struct Joining {
 impl Shared {
     /// Builds the message that tells a steward all that this mount has. `reserved` is the id that
     /// the mount gave itself, if it became steward as a newcomer.
+    ///
+    /// `None` if the link has been given up. Its task may run on for a moment, and must not mark batches
+    /// as offered that the next link knows nothing of.
     pub(super) async fn prepare_join(
         self: &Arc<Self>,
         link_number: u64,
         hosts_steward: bool,
         reserved: Option<WriterId>,
-    ) -> (Join, Joining) {
+    ) -> Option<(Join, Joining)> {
         self.with_state(|state| self.dispatch(state));
         self.until(|state| {
+            if state.link_number != link_number {
+                return Some(None);
+            }
             let bytes = state.writer.as_ref().map_or(0, |writer| writer.outbox.bytes());
             (bytes <= UNDURABLE_BYTES_MAX)
-                .then(|| self.describe(state, link_number, hosts_steward, reserved))
+                .then(|| Some(self.describe(state, link_number, hosts_steward, reserved)))
         })
         .await
     }

@@ -174,7 +174,9 @@ impl Supervisor {
                 dialled.await.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?;
             let (sender, mut receiver) = split(link);
             shared.signal(Signal::Link(link_number, Event::Connected));
-            let (join, joining) = shared.prepare_join(link_number, false, None).await;
+            let Some((join, joining)) = shared.prepare_join(link_number, false, None).await else {
+                return Ok(());
+            };
             sender.send(&Greeting::Join(Box::new(join)));
             shared.follow(joining, sender, &mut receiver).await;
             if let Some(error) = receiver.mismatch() {
@@ -198,7 +200,10 @@ impl Supervisor {
         self.steward = Some(steward);
         self.start_link(epoch, async move |shared, link_number| {
             let (ours, theirs) = Link::pair();
-            let (join, joining) = shared.prepare_join(link_number, true, claim.writer).await;
+            let Some((join, joining)) = shared.prepare_join(link_number, true, claim.writer).await
+            else {
+                return Ok(());
+            };
             let (sender, receiver) = split(theirs);
             let applicant = Applicant { join: Box::new(join), sender, receiver, is_host: true };
             shared.tell_steward(steward::Event::Applied(applicant));
