@@ -109,7 +109,9 @@ impl KernelCache {
         if self.nodes.has_doubtful_sizes(node) {
             Box::pin(self.outlast_appends(stat.ino, caller)).await;
         }
-        self.nodes.note_caught_up(ino, mark);
+        if !self.filesystem.is_between_read_leases() {
+            self.nodes.note_caught_up(ino, mark);
+        }
         Ok(stat)
     }
 

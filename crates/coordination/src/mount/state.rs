@@ -151,6 +151,14 @@ impl State {
         self.has_read_lease() && !self.must_redo()
     }
 
+    /// Whether an operation that `began` then may run without a read lease. It may once a swap that was
+    /// sent after that has won: nobody had taken over when it began, so it misses nothing that had ended by then.
+    pub(super) fn is_confirmed_since(&self, began: Moment) -> bool {
+        self.session.as_ref().is_some_and(|session| began < session.confirmed_until)
+            && !self.must_redo()
+            && self.is_in_touch()
+    }
+
     pub(super) fn has_read_lease(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
     }

@@ -217,6 +217,10 @@ impl Handles {
             self.filesystem.batches.note_open(handle, || batch_tag(open.caller.thread));
         }
         self.cache.drop_old_pages(&stat).await;
+        // The files that were open when the read lease ended have lost their pages already.
+        if open.can_call_read() && self.filesystem.is_between_read_leases() {
+            self.cache.revoke(ino);
+        }
         Ok(Opened { handle, is_direct, stat })
     }
 }

@@ -107,7 +107,7 @@ impl Reads {
                 true => self.cache.outlast_silence().await,
                 false => self.cache.await_right_to_pages(ino, thread).await,
             }
-            self.fill_pages(handle, ino, read).await
+            self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await
         };
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
     }
