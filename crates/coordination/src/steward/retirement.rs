@@ -95,7 +95,9 @@ impl Steward {
         if self.renewal.has_unrecorded_changes() {
             self.renewal.record_promptly();
         } else if self.handover.is_futile(self.now, &self.peers) {
-            tracing::warn!("no other writer took over, so they will take this for a crash");
+            tracing::warn!(
+                "two successors or the only other writer did not take over, so this will be taken for a crash"
+            );
             return self.say_goodbye();
         } else {
             self.name_successor(successor);
