@@ -1,15 +1,14 @@
 //! The leases that a mount has from one steward, and its requests for more.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
 use super::holdings::Holdings;
+use super::slow_swaps::SlowSwaps;
 use crate::lease::Claim;
 use crate::message::Sender;
-use crate::timing::{DRIFT, LEASE, READ_LEASE};
 
 /// The state that belongs to one link to a steward, and is dropped with that link.
 pub(super) struct Session {
@@ -27,8 +26,7 @@ pub(super) struct Session {
     pub(super) releasing: Vec<u64>,
 
     pub(super) valid_until: Moment,
-    /// Up to when the steward is known to have been in office, with this mount as a member.
-    pub(super) confirmed_until: Moment,
+    pub(super) slow_swaps: SlowSwaps,
 }
 
 /// A request for leases, from when it is sent until its operation has run.
@@ -39,17 +37,6 @@ pub(super) struct Request {
 }
 
 impl Session {
-    /// Takes in the answer to a heartbeat that was `sent`. What `lease` lacks of a whole one is how long
-    /// before the heartbeat's arrival the steward had sent its last swap.
-    pub(super) fn note_swap(&mut self, sent: Moment, lease: Duration) {
-        if !lease.is_zero() {
-            let age = LEASE.saturating_sub(lease);
-            let drift = DRIFT.mul_f64(age.div_duration_f64(READ_LEASE));
-            self.confirmed_until =
-                self.confirmed_until.max(Moment(sent.0.saturating_sub(age + drift)));
-        }
-    }
-
     /// Every release that is still to be sent was decided after this many grants had arrived.
     pub(super) fn grants_settled(&self) -> u64 {
         self.releasing.iter().copied().min().unwrap_or(self.grants_seen)

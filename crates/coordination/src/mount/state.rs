@@ -154,10 +154,9 @@ impl State {
         self.has_read_lease() && !self.must_redo()
     }
 
-    /// Whether an operation that `began` then may run without a read lease. It may once a swap that was
-    /// sent after that has won: nobody had taken over when it began, so it misses nothing that had ended by then.
+    /// Whether an operation that `began` then may run without a read lease.
     pub(super) fn is_confirmed_since(&self, began: Moment) -> bool {
-        self.session.as_ref().is_some_and(|session| began < session.confirmed_until)
+        self.session.as_ref().is_some_and(|session| session.slow_swaps.vouch_for(self.now, began))
             && !self.must_redo()
             && self.is_in_touch()
     }
