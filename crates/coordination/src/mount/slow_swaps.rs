@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tarn_host::Moment;
 
-use crate::timing::{DRIFT, LEASE, MOMENT, READ_LEASE};
+use crate::timing::{DRIFT, EXCHANGE, HEARTBEAT, LEASE, MOMENT, READ_LEASE};
 
 /// One slow swap is more likely a pause or an outage, after which a read lease is on its way.
 const IN_A_ROW_MIN: u32 = 2;
@@ -33,7 +33,9 @@ impl SlowSwaps {
         let age = LEASE.saturating_sub(lease);
         let drift = DRIFT.mul_f64(age.div_duration_f64(READ_LEASE));
         (self.sent, self.heard_at) = (Moment(asked_at.0.saturating_sub(age + drift)), now);
-        let is_slow = !lease.is_zero() && now - self.sent >= READ_LEASE;
+        // An answer that was held up on its way says nothing about the store.
+        let is_prompt = now - asked_at < HEARTBEAT + EXCHANGE;
+        let is_slow = is_prompt && !lease.is_zero() && now - self.sent >= READ_LEASE;
         self.in_a_row = if is_slow { self.in_a_row + 1 } else { 0 };
     }
 
