@@ -1,0 +1,40 @@
+"""Under a daemon in a container, renames in a directory stall for seconds, or fail with ESTALE, when another mount moves that directory.
+
+Cause: a rename checks its permissions while it holds the locks that the daemon needs to follow the move. crates/fuse/src/namespace/parents.rs
+cannot see that the caller is that rename, and concludes it only after many tries, for each of the rename's checks.
+Fix: unknown. Fewer tries would give the old parent as `..` whenever another thread is slow to let go of those locks.
+"""
+import os
+import threading
+import time
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", prefix=rig.container())
+    (a / "0/work/inner").mkdir(parents=True)
+    os.chdir(a / "0/work")
+    end, waits = time.time() + 4, [0]
+
+    def keep_renaming(name):
+        open(name, "w").close()
+        old, new = name, f"inner/{name}"
+        try:
+            while time.time() < end:
+                began = time.time()
+                os.rename(old, new)
+                waits.append(time.time() - began)
+                old, new = new, old
+        except OSError as error:
+            rig.expect(False, f"a rename failed: {error.strerror}")
+
+    threads = [threading.Thread(target=keep_renaming, args=[name]) for name in "uvwxyz"]
+    for thread in threads:
+        thread.start()
+    for number in range(12):
+        time.sleep(0.3)
+        (b / f"{number + 1}").mkdir()
+        (b / f"{number}/work").rename(b / f"{number + 1}/work")
+    for thread in threads:
+        thread.join()
+    rig.expect(max(waits) < 1, f"a rename took {max(waits):.1f} s")
