@@ -96,7 +96,7 @@ impl Steward {
             self.renewal.record_promptly();
         } else if self.handover.is_futile(self.now, &self.peers) {
             tracing::warn!(
-                "the only other writer did not take over, so it will take this for a crash"
+                "two successors or the only other writer did not take over, so this will be taken for a crash"
             );
             return self.say_goodbye();
         } else {
