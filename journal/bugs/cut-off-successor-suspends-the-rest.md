@@ -16,3 +16,5 @@ If the mounts are split three ways, the second successor can still be in a minor
 A successor that dies during its recovery is replaced half a second later.
 
 **Test.** `cut-off-successor-suspends-the-rest`.
+
+**Attacked.** In the simulator, with the steward and most of 7 to 25 mounts killed, paused or cut off, and the rest busy or idle. A survivor had synced a change within 4.4 s in all 336 runs.

@@ -14,3 +14,5 @@ If the steward renews, the command fails, as it does when the packets are droppe
 **Cost.** After a crash of every mount, these commands start 1.6 to 8 s later.
 
 **Test.** `gc-behind-a-firewall-lapses-healthy-mounts`, and `a_command_lets_the_steward_renew_a_head_that_an_outage_has_made_old`.
+
+**Attacked.** With `gc` and `quota` after a crash, three at once, beside a paused steward, and on slow stores. At 1.5 s a request `gc` [never started](command-never-starts-on-a-slow-store.md), since mended.

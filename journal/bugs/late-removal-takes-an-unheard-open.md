@@ -1,6 +1,6 @@
 # A late removal took a file that a mount had opened as it was cut off
 
-**How it showed.** In the simulator. A mount removed a file and stalled. Another opened it for writing in the second after its own link had failed. The first came back and removed the file again,
+**How it showed.** A mount removed a file and stalled. Another opened it for writing in the second after its own link had failed. The first came back and removed the file again,
 and whatever the second then wrote went to a file with no name.
 
 **Cause.** The open was answered under the mount's leases, and word of it was only sent. A mount that is suspended loses its leases without having been heard.
@@ -13,4 +13,4 @@ the file has lost its last name, the open fails with `ESTALE`, and the kernel wa
 **Still open.** The steward's own mount is answered at once, [even if it is cut off](redo-misses-what-an-earlier-steward-knew.md). And if the late change only moves the file, or takes
 one of several names, the open succeeds on the file in its new place.
 
-**Test.** `an_open_for_writing_that_the_steward_never_heard_of_does_not_outlive_a_late_removal`.
+**Test.** `late-removal-takes-an-unheard-open`, and `an_open_for_writing_that_the_steward_never_heard_of_does_not_outlive_a_late_removal`.

@@ -18,3 +18,5 @@ times of an election would have to follow it. That was not tried: `slow-store-se
 **Cost.** None on a usual store. On such a store each operation waits for up to two swaps.
 
 **Test.** `slow-store-serves-nothing`.
+
+**Attacked.** With two mounts on a store that took 1.7 s. One saw the rewrite and the rename that the other had made, also through a descriptor that it had open. A write and close took 46 s.

@@ -7,7 +7,7 @@ use tarn_host::Moment;
 use tarn_store::{Condition, Copies, Object, RequestError, Version};
 use tokio::time::{sleep, timeout};
 
-use crate::timing::{EXCHANGE, FIRST_CONTACT, FIRST_SILENCE, GRACE, MOMENT, TRIP, TURN};
+use crate::timing::{COMPLAINT, EXCHANGE, FIRST_CONTACT, FIRST_SILENCE, GRACE, MOMENT, TRIP, TURN};
 use crate::{MountError, Setup};
 
 /// A request for the head that takes this long is sent again, since the read lease is running out.
@@ -47,7 +47,7 @@ pub(crate) enum Precedence {
     Last,
 }
 
-/// Reads the head and its age, or fails within a couple of seconds.
+/// Reads the head and its age, or fails within seconds.
 pub(crate) async fn read(
     setup: &Setup,
     precedence: Precedence,
@@ -84,7 +84,10 @@ pub(crate) async fn read(
             second = spare => second,
         }
     };
-    interpret(timeout(GRACE, hedged).await.unwrap_or_else(|_| Err(timed_out())))
+    // A command must see the head stand still before it can start, even on a very slow store.
+    let patience =
+        if setup.is_errand && precedence == Precedence::Last { COMPLAINT } else { GRACE };
+    interpret(timeout(patience, hedged).await.unwrap_or_else(|_| Err(timed_out())))
 }
 
 /// Reads the head for a command that has just started. It keeps trying for as long as the store

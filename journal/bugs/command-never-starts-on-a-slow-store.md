@@ -1,0 +1,11 @@
+# After a crash, `tarn gc` never started on a very slow store
+
+**How it showed.** With requests of 1.5 s, `tarn gc` took 26 s after a crash of every mount. Once commands [stopped trusting a closed port](gc-behind-a-firewall-lapses-healthy-mounts.md), it had not ended after 100 s.
+
+**Cause.** The command must now see the head stand still, and an election gives up each read of the head after 1.5 s. So it never saw the head again.
+
+**Fix.** A command that is starting waits for 5 s for each read, as it does for its swap.
+
+**Cost.** An outage of under 5 s may pass unnoticed by such a command, which may then replace a steward that was about to renew.
+
+**Test.** `command-never-starts-on-a-slow-store`.
