@@ -15,6 +15,6 @@ either case. So an address that goes bad in the microseconds after the look is s
 else has closed, synced or written to the file. To keep every call whose thread is gone would tear the killed calls of most programs with threads.
 
 **Cost.** One more file in `/proc` is read for each piece but a call's last. A program with threads that is killed while its buffer cannot be paged
-in now leaves part of its call.
+in now leaves part of its call, unless [the page comes soon after](killed-write-outlives-its-thread.md).
 
 **Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`. `spoilt-buffer-takes-a-write-back` shows what is left.

@@ -4,12 +4,16 @@
 //! would tear the call. But a call can also stop at a bad address. It then returns a short count, and
 //! those pieces must be kept. So a call is kept unless it is seen not to have done that.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_format::Ino;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::intent::Source;
 use crate::kernel_cache::KernelCache;
@@ -24,6 +28,17 @@ const SIGKILL_PENDING: u64 = 1 << (libc::SIGKILL - 1);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 500;
+/// How long the end of a call waits for a look that is still paging its buffer in.
+const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// For each file's call, the look at its next bytes, if its last piece was answered without that.
+static LATE_LOOKS: Mutex<BTreeMap<Ino, LateLook>> = Mutex::new(BTreeMap::new());
+
+struct LateLook {
+    /// The call's [`Unfinished::rest`] as it began.
+    rest: u64,
+    is_good: oneshot::Receiver<()>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Unfinished {
@@ -58,7 +73,8 @@ impl Unfinished {
     /// whether its last piece was shorter than the kernel would have made it.
     pub(super) async fn end(self, writer: Thread, is_broken_off: bool) {
         let KernelCache { filesystem, notifier, .. } = self.cache;
-        if !self.was_killed(writer, is_broken_off).await {
+        let late_look = LATE_LOOKS.lock().remove(&self.ino).filter(|it| it.rest == self.rest);
+        if !self.was_killed(writer, is_broken_off, late_look).await {
             return self.keep();
         }
         filesystem.writes.roll_back(self.ino).await;
@@ -68,6 +84,7 @@ impl Unfinished {
 
     /// Keeps what the call has written.
     pub(super) fn keep(self) {
+        LATE_LOOKS.lock().remove(&self.ino);
         self.cache.filesystem.writes.release_savepoint(self.ino);
     }
 
@@ -77,29 +94,38 @@ impl Unfinished {
         // The kernel gives up a whole page's worth if it copies them through its cache. A look that waits
         // for a page keeps the call even if we have given up on it by then.
         let runtime = tokio::runtime::Handle::current();
-        let keep = move || {
+        let (tell, is_good) = oneshot::channel();
+        let report = move |was_read| {
             let _entered = runtime.enter();
-            self.keep();
+            if was_read { _ = tell.send(()) } else { self.keep() }
         };
-        Some(self.read_next(writer, rustix::param::page_size(), keep).await?.is_some())
+        let next = self.read_next(writer, rustix::param::page_size(), report).await;
+        if next.is_none() {
+            LATE_LOOKS.lock().insert(self.ino, LateLook { rest: self.rest, is_good });
+        }
+        Some(next?.is_some())
     }
 
     /// The bytes of the next piece. `writer` must be waiting for our reply.
     pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
-        self.read_next(writer, WRITE_BYTES_MAX, || ()).await?
+        self.read_next(writer, WRITE_BYTES_MAX, drop).await?
     }
 
-    /// Tries to read up to `length` of the bytes that come next, and runs `if_bad` if that fails.
+    /// Tries to read up to `length` of the bytes that come next, and has `report` told whether it could.
     /// Gives `None` if no outcome is known in time.
     async fn read_next(
         self,
         writer: Thread,
         length: usize,
-        if_bad: impl FnOnce() + Send + 'static,
+        report: impl FnOnce(bool) + Send + 'static,
     ) -> Option<Option<Vec<u8>>> {
         let start = self.total - self.rest;
         let next = start..self.total.min(start + length as u64);
-        let read = move |parts: &[Range<u64>]| writer.read_memory(parts).ok_or_else(if_bad).ok();
+        let read = move |parts: &[Range<u64>]| {
+            let bytes = writer.read_memory(parts);
+            report(bytes.is_some());
+            bytes
+        };
         let look = move || {
             let parts = writer.addresses_of(self.source.buffers, next)?;
             Some(match writer.has_in_memory(&parts) {
@@ -113,7 +139,12 @@ impl Unfinished {
         }
     }
 
-    async fn was_killed(self, writer: Thread, is_broken_off: bool) -> bool {
+    async fn was_killed(
+        self,
+        writer: Thread,
+        is_broken_off: bool,
+        late_look: Option<LateLook>,
+    ) -> bool {
         let look = move || match self.fate_of(writer) {
             Fate::Killed => Some(was_killed_in(writer, self.source.call)),
             Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
@@ -124,10 +155,15 @@ impl Unfinished {
         }
         // The thread can no longer tell. But no thread is killed without the rest of its program,
         // and nothing else stops a call that could go on. A look blocks if the process is in `exec`.
-        self.could_go_on
+        (self.could_go_on || late_look.is_some())
             && !is_broken_off
             && self.leader.look_apart(move || Some(self.fate_of(self.leader))).await
                 != Some(Fate::Alive)
+            && match late_look {
+                // It keeps the program's memory, and so can outlive the program.
+                Some(look) => matches!(timeout(LATE_LOOK_PATIENCE, look.is_good).await, Ok(Ok(()))),
+                None => true,
+            }
     }
 
     fn fate_of(self, thread: Thread) -> Fate {
