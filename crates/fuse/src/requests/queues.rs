@@ -76,7 +76,13 @@ fn repeats(request: Heading, failed: Heading) -> bool {
 
 fn may_have_awaited(request: Heading, failed: Heading) -> bool {
     request.thread != failed.thread
-        && (request.node == failed.node || (is_on_path(request) && is_on_path(failed)))
+        && (request.node == failed.node || (follows_directory_lock(request) && is_on_path(failed)))
+}
+
+/// Whether it may be the first that a call sends after waiting for a directory's lock.
+fn follows_directory_lock(request: Heading) -> bool {
+    is_on_path(request)
+        || matches!(request.kind, Ok(FUSE_READDIR | FUSE_READDIRPLUS | FUSE_FSYNCDIR))
 }
 
 /// Whether a call that holds directories' locks may send it. It does not say which those are.

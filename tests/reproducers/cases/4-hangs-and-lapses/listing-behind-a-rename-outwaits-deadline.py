@@ -1,7 +1,6 @@
-"""While a mount is cut off, a listing of the directory into which a waiting rename moves a name waits for up to 80 s. README.md says that a call fails after 40 s.
+"""While a mount is cut off, a listing that waits behind a rename fails after about 40 s, in either of its directories.
 
-The kernel holds both directories' locks throughout the rename. Cause: `may_have_awaited` (crates/fuse/src/requests/queues.rs) lets a listing share
-the deadline of a failed request only if that named the same node, and a rename names only its old parent.
+The kernel holds both directories' locks throughout the rename, whose request names only the old one as its node.
 """
 import contextlib
 import ctypes
