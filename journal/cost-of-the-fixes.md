@@ -23,10 +23,35 @@ so some of that difference is the machine's. Its least disturbed run took 25.5 a
 - [Giving up an exclusive lock](bugs/sqlite-commit-rolled-back-after-a-cut.md) waits for a PUT if its mount has unsaved changes.
 - [Writers wait](bugs/checkpoint-backlog-stalls-resume.md) when checkpoints are far behind.
 - [Stores through a mapping](bugs/mapping-overwrites-other-mounts-bytes.md) are slower, and so are [the reads of a process that has one](bugs/read-into-mapping-lost.md).
+- **Requests.** While any file is open for reading, [the head is swapped every 0.6 s](bugs/stale-pages-after-stall.md), and not every 6 s, even if the volume is idle.
+  A read-only mount with no steward [makes a GET every second](bugs/read-only-open-file-reclaimed.md) while it has a file open.
+- **A fast log** takes [one more GET for each segment](bugs/emptied-log-confirms-commits.md). A small save went from 11 to 20 ms.
+- **Reads** take [a look in `/proc`](bugs/large-read-mixes-two-commits.md). A cached one of 4 KiB went from 14 to 24 µs.
+- **A `stat` of a directory in which other mounts are writing** [takes a lease](bugs/git-status-trusts-a-late-directory-time.md), and went from 4,100 to 250 a second.
+  Under a daemon that cannot see its callers, so does every path through it: 1,600 to 190.
+- **git** [waits for a PUT for each lock file](bugs/git-lock-outlives-its-command.md). `git commit` went from 440 to 576 ms.
+- **`chown`** [waits for the other mounts](bugs/unseen-root-is-taken-to-have-capabilities.md). With four, a `chown -R` took 3 to 5 s instead of 1.8.
+  So does [a deferred close of a shared file](bugs/io-uring-read-false-end.md), for up to 16 ms. Both wait for up to about 2 s if a mount has stalled.
+- **Locks and moves.** [Refusing a lock](bugs/lock-held-after-its-process-has-ended.md) takes two more round trips. The first call in [a directory that another mount has moved](bugs/dot-dot-is-old-parent.md) waits for
+  several of the daemon's own. [A layer of overlayfs](bugs/overlay-goes-through-a-moved-directory.md) has no cached names.
+- **In an outage**, a program [stops at its next touch of a mapping or a shared library](bugs/stale-pages-after-stall.md), where it used to run on from cached pages.
+  [An unlock](bugs/failed-unlock-frees-a-lock-in-use.md) and [some write-backs](bugs/outage-loses-revoked-stores.md) wait to its end. A call that comes within half a second of another's timeout [can fail at once](bugs/calls-wait-beyond-40-s.md).
+- **After a failure.** A resuming mount [can wait for up to 30 s](bugs/redo-misses-what-an-earlier-steward-knew.md) for another that is away. While a mount is away, [an open for writing](bugs/late-removal-takes-an-unheard-open.md) takes a round trip to the steward.
+  Recovery takes [about 2 s more](bugs/cut-off-successor-suspends-the-rest.md) if most mounts die together, and after a crash of all, `tarn gc` and `tarn quota` [start 1.6 to 8 s later](bugs/gc-behind-a-firewall-lapses-healthy-mounts.md).
+- **Memory.** A mount can take up to 64 MiB more for [long reads](bugs/large-read-mixes-two-commits.md), 64 for [staged pages](bugs/mapped-save-is-half-done-after-a-crash.md) and 32 for [copies of mapped pages](bugs/many-small-mappings-lose-their-pages.md).
+- **Quotas.** So that a rewrite always fits, [a volume can reach twice its limit](bugs/rewrite-finds-its-room-taken.md).
 - Some commits that silently destroyed another mount's bytes now fail, and some stalls that silently undid its work now lapse a mount.
   A few of those errors are needless, and [the known issues](../docs/known-issues.md#stalls-and-lapses) list them.
 
+Those timings are rough. Most are from a busy machine, and several compare a release build before with a debug build after.
+
 ## Compatibility
 
-The protocol goes from version 11 to 12, so old and new mounts refuse each other, and a volume must be unmounted for the upgrade. Volumes that ae38934 wrote need no
-conversion, whether it unmounted them or crashed (`tests/reproducers/upgrade.py`). Formats 4 and 5 are new, and a volume has them [only for a while](../docs/operations.md#upgrades).
+The protocol goes from version 11 at ae38934, through 12 at d77f543, to 13. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
+conversion, whether they were unmounted or crashed (`tests/reproducers/upgrade.py`).
+
+[Formats 4 to 7](../docs/operations.md#upgrades) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only
+[from being closed with a suspended writer](bugs/steward-change-lapses-without-conflict.md) until it is next mounted. It has 6 for good, once [a truncation has removed over 262,144 fragments](bugs/fragmented-file-cannot-be-emptied.md).
+
+Three changes need no new format. [A quota's reservations](bugs/rewrite-finds-its-room-taken.md) have a new key, which earlier builds ignore. They read [a lock's traces](bugs/shared-lock-lapses-stalled-mount.md) as void locks,
+and leave alone a regular file's `device`, into which [its count of rewrites](bugs/rewrite-count-wraps.md) now carries.

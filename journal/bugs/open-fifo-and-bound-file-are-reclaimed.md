@@ -21,5 +21,5 @@ one is unlinked. Removing a large file under a quota makes a reservation and giv
 `life_cycle/orphans.rs` and `life_cycle/quotas.rs`.
 
 **Attacked.** Files that were open on one mount and removed on the other kept 60 MB under a quota of 20 MB
-(`quota-evaded-by-reading-on-another-mount`, open). Beside a flood of other removals, none of 792 writes into room that had just been freed was refused.
+([since fixed](quota-evaded-by-reading-on-another-mount.md)). Beside a flood of other removals, none of 792 writes into room that had just been freed was refused.
 No kernel before 6.18 was at hand.
