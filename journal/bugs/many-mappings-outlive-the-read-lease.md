@@ -11,3 +11,6 @@
 **What is left.** At that rate, over 10,000 files would still be too many.
 
 **Test.** `many-mappings-outlive-the-read-lease`.
+
+**Attacked.** The case was timed in 21 runs at a load of over 100 on 32 processors, 15 of them three at a time on two processors. No page was left, and the last had gone at least 270 ms before the close returned.
+A daemon that gets no processor for that long is [a paused one](stale-pages-after-stall.md).

@@ -12,3 +12,6 @@ An edit that has given up on seeing its file counts fragments in the file as thi
 the daemon has up to 512 threads waiting for their pages.
 
 **Test.** `outage-loses-revoked-stores` and `munmap-waits-for-a-late-write-back`.
+
+**Attacked.** Write-backs of hashed pages waited through a cut of 50 s in which the mount lapsed, with and without `--rejoin`. The daemon used 0.3 s of processor time, `msync` gave `EIO` within a second
+of the cut's end, and no store reached the file. SIGTERM after 47 s of an outage ended the daemon at once.

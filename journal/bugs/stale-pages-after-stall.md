@@ -19,7 +19,8 @@ watchdog process could stand in for a daemon that alone has been sent `SIGSTOP`,
 ask, but `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC` and the offset of an append take it as it is, and would give one that the file never had. The true size is what
 a mount that is cut off cannot know, so every value is wrong for some call. We keep the one that was true.
 *A removed file:* the others reclaim it once this mount has been cut off for 30 s, and a fault then gives `SIGBUS`, where the old pages used to serve. Another mount may have written to it first,
-and nothing is left to say so. So the only other answer would be bytes that may be old.
+and nothing is left to say so. So the only other answer would be bytes that may be old. Nor can such a file keep its pages: a mount is not told whether others have it open for writing.
+Revoking stays, since old bytes went unnoticed on any file after 2 s, while this needs a removed file and 30 s, and is noticed.
 
 **Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `stale-pages-after-pause`, `old-end-on-a-cut-off-mount`,
 `stale-pages-without-a-steward` and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.
@@ -27,3 +28,4 @@ and nothing is left to say so. So the only other answer would be bytes that may 
 **Attacked.** A program, a shared library, git's packs, SQLite with mappings, LMDB and private copies went through cuts of 5 s and 45 s, an outage of 60 s, a lapse and a rejoin. No rewrite was published half-way.
 That found [lost stores](outage-loses-revoked-stores.md), [programs that could not be killed](waiting-fault-cannot-be-killed.md), [too slow a revocation](many-mappings-outlive-the-read-lease.md) and the removed file above.
 A store that takes 700 ms costs mappings nothing. At 900 ms they stall for half the time, and at 1.3 s nearly always.
+A second attack found [a `stat` that brought `SIGBUS`](stat-makes-a-fault-impatient.md). A running program whose own file had been replaced outlived a cut of 45 s.

@@ -12,3 +12,8 @@
 in its second attempt into `SIGBUS`, so heeding that could kill a program for a signal that it handles.
 
 **Test.** `waiting-fault-cannot-be-killed`. `unseen-waiting-fault-cannot-be-killed` is expected to fail.
+
+**Why revoking stays.** That program can be killed once the store is back, and loses nothing. Without revoking it would be given old bytes, and could not tell.
+
+**Attacked.** Six processes waited for one page, with and without read-ahead, and handled a signal every 50 ms. Four were killed in turn, and the others got the page after a cut of 45 s.
+A fault [whose file had just been looked at](stat-makes-a-fault-impatient.md) could not be killed.

@@ -85,6 +85,8 @@ impl KernelCache {
             }
         }
         let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
+        // Pages have been revoked because of what may happen next, and no answer from this lease can undo that.
+        let is_lease_ending = self.is_read_lease_ending();
         let stat = self.filesystem.inodes.stat(ino).await?;
         drop(holding);
         let change = self.nodes.tell_since(node, &stat, mark);
@@ -109,7 +111,9 @@ impl KernelCache {
         if self.nodes.has_doubtful_sizes(node) {
             Box::pin(self.outlast_appends(stat.ino, caller)).await;
         }
-        self.nodes.note_caught_up(ino, mark);
+        if !is_lease_ending {
+            self.nodes.note_caught_up(ino, mark);
+        }
         Ok(stat)
     }
 

@@ -66,8 +66,7 @@ impl KernelCache {
     /// A fault that fails kills its program, so pages that were revoked are waited for without limit,
     /// unless `caller` is in a call that can fail.
     pub(crate) async fn await_right_to_pages(&self, ino: Ino, caller: Thread) -> Result<()> {
-        let is_ending = |left: Duration| !left.is_zero() && left <= REVOCATION_TIME;
-        while is_ending(self.filesystem.read_lease_left()) {
+        while self.is_read_lease_ending() {
             sleep(LOOK_INTERVAL).await;
         }
         if !self.nodes.has_lost_pages(ino) {
@@ -81,6 +80,11 @@ impl KernelCache {
             }
         })
         .await
+    }
+
+    pub(super) fn is_read_lease_ending(&self) -> bool {
+        let left = self.filesystem.read_lease_left();
+        !left.is_zero() && left <= REVOCATION_TIME
     }
 
     /// Whether [`Self::outlast_silence`] would have to wait.
