@@ -111,7 +111,7 @@ impl KernelCache {
         if self.nodes.has_doubtful_sizes(node) {
             Box::pin(self.outlast_appends(stat.ino, caller)).await;
         }
-        if !is_lease_ending {
+        if !is_lease_ending && !self.filesystem.is_between_read_leases() {
             self.nodes.note_caught_up(ino, mark);
         }
         Ok(stat)
