@@ -179,6 +179,7 @@ impl Writes {
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
         if let Some(range) = removed {
+            tracing::trace!("staged a removal from {:?}", file.ino);
             Box::pin(self.quotas.note_removal(file, range, cut.map(|_| open.handle))).await;
         }
         self.spiller.bound_memory(file)

@@ -71,6 +71,19 @@ pub(crate) fn position() -> (usize, Duration) {
     CURRENT.with_borrow(|chronicle| (chronicle.history.len(), chronicle.now()))
 }
 
+/// The [`position`] at which `process` last logged `text`, if that was not before `earliest`.
+pub(crate) fn position_of(
+    process: ProcessId,
+    text: &str,
+    earliest: usize,
+) -> Option<(usize, Duration)> {
+    CURRENT.with_borrow(|chronicle| {
+        let mut lines = chronicle.lines.iter().rev().take_while(|line| line.position >= earliest);
+        let line = lines.find(|line| line.process == process && line.text == text)?;
+        Some((line.position, line.at))
+    })
+}
+
 pub(crate) fn record(process: ProcessId, fact: Fact) {
     CURRENT.with_borrow_mut(|chronicle| chronicle.record(process, fact));
 }

@@ -168,8 +168,11 @@ impl Client {
             let stage = async move |client: Self| {
                 let began = chronicle::position();
                 client.stage(file, edit).await?;
+                // A removal takes effect before it waits to work out what room it has freed.
+                let removal = format!("staged a removal from {ino:?}");
+                let (ended, now) = chronicle::position_of(client.process.id, &removal, began.0)
+                    .unwrap_or_else(chronicle::position);
                 // A write that has given up waiting goes by what its mount knew when it began.
-                let (ended, now) = chronicle::position();
                 let _ = staged.send(if now - began.1 < Writes::PATIENCE { ended } else { began.0 });
                 Ok(Answer::Done)
             };
