@@ -20,3 +20,5 @@ times of an election would have to follow it. That was not tried: `slow-store-se
 **Test.** `slow-store-serves-nothing`.
 
 **Attacked.** With two mounts on a store that took 1.7 s. One saw the rewrite and the rename that the other had made, also through a descriptor that it had open. A write and close took 46 s.
+In 600 simulated runs in which a slow steward was deposed under readers, 1,783 of 140,065 answers came without a read lease, and none missed a change that was synced before its call began.
+But 15 runs failed the judge, which wants an answer to be true when it is given. In those that were looked at, a `stat` missed changes that were made while it waited. Random plans can meet that too, though none of 6,000 did.
