@@ -107,6 +107,10 @@ impl Reads {
                 true => Box::pin(self.cache.outlast_silence_for(thread)).await?,
                 false => self.cache.await_right_to_pages(ino, thread).await?,
             }
+            // A daemon that is stopping waits for these pages, and the kernel asks for each several times.
+            if self.cache.is_stopping() {
+                Began::LONG_AGO.make_current();
+            }
             self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await
         };
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await

@@ -1,7 +1,4 @@
-"""A daemon that gets SIGTERM in an outage can take minutes to end, if a program keeps storing to pages whose twins are only hashes. It is a race, so the case may hold.
-
-Its write-backs share one deadline. The likely cause of the rest is that each fault still waits 40 s, with a page that the daemon is trying to drop.
-"""
+"""A daemon that gets SIGTERM in an outage ends in time, though a program keeps storing to pages whose twins are only hashes."""
 import mmap
 import os
 import signal
