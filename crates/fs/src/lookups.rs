@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Timing, Transaction, Use};
-use tarn_format::{Attributes, Entry, Ino, Key, Kind, WriterId};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, WriterId};
 use tarn_host::Moment;
 
 use self::passages::Passages;
@@ -26,9 +26,14 @@ const LOOKUPS_MIN: usize = 1 << 15;
 /// The most links that Linux follows in one path.
 const LINKS_MAX: usize = 40;
 
-/// The id of a calling thread. Threads that cannot be told apart may share one.
+/// The id of a calling thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallerId(pub u32);
+
+impl CallerId {
+    /// The id of all the threads that cannot be told apart.
+    const ANONYMOUS: Self = Self(0);
+}
 
 #[derive(Default)]
 pub(crate) struct Lookups {
@@ -44,8 +49,9 @@ struct Table {
     /// The names whose open has had to start again during this absence. The kernel does that only once,
     /// and would give a second ESTALE to the program.
     restarted: BTreeSet<Key>,
-    /// For the same reason, the callers whose last request has had to start again.
-    restarting: BTreeSet<CallerId>,
+    /// For the same reason, the callers whose last request has had to start again. An anonymous one is
+    /// known by the last name in its path, which it will give again wherever that path then leads.
+    restarting: BTreeSet<(CallerId, Option<Vec<u8>>)>,
     passages: Passages,
     /// The last links that each caller has followed since it last wrote.
     followed: BTreeMap<CallerId, VecDeque<Ino>>,
@@ -122,24 +128,29 @@ impl Lookups {
         Ok(())
     }
 
-    /// See [`crate::Names::confirm_lookup`]. `directory` is where the file was last found.
+    /// See [`crate::Names::confirm_lookup`]. `found_at` is where the file was last found.
     pub(crate) async fn confirm(
         &self,
         context: &Context,
         caller: CallerId,
-        (file, directory): (Ino, Option<Ino>),
+        (file, found_at): (Ino, Option<Key>),
     ) -> Result<()> {
         if !self.is_active() {
             return Ok(());
         }
         let lookup = self.take(context, file);
-        let directory = lookup.as_ref().map(|it| it.name.ino()).or(directory);
+        let found_at = lookup.as_ref().map(|it| it.name.clone()).or(found_at);
+        let directory = found_at.as_ref().map(Key::ino);
         let is_moved = Box::pin(self.has_lost_path(context, caller, directory.as_slice())).await?;
         let is_taken = match lookup {
             Some(lookup) => Box::pin(self.has_lost_name(context, file, lookup)).await?,
             None => false,
         };
-        self.restart_if(is_moved || is_taken, caller)
+        let name = match found_at.as_ref().and_then(Key::part) {
+            Some(Part::Entry(name)) => name,
+            _ => &[],
+        };
+        self.restart_if(is_moved || is_taken, caller, name)
     }
 
     /// See [`crate::Names::confirm_paths`].
@@ -148,19 +159,22 @@ impl Lookups {
         context: &Context,
         caller: CallerId,
         directories: &[Ino],
+        name: &[u8],
     ) -> Result<()> {
         if !self.is_active() {
             return Ok(());
         }
-        self.restart_if(Box::pin(self.has_lost_path(context, caller, directories)).await?, caller)
+        let is_moved = Box::pin(self.has_lost_path(context, caller, directories)).await?;
+        self.restart_if(is_moved, caller, name)
     }
 
-    fn restart_if(&self, is_overtaken: bool, caller: CallerId) -> Result<()> {
+    fn restart_if(&self, is_overtaken: bool, caller: CallerId, name: &[u8]) -> Result<()> {
+        let call = (caller, (caller == CallerId::ANONYMOUS).then(|| name.to_vec()));
         let restarting = &mut self.table.lock().restarting;
-        if restarting.remove(&caller) || !is_overtaken {
+        if restarting.remove(&call) || !is_overtaken {
             return Ok(());
         }
-        restarting.insert(caller);
+        restarting.insert(call);
         Err(Errno(libc::ESTALE))
     }
 

@@ -83,8 +83,8 @@ impl Names {
     /// Comes between a lookup and an open for writing. ESTALE, once, if a mount that is back from a
     /// stall may have taken `file` from the path by which it was found.
     pub async fn confirm_lookup(&self, caller: CallerId, file: Ino) -> Result<()> {
-        let directory = self.rebuildable.directory_of(file);
-        self.lookups.confirm(&self.context, caller, (file, directory)).await
+        let found_at = self.rebuildable.name_of(file);
+        self.lookups.confirm(&self.context, caller, (file, found_at)).await
     }
 
     /// Notes that the path which `caller` is walking may lead through `link`, which it has just looked up.
@@ -102,9 +102,14 @@ impl Names {
     }
 
     /// Comes before a change of names in `directories`. ESTALE, once, if a mount that is back from a
-    /// stall may have moved one of them while `caller` was on its way there.
-    pub async fn confirm_paths(&self, caller: CallerId, directories: &[Ino]) -> Result<()> {
-        self.lookups.confirm_paths(&self.context, caller, directories).await
+    /// stall may have moved one of them while `caller` was on its way there. `name` is the first that changes.
+    pub async fn confirm_paths(
+        &self,
+        caller: CallerId,
+        directories: &[Ino],
+        name: &[u8],
+    ) -> Result<()> {
+        self.lookups.confirm_paths(&self.context, caller, directories, name).await
     }
 
     /// The inode that `name` refers to in `parent`, without its attributes.

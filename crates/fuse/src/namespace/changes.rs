@@ -153,7 +153,10 @@ impl Namespace {
         dentries: [&Dentry; N],
     ) -> Result<()> {
         let directories = dentries.map(|dentry| self.nodes.ino(dentry.directory));
-        self.filesystem.names.confirm_paths(check.caller.thread.into(), &directories).await
+        self.filesystem
+            .names
+            .confirm_paths(check.caller.thread.into(), &directories, &dentries[0].name)
+            .await
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
