@@ -13,4 +13,4 @@ reply gives it another mode or owner for the inode (`fuse/src/permissions/referr
 **Test.** `unseen-capability-cannot-remove-a-busy-file`.
 
 **Attacked.** Three processes of one user raced to move a name in a sticky directory, which another mount kept swapping with another user's. In some 12,000 moves of files and directories,
-under both kinds of daemon, none got the other user's. A name that is replaced between a call's two tries gives `ESTALE`, to root too (`unseen-root-loses-races`, open).
+under both kinds of daemon, none got the other user's. A name that is replaced between a call's two tries gives `ESTALE`, to root too (`unseen-root-loses-races`, [since fixed](unseen-root-loses-races.md)).

@@ -6,7 +6,9 @@
 //!
 //! 1. If the kernel can only have gone by the values that the transaction has read, its verdict stands.
 //! 2. Otherwise we apply the same rule, to what we can see of the caller.
-//! 3. If that refuses a caller who may have more than we see, the kernel is given the true values, and
+//! 3. If user 0 is hidden from us, and the kernel can have allowed it only by a capability, it has shown
+//!    that capability. That holds for this call, whoever the owner is by now.
+//! 4. If we would refuse a caller who may have more than we see, the kernel is given the true values, and
 //!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
 //!
 //! The kernel makes no call on a descriptor again, and checks it by the owner that it has cached. So a
@@ -93,6 +95,9 @@ impl Check {
         if self.caller.is_fully_seen() {
             return Ok(false);
         }
+        if self.caller.passes_for_root() && self.kernel_knew_or_saw_capability(right, inode) {
+            return Ok(true);
+        }
         // ESTALE would be the end of such a call.
         if right.is_checked_once() && self.was_fetched_for(right, inode) {
             return Ok(true);
@@ -116,6 +121,13 @@ impl Check {
         }
         let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
         let dentry = Dentry { directory, name: place.name.to_vec() };
+        if matches!(right, Right::Evict)
+            && self.caller.passes_for_root()
+            && self.all_checked(place.directory.ino, |it| it.mode & STICKY != 0 && it.uid != 0)
+            && self.checks.referrals.has_shown_nothing_of_roots(&dentry)
+        {
+            return Ok(());
+        }
         let referral = Referral { dentry, ino: *ino, protection: attributes.into() };
         if self.kernel_knew(Right::ChangeNames, &place.directory)
             && self.checks.referrals.stands(&referral)
@@ -134,6 +146,15 @@ impl Check {
     fn kernel_knew(&self, right: Right, inode: &Stat) -> bool {
         let actual = Protection::from(&inode.attributes);
         self.all_checked(inode.ino, |checked| right.carries_over(self.caller, checked, actual))
+    }
+
+    /// The same, or else they would have stopped a user 0 without capabilities.
+    fn kernel_knew_or_saw_capability(&self, right: Right, inode: &Stat) -> bool {
+        let actual = Protection::from(&inode.attributes);
+        self.all_checked(inode.ino, |checked| {
+            right.carries_over(self.caller, checked, actual)
+                || right.takes_capability_of_root(checked)
+        })
     }
 
     /// Whether the kernel has gone by attributes that it fetched during the call, and not by an old owner.
@@ -236,7 +257,8 @@ impl Permissions for Check {
         if let Some(user) = uid {
             self.require(Right::GiveToUser(user), inode)?;
         }
-        if let Some(group) = gid {
+        // Whoever may give it to another user may give it to any group.
+        if let Some(group) = gid.filter(|_| uid.is_none_or(|user| user == self.caller.user)) {
             self.require(Right::GiveToGroup(group), inode)?;
         }
         match (accessed, modified) {
@@ -263,7 +285,7 @@ impl Permissions for Check {
     fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()> {
         if name.starts_with(b"user.") {
             if inode.attributes.kind == Kind::Directory && inode.attributes.mode & STICKY != 0 {
-                self.require(Right::Own, inode)?;
+                self.require(Right::AnnotateSticky, inode)?;
             }
             self.require(Right::Annotate, inode)?;
         } else if name == tarn_fs::CAPABILITIES && !is_removal {

@@ -35,6 +35,8 @@ pub(crate) struct KernelCopy {
     former_sizes: FormerSizes,
     /// What else the kernel may have gone by, in checking a call that holds the inode's lock.
     former: Former,
+    /// Whether any reply has shown user 0 as the owner.
+    was_roots: bool,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -94,6 +96,7 @@ impl KernelCopy {
     }
 
     pub(super) fn tell(&mut self, facts: Facts) -> u64 {
+        self.was_roots |= facts.protection.uid == 0;
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
             self.changes += 1;
@@ -251,6 +254,11 @@ impl KernelCopy {
     pub(crate) fn has_protection(&self, protection: Protection) -> bool {
         self.told.is_some_and(|told| told.protection == protection)
             && self.former.last_change().is_none_or(|change| self.has(change))
+    }
+
+    /// Whether the kernel may ever have taken user 0 for the owner.
+    pub(crate) fn may_have_been_roots(&self) -> bool {
+        self.was_roots || self.told.is_none()
     }
 
     /// Whether a call may have been checked against an earlier owner or group.

@@ -3,6 +3,9 @@
 //! Such a request does not say which inode the kernel has checked, nor by which owner. So the call is
 //! sent back, and the kernel is brought up to date before it can next find that name. From then on its
 //! verdict stands, for any caller, for as long as it is shown no other inode, mode or owner there.
+//!
+//! The name may be replaced before the call is back. So all that the kernel finds there from then on is
+//! recorded too: if none of it was user 0's, the kernel lets that user pass only by a capability.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -19,6 +22,8 @@ use crate::threads::Thread;
 /// The kernel makes a call again at once, so only the latest few matter.
 const REFERRALS_MAX: usize = 1024;
 const ROUNDS_MAX: usize = 2;
+/// The most nodes that are recorded for one name, of those that the kernel still has.
+const FOUND_MAX: usize = 16;
 
 /// What a name referred to when a call on that name was sent back to the kernel.
 #[derive(PartialEq, Eq)]
@@ -36,17 +41,26 @@ struct Standing {
     oldest_first: VecDeque<Dentry>,
 }
 
+/// The nodes that lookups have found at each name, since a call on it was sent back.
+#[derive(Default)]
+struct Findings {
+    names: HashMap<Dentry, Vec<NodeId>>,
+    oldest_first: VecDeque<Dentry>,
+}
+
 pub(crate) struct Referrals {
     cache: &'static KernelCache,
     cached_names: &'static CachedNames,
     standing: Mutex<Standing>,
+    findings: Mutex<Findings>,
     /// The names whose inodes are being refreshed. Each sender is dropped when that is over.
     pending: Mutex<Vec<(Dentry, watch::Receiver<()>)>>,
 }
 
 impl Referrals {
     pub(super) fn new(cache: &'static KernelCache, cached_names: &'static CachedNames) -> Self {
-        Self { cache, cached_names, standing: Mutex::default(), pending: Mutex::default() }
+        let (standing, findings, pending) = Default::default();
+        Self { cache, cached_names, standing, findings, pending }
     }
 
     pub(super) fn stands(&self, Referral { dentry, ino, protection }: &Referral) -> bool {
@@ -57,8 +71,19 @@ impl Referrals {
         })
     }
 
+    /// Whether the call that holds the directory's lock can only have found another user's inode at `dentry`.
+    pub(super) fn has_shown_nothing_of_roots(&self, dentry: &Dentry) -> bool {
+        let nodes = &self.cache.nodes;
+        let mut found = self.findings.lock().names.get(dentry).cloned().unwrap_or_default();
+        // That call keeps the kernel from forgetting what it has found.
+        found.retain(|node| nodes.has(*node));
+        !found.is_empty()
+            && found.iter().all(|node| nodes.copy(*node, |copy| !copy.may_have_been_roots()))
+    }
+
     /// Call this before a reply after which the kernel has the node `found` at `dentry`, or may have anything.
     pub(crate) fn note_shown(&self, dentry: &Dentry, found: Option<NodeId>) {
+        self.findings.lock().note(dentry, found, |node| self.cache.nodes.has(node));
         let found = found.map(|node| self.cache.nodes.ino(node));
         let names = &mut self.standing.lock().names;
         if names.get(dentry).is_some_and(|(ino, _)| Some(*ino) != found) {
@@ -74,7 +99,11 @@ impl Referrals {
         let Referral { dentry, ino, .. } = &referral;
         let (refreshing, end) = watch::channel(());
         self.pending.lock().push((dentry.clone(), end));
+        self.findings.lock().begin(dentry);
         let is_uncached = self.cached_names.outlast(dentry).await;
+        if !is_uncached {
+            self.findings.lock().names.remove(dentry);
+        }
         let (nodes, node) = (&self.cache.nodes, self.node_at(dentry, *ino));
         for directory in directories {
             nodes.copy(node, |copy| copy.note_lock_taken(directory));
@@ -112,6 +141,27 @@ impl Referrals {
     fn node_at(&self, dentry: &Dentry, ino: Ino) -> NodeId {
         let nodes = &self.cache.nodes;
         nodes.directory_at(dentry).filter(|node| nodes.ino(*node) == ino).unwrap_or(ino.into())
+    }
+}
+
+impl Findings {
+    fn begin(&mut self, dentry: &Dentry) {
+        self.oldest_first.retain(|other| other != dentry);
+        self.oldest_first.push_back(dentry.clone());
+        self.names.insert(dentry.clone(), Vec::new());
+        if self.oldest_first.len() > REFERRALS_MAX {
+            self.oldest_first.pop_front().map(|oldest| self.names.remove(&oldest));
+        }
+    }
+
+    /// The record ends with a lookup that finds nothing, since the kernel may then make the name itself.
+    fn note(&mut self, dentry: &Dentry, found: Option<NodeId>, is_kept: impl Fn(NodeId) -> bool) {
+        let Some(nodes) = self.names.get_mut(dentry) else { return };
+        nodes.retain(|node| Some(*node) != found && is_kept(*node));
+        match found.filter(|_| nodes.len() < FOUND_MAX) {
+            Some(node) => nodes.push(node),
+            None => drop(self.names.remove(dentry)),
+        }
     }
 }
 

@@ -38,6 +38,8 @@ pub(super) enum Right {
     GiveToGroup(u32),
     /// Change its `user.` attributes.
     Annotate,
+    /// Change those of a sticky directory, which takes this as well.
+    AnnotateSticky,
     /// Give it capabilities.
     Empower,
 }
@@ -62,7 +64,7 @@ impl Right {
                     || is_plain && caller.may_access(inode, READ | WRITE)
                     || protection("hardlinks") == 0
             }
-            Self::Own => caller.owns(inode),
+            Self::Own | Self::AnnotateSticky => caller.owns(inode),
             Self::Touch => caller.owns(inode) || caller.may_access(inode, WRITE),
             Self::GiveToUser(user) => is_owner && user == inode.uid || has(CapabilitySet::CHOWN),
             Self::GiveToGroup(group) => {
@@ -82,7 +84,7 @@ impl Right {
     ) -> bool {
         let (same_user, same_group) = (checked.uid == actual.uid, checked.gid == actual.gid);
         match self {
-            Self::Own => same_user,
+            Self::Own | Self::AnnotateSticky => same_user,
             Self::SetGroup => same_group,
             // An owner may name the file's own group without being in it, and no other.
             Self::GiveToGroup(group) if caller.user == actual.uid => {
@@ -98,6 +100,20 @@ impl Right {
                     && [6, 3, 0].into_iter().all(is_kept)
             }
             _ => checked == actual,
+        }
+    }
+
+    /// Whether user 0 can have this right by `checked` only through a capability that reaches another
+    /// user. So it does not by ownership, by any group, or as root of a namespace that has nobody else.
+    pub(super) fn takes_capability_of_root(self, checked: Protection) -> bool {
+        let is_anothers = checked.uid != 0;
+        match self {
+            Self::GiveToUser(user) => is_anothers || user != 0,
+            Self::GiveToGroup(_) | Self::Own => is_anothers,
+            Self::ChangeNames | Self::Bind | Self::Touch | Self::Annotate => {
+                is_anothers && checked.mode & (WRITE << 3 | WRITE) == 0
+            }
+            _ => false,
         }
     }
 

@@ -1,9 +1,6 @@
-"""Under a daemon in a container, root gets ESTALE from calls that race with repeated changes, where a local disk would succeed.
+"""Under a daemon in a container, root gets no ESTALE from calls that race with repeated changes among other users.
 
-It shows for the removal of a name that is being replaced in another user's sticky directory, and for a `chown` of a file whose owner another
-mount keeps changing. Nothing is changed by such a call, and it can be made again. With `hostPID` it does not happen.
-Cause: the daemon cannot tell root from a user 0 without capabilities, so it sends the call back to the kernel (crates/fuse/src/permissions.rs), and
-the kernel starts again only once. To presume the capability would bring back `unseen-root-is-taken-to-have-capabilities`.
+It removes a name that is being replaced in another user's sticky directory, and gives away a file whose owner another mount keeps changing.
 """
 import errno
 import os
