@@ -11,6 +11,7 @@ and it holds for this call whoever the owner is by now (`Right::takes_capability
 passes for the real root, in a call that the kernel has allowed by an owner who is in that namespace. Root of `unshare -r` or of a rootless container gains nothing. No format or protocol changed.
 
 **What is left.** A call shows nothing if the kernel may have seen user 0 as the owner, unless it gives the file away. So it still fails if the file goes to root and away again between its two tries.
+Nor does a mode that lets a group write show anything, or a set-group-id bit, or a move of a directory to a new parent. Those calls are sent back as before.
 To drop such a `chown`, as if it had come first, would be a silent loss whenever the kernel's owner is older than the call. To keep the lease for the second try needs a timer, since no such try may come.
 
 **Test.** `unseen-root-loses-races` and `unseen-root-without-power-wins-no-race`. `unseen-root-cannot-take-a-contested-file` shows what is left.
