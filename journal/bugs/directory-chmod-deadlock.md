@@ -13,3 +13,5 @@ to start again after about 50 ms, once, which frees the lock (`KernelCache::rest
 **Still open.** A daemon that cannot see its callers has neither means, and a call on a descriptor cannot be started again. They still wait for the assumed deadlock (`unseen-directory-chmod-deadlock`).
 
 **Test.** `directory-chmod-deadlock`, and `directory-chmod-beside-queued-touch` for a thread that waits for the lock.
+
+**Attacked.** `creat`, `rename`, `link`, `symlink` and `unlink` in place of `mkdir` took 0.09 s at most, against 9 s before. `bind`, which the kernel never starts again, stalls and fails as it did (`bind-beside-a-directory-chmod-stalls`).

@@ -8,6 +8,8 @@
 
 **Cost.** Two more calls of the daemon's own for each move that it follows.
 
-**Still open.** `getcwd` asks the daemon nothing, so it sees the name between those lookups. It also sees it from further down, since the kernel does not check whether an ancestor still has its name (`getcwd-during-a-move-shows-a-made-up-name`).
+**Still open.** `getcwd` asks the daemon nothing, so it sees the name between those lookups. See `getcwd-during-a-move-shows-a-made-up-name`.
 
 **Test.** `getcwd-shows-a-made-up-name`.
+
+**Attacked.** It held under a daemon that an ordinary user had mounted. From further down the name still showed, which is [mended in part](getcwd-below-a-moved-directory-shows-a-made-up-name.md).

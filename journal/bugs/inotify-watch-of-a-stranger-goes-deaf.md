@@ -13,3 +13,5 @@ so each user's are still searched apart, and it comes at most once a second. It 
 (`inotify-watch-of-a-brief-sender-is-deaf`).
 
 **Test.** `inotify-watch-of-a-stranger-goes-deaf`.
+
+**Attacked.** The watch went on hearing when its sender was killed, when it closed the watch and lived on, while a third user's watchers came and went, and when another mount moved the directory.

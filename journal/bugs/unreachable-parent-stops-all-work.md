@@ -11,3 +11,5 @@ Each later GETATTR tries the true parent once more.
 **Cost.** That try adds a few calls of the daemon's own to every call in such a directory.
 
 **Test.** `unreachable-parent-stops-all-work`.
+
+**Attacked.** Under a daemon that an ordinary user had mounted, work went on when the new or old parent was closed, unreadable or removed. But [a change to `..` reached the root](unreachable-parent-stands-for-the-root.md), which is mended.

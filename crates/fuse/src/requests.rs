@@ -24,6 +24,7 @@ use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
 use crate::namespace::Found;
+use crate::nodes::LIMBO;
 
 impl Dispatcher {
     /// Returns the reply, if there is one to send now.
@@ -37,6 +38,9 @@ impl Dispatcher {
         }
         let is_own = || adapter.cache.own_calls.node_of(thread).is_some();
         match request.kind()? {
+            // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
+            kind if node == LIMBO && kind != FUSE_FORGET && !is_own() => Err(Errno(libc::ESTALE)),
+
             // Lookups and attributes.
             FUSE_LOOKUP => {
                 let dentry = request.take_dentry()?;

@@ -35,6 +35,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_MAX: usize = 8;
 /// How long a lookup waits for other calls' locks, before it makes do with a stand-in.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
+/// No path with such a name in it fits `getcwd`, which then fails. Nor may its events fit the buffer of
+/// one who watches the parent, so it is used only in [`LIMBO`], which nobody can watch.
+const LONGEST_NAME_BYTES: usize = libc::PATH_MAX as usize - 1;
 
 /// The threads that wait for a directory's lock, which a user can keep for as long as they like.
 static SHARES: Shares = Shares::of(32);
@@ -46,6 +49,8 @@ pub(super) struct Moves {
     turns: Mutex<HashMap<NodeId, Weak<Turn>>>,
     under_way: Mutex<HashMap<NodeId, Arc<Move>>>,
     names_made: AtomicU64,
+    /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
+    may_use_longest_name: AtomicBool,
     /// Each lookup that waits for a move has a share in this. It holds a lock, but not for long.
     lookups: Arc<()>,
     /// The same for each GETATTR.
@@ -163,6 +168,17 @@ impl Namespace {
         self.call(caller, dentry.directory, || self.notifier.is_held(dentry.directory), look).await
     }
 
+    /// Finds out whether the kernel takes such a name. Older ones refuse it without asking us.
+    pub(super) async fn try_longest_name(&'static self, caller: Thread) -> Outcome {
+        let look = |root: BorrowedFd<'_>| {
+            let error = step(root, &[b'-'; LONGEST_NAME_BYTES]).err();
+            self.moves
+                .may_use_longest_name
+                .fetch_or(error == Some(rustix::io::Errno::NOENT), SeqCst);
+        };
+        self.call(caller, NodeId::ROOT, || self.notifier.is_held(NodeId::ROOT), look).await
+    }
+
     /// Answers a lookup by a thread of ours, if it is of a name that a move has made up.
     pub(super) async fn look_up_for_move(&self, dentry: &Dentry) -> Result<Option<Entry>> {
         if dentry.name.len() <= NAME_BYTES || self.nodes.directory_at(dentry).is_some() {
@@ -170,7 +186,7 @@ impl Namespace {
         }
         let attempt = self.moves.under_way.lock().values().find(|it| it.dentry == *dentry).cloned();
         // ENOENT makes the kernel drop a name that a move has left, but would let a `mkdir` go ahead.
-        let is_left = dentry.name.len() == NAME_BYTES + 1;
+        let is_left = [NAME_BYTES + 1, LONGEST_NAME_BYTES].contains(&dentry.name.len());
         let attempt = attempt.ok_or(if is_left { Errno(libc::ENOENT) } else { UNANSWERED })?;
         let (node, mark) = (attempt.node, self.nodes.mark());
         let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
@@ -191,7 +207,9 @@ impl Namespace {
     fn begin_attempt(&self, node: NodeId, parent: NodeId) -> Option<Arc<Move>> {
         let from = self.nodes.position(node)?;
         // It is too long for a real name, and new, so that the kernel cannot find it without the lock.
-        let name = format!("-{:0NAME_BYTES$}", self.moves.names_made.fetch_add(1, SeqCst));
+        let is_longest = parent == LIMBO && self.moves.may_use_longest_name.load(SeqCst);
+        let digits = if is_longest { LONGEST_NAME_BYTES - 1 } else { NAME_BYTES };
+        let name = format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst));
         let (dentry, (left, is_abandoned, is_stuck)) =
             (Dentry { directory: parent, name: name.into() }, Default::default());
         let attempt = Arc::new(Move { node, from, dentry, left, is_abandoned, is_stuck });

@@ -5,6 +5,7 @@
 //! kernel has the directory in its true parent.** If that is out of our reach, the directory is put in
 //! [`LIMBO`] instead. Work inside it then goes on, and only a path that leaves it by `..` fails.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,9 +37,6 @@ impl Namespace {
         directory: NodeId,
         stat: &Stat,
     ) -> Result<()> {
-        if directory == LIMBO {
-            return Err(Errno(libc::ESTALE));
-        }
         if self.is_in_parent(directory, stat) && !self.nodes.is_stand_in(directory) {
             return Ok(());
         }
@@ -101,6 +99,9 @@ impl Namespace {
             }
             stat = self.filesystem.inodes.stat(stat.ino).await?;
         }
+        if stat.attributes.links == 0 && self.nodes.dentry_of(directory).is_none() {
+            self.drop_names_below(caller, directory).await;
+        }
         Ok(())
     }
 
@@ -143,7 +144,28 @@ impl Namespace {
         self.nodes.introduce_limbo(dentry.clone(), &root, mark);
         let _pinned = self.nodes.withhold(LIMBO);
         self.show(caller, &dentry).await?;
+        self.try_longest_name(caller).await?;
         self.bring(caller, directory, LIMBO, None).await
+    }
+
+    /// Has the kernel drop the names that it still has in the `removed` directory, and so on down. `getcwd`
+    /// looks only at the last name of a path, and would show the made-up one above it.
+    async fn drop_names_below(&'static self, caller: Thread, removed: NodeId) {
+        let (mut parents, mut below) = (HashSet::from([removed]), Vec::new());
+        while !parents.is_empty() {
+            for (dentry, node) in self.nodes.directories_in(&std::mem::take(&mut parents)) {
+                let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await;
+                parents.extend(stat.is_ok_and(|it| it.attributes.links == 0).then_some(node));
+                below.push((dentry, node));
+            }
+        }
+        for (dentry, node) in below.into_iter().rev() {
+            // A name that is still cached would not be looked up.
+            if self.cached_names.confirm(caller, dentry.directory).await.is_ok() {
+                self.nodes.displace(node, &dentry);
+                let _ = self.show(caller, &dentry).await;
+            }
+        }
     }
 
     /// Does what a program's lookup of a directory would. The node has one lookup too many afterwards.

@@ -9,7 +9,7 @@
 //!
 //! A stand-in that a program uses becomes the main node. The old one goes on working for those inside it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::iter::successors;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -79,6 +79,13 @@ impl Nodes {
     /// The directory that the kernel has at `dentry`, whatever is there now.
     pub(crate) fn directory_at(&self, dentry: &Dentry) -> Option<NodeId> {
         self.directories.lock().by_dentry.get(dentry).copied()
+    }
+
+    /// The directories that the kernel has in any of `parents`. This looks at all that it has anywhere.
+    pub(crate) fn directories_in(&self, parents: &HashSet<NodeId>) -> Vec<(Dentry, NodeId)> {
+        let directories = self.directories.lock();
+        let found = directories.by_dentry.iter().filter(|(at, _)| parents.contains(&at.directory));
+        found.map(|(dentry, node)| (dentry.clone(), *node)).collect()
     }
 
     /// Where the kernel has `directory`, its parent and so on, as far as that is known.
