@@ -104,6 +104,7 @@ impl Supervisor {
             read_lease_max: state.read_lease_max,
             is_cut_off_from_log: self.shared.setup.store.is_cut_off_from_log(),
             is_log_swamped: self.shared.setup.store.is_log_swamped(),
+            is_errand: self.shared.setup.is_errand,
             is_served: state.is_served(),
             ..self.shared.liveness.lock().facts(state.now)
         });
@@ -173,7 +174,9 @@ impl Supervisor {
                 dialled.await.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?;
             let (sender, mut receiver) = split(link);
             shared.signal(Signal::Link(link_number, Event::Connected));
-            let (join, joining) = shared.prepare_join(link_number, false, None).await;
+            let Some((join, joining)) = shared.prepare_join(link_number, false, None).await else {
+                return Ok(());
+            };
             sender.send(&Greeting::Join(Box::new(join)));
             shared.follow(joining, sender, &mut receiver).await;
             if let Some(error) = receiver.mismatch() {
@@ -197,7 +200,10 @@ impl Supervisor {
         self.steward = Some(steward);
         self.start_link(epoch, async move |shared, link_number| {
             let (ours, theirs) = Link::pair();
-            let (join, joining) = shared.prepare_join(link_number, true, claim.writer).await;
+            let Some((join, joining)) = shared.prepare_join(link_number, true, claim.writer).await
+            else {
+                return Ok(());
+            };
             let (sender, receiver) = split(theirs);
             let applicant = Applicant { join: Box::new(join), sender, receiver, is_host: true };
             shared.tell_steward(steward::Event::Applied(applicant));
