@@ -37,8 +37,8 @@ reservation takes to reach the others.
 
 ## Truncations
 
-A truncation should free its room at once, the rewrite that it may begin should fit, and the quota should hold. Not all three can be exact, so the room is lent,
-and the third [holds to a factor of two](bugs/rewrite-finds-its-room-taken.md). A reservation therefore has two figures: what its mount's files are expected to add, and the
+A truncation should free its room at once, the rewrite that it may begin should fit, and the quota should hold. Not all three can hold, so
+[the call chooses](bugs/rewrite-finds-its-room-taken.md) between the first two. A reservation has two figures: what its mount's files are expected to add, and the
 most that they may.
 
 ## Older builds

@@ -10,7 +10,7 @@ nothing raised the charge when another mount removed the bytes beneath it.
 changes (`fs/src/quota/following.rs`). The others hear of it through its reservation, as of any charge.
 
 **Cost.** One look in the table of open files for each inode that another mount changes. The room can still be taken twice during the second
-or so that the news needs to go there and back, but that does not add up, since overwrites count as [lent room](rewrite-finds-its-room-taken.md).
+or so that the news needs to go there and back, but that does not add up, since overwrites beyond a quota's worth count as growth.
 
 **Test.** `quota-evaded-by-overwriting-on-another-mount`.
 

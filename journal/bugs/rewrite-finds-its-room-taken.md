@@ -5,30 +5,29 @@ rewrites on one mount against new files on another got further over the quota wi
 
 **Cause.** A rewrite could take the volume back to the level at its truncation, plus a leeway, and only its own mount knew of that.
 
-**Fix.** A file may always hold again what it held before a truncation, until that descriptor is closed, or [synced with room to spare](synced-truncation-leaves-a-file-empty.md). Its room is
-lent to other files meanwhile, but at most a quota's worth (`fs/src/quota.rs`). A reservation says how much a mount's files may come back for, and
-is stored by the same transaction that commits the truncation. The levels and leeways are gone.
+**What was tried.** Every truncation lent its room, at most a quota's worth, and its rewrite always got it back. One mount alone could then store twice the limit
+(`rewrites-take-a-volume-over-its-quota`). Withholding the room of every truncation fails the cases of [truncations that free no room](truncation-frees-no-quota-until-close.md).
 
-**Why it cannot be exact.** If a truncation's room is anybody's at once, and its rewrite always fits, then the volume can hold both. To refuse the rewrite loses
-data. To withhold the room would keep `server > huge.log` from freeing anything for as long as the server runs. So the limit gives, and by a bounded amount.
+**Fix.** Room is either free or promised, and the call says which (`fs/src/quota.rs`).
 
-**Cost.** A volume can be left over its limit, and a user who sets out to can reach twice the limit. It then refuses all growth. If open files have lent more than a
-whole quota, the rest counts as used. A reservation has a new form under a new key, which earlier builds ignore. Overwrites are now reserved as growth is.
+- `O_TRUNC` keeps the room for the file, until that descriptor is closed or [synced with room to spare](synced-truncation-leaves-a-file-empty.md).
+  Removing the file or some of its new bytes ends the promise, as does `truncate` from elsewhere on that mount (`promised-room-cannot-be-freed`).
+  The reservation that tells the other mounts is stored by the transaction that commits the truncation.
+- `ftruncate` and holes free it at once. The file may grow back by the old rule of the level and the leeway (`fs/src/quota/regrowth.rs`).
+  Races between mounts can raise that level, so beyond twice the limit these calls keep their room too (`quota-evaded-by-racing-ftruncates`).
 
-**Attacked.** Two mounts could each use the room of one file's old bytes, at different offsets, and so double it without end. Neither can know that when it
-writes. So a commit that adds more than its writes were admitted for is a conflict, if it would take the volume beyond twice its limit (`quota-evaded-by-merging-rewrites`).
+**Cost.** `server > huge.log` frees nothing for as long as the server runs. Before, the shell's close of a duplicate descriptor freed it. A reservation has a new form under a new key,
+which earlier builds ignore. Overwrites are reserved too.
 
-**Test.** `rewrite-finds-its-room-taken`, `quota-evaded-by-racing-rewrites`, and for the bound, `quota-evaded-by-borrowing-again-and-again`.
+**Test.** `rewrite-finds-its-room-taken`, `rewrites-take-a-volume-over-its-quota`, `quota-evaded-by-racing-rewrites`, `quota-evaded-by-racing-ftruncates`, `quota-evaded-by-borrowing-again-and-again`,
+and in `life_cycle/quotas.rs`, `the_room_of_a_truncated_file_is_not_given_out_twice`.
 
-**Attacked.** By somebody else. A rule about `fsync` emptied a file ([fixed](synced-truncation-leaves-a-file-empty.md)). Random truncations, holes, writes and closes on one
-and two mounts reached 1.4 times the limit, and no close failed on one mount. Three things that held before this fix are open: `rewrites-take-a-volume-over-its-quota`,
-`close-fails-at-twice-the-quota` and `lent-room-runs-out`. Withholding the room was tried, by charging what a file may come back for in `Account::charge_for` and
-`charge_after_commit`. That keeps the limit and every rewrite. But it fails the four cases of [truncations that free no room](truncation-frees-no-quota-until-close.md), and a shell's `>`
-then frees nothing until its command ends. No rule has all three: once the other file's write is accepted, the rewrite is either refused or over the limit.
+**Attacked.** These attacks were on the lending. Two mounts could each use the room of one file's old bytes, at different offsets, and so double it without end. So a commit that adds more than its
+writes were admitted for is a conflict, if it would take the volume beyond twice its limit (`quota-evaded-by-merging-rewrites`). A rule about `fsync` emptied a file ([fixed](synced-truncation-leaves-a-file-empty.md)).
 
-**Why no fix is possible** for those three, while the cases that protect data hold. Each contradicts cases that hold:
+**Why no fix is possible** for `open-with-o-trunc-frees-no-quota` and `redirection-frees-no-quota`. They make the same calls as `rewrite-finds-its-room-taken`, up to another file's write, and need that write
+to be accepted. The rewrite is then either refused, which loses data, or over the limit.
 
-- `rewrites-take-a-volume-over-its-quota`. `small-truncations-free-no-quota` needs the other file's write to be accepted, and `quota-evaded-by-borrowing-again-and-again` then needs the rewrite to be.
-- `lent-room-runs-out`. If such truncations freed room without bound, and every one could be filled again, there would be no limit at all. The last of those cases needs both the rewrites and a limit.
-- `close-fails-at-twice-the-quota`. Neither mount knows of the other's write, and neither leaves the file with more bytes than it had. To keep both without bound breaks `quota-evaded-by-merging-rewrites`.
-  Refusing a rewrite that ends beyond the old size was considered. It would not help a file with holes, whose bytes can move within its size.
+**Still open.** `close-fails-at-twice-the-quota`. Neither mount knows of the other's write, and neither leaves the file with more bytes than it had. To keep both without bound breaks
+`quota-evaded-by-merging-rewrites`. The write could be refused instead, by counting a file's old bytes against its own writes until the truncation is committed. But on a full volume that
+refuses the rewrite of any file with holes, and the next line of a log that was emptied under a writer without `O_APPEND`. Refusing only what ends beyond the old size would not help a file with holes.

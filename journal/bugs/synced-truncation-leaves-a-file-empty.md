@@ -5,7 +5,8 @@ contents, and failed with `EDQUOT`. That came with [the lending of room](rewrite
 
 **Cause.** An `fsync` before the first new write ended the file's claim to its room, even where no ordinary write could have that room.
 
-**Fix.** Such an `fsync` ends the claim only if the old contents would fit under the limit. So a rewrite that has the volume to itself always succeeds.
+**Fix.** Such an `fsync` ends the claim only if the old contents would fit under the limit. After `ftruncate`, the file may take the volume back to where it was.
+So a rewrite that has the volume to itself always succeeds.
 
 **Attacked.** The first fix kept the claim after every `fsync`. The room of synced truncations then counted towards the bound on lending, and another mount was
 refused room on an empty volume, which stopped `quota-evaded-by-ratcheting-rewrites`.
@@ -13,4 +14,7 @@ refused room on an empty volume, which stopped `quota-evaded-by-ratcheting-rewri
 **Cost.** If another program takes the room after the `fsync`, the rewrite gets `EDQUOT` (`synced-rewrite-finds-its-room-taken`). That case contradicts
 `quota-evaded-by-ratcheting-rewrites`, in which synced truncations free over twice the quota and the limit still holds. The program has itself saved the empty file by then.
 
-**Test.** `synced-truncation-leaves-a-file-empty`, `quota-evaded-by-ratcheting-rewrites`.
+**Test.** `synced-truncation-leaves-a-file-empty`, `synced-truncation-overlooks-another-mount`, `quota-evaded-by-ratcheting-rewrites`.
+
+**Attacked.** By somebody else. The rule left out other mounts' reservations, because those outlasted their commits for a moment. So it cut a rewrite short on a volume that
+only uncommitted writes put over its limit. A commit now lowers its mount's reservation in the same transaction, and the rule counts them all.

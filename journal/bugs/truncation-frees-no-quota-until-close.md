@@ -13,11 +13,11 @@
 | After 0.4 s, and only if room was short | A slow save on a nearly full volume (`full-quota-commits-a-slow-save`) |
 
 **Fix.** A file counts as what its commit would leave, so its charge can be negative (`fs/src/quota/charges.rs`). Nothing is committed. Other mounts hear of it
-through a reservation 0.1 s later. The old bytes are still stored, so an unbounded credit would defeat the quota. It is [a loan](rewrite-finds-its-room-taken.md), and so has a bound.
+through a reservation 0.1 s later. The file gives that room up, and must ask for it to grow back. `O_TRUNC` [keeps it](rewrite-finds-its-room-taken.md), so `open-with-o-trunc-frees-no-quota` is open.
 
 **Cost.** A crash before the commit brings the old bytes back, which can leave the volume over its limit. A truncation that stays staged for 0.1 s costs up to two small PUTs.
 
-**Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room`, `open-with-o-trunc-frees-no-quota`, the three
-cases in the table, and in `life_cycle/quotas.rs`, `a_truncation_lends_its_room_and_a_crash_leaves_the_old_bytes`.
+**Test.** `truncation-frees-no-quota-until-close`, `small-truncations-free-no-quota`, `burst-outruns-withheld-room`, the three
+cases in the table, and in `life_cycle/quotas.rs`, `ftruncate_frees_its_room_and_a_crash_leaves_the_old_bytes`.
 
-**Attacked.** The cases were run again, and held. After random truncations, holes and writes, `df` on both mounts agreed with the files, unless the volume was over its limit. What the loan costs is [listed there](rewrite-finds-its-room-taken.md).
+**Attacked.** The cases were run again, and held. After random truncations, holes and writes, `df` on both mounts agreed with the files, unless the volume was over its limit. What the rule costs is [listed there](rewrite-finds-its-room-taken.md).

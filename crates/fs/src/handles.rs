@@ -96,7 +96,7 @@ impl Handles {
         }
         if mode.truncate {
             self.writes
-                .truncate(handle, 0)
+                .begin_rewrite(handle)
                 .await
                 .inspect_err(|_| self.context.open.remove(handle))?;
             self.note_rewriter(handle);

@@ -6,13 +6,13 @@
 //! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
 //! of this takes a lease, so mounts that fill a volume together can overshoot a little.
 //!
-//! **A file may always hold again what it held before a truncation, and any other write must fit.** The
-//! room in between is lent to other files (`charges`), but at most a quota's worth of it. So however
-//! many rewrites come back for their room, the volume never holds more than twice its limit.
+//! **Room is either free or promised, and the call says which.** `O_TRUNC` begins a rewrite, and the file keeps
+//! its room for that (`charges`). `ftruncate` and holes free theirs at once, and promise nothing (`regrowth`).
 
 mod charges;
 mod following;
 mod nameless;
+mod regrowth;
 mod reservations;
 
 use std::collections::BTreeMap;
@@ -28,6 +28,8 @@ use self::charges::bytes_after;
 pub(crate) use self::charges::{Account, Allowance, Removal};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
+use self::regrowth::Regrowths;
+use self::reservations::step;
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
@@ -71,21 +73,27 @@ pub struct Quotas {
     /// What this mount last told the others. Its lock comes before that of `nameless`.
     reserved: Mutex<Option<Reservation>>,
     is_trim_due: AtomicBool,
+    regrowths: Regrowths,
 }
 
 impl Count {
+    /// What the volume would hold if everything were committed, with the room that is promised.
+    fn expected(self) -> u64 {
+        self.tallied.bytes.saturating_add(self.charge.expected).max(0) as u64
+    }
+
     fn space(self) -> Space {
         let Self { quota, tallied, charge } = self;
-        let with = |charge: i64| tallied.bytes.saturating_add(charge).max(0) as u64;
-        let unlent = with(charge.utmost).saturating_sub(quota.bytes.unwrap_or(u64::MAX));
-        let bytes = with(charge.expected).max(unlent);
+        // Overwrites count for nothing, yet other mounts can turn them into growth. That needs a bound.
+        let utmost = tallied.bytes.saturating_add(charge.utmost).max(0) as u64;
+        let bytes = self.expected().max(utmost.saturating_sub(quota.bytes.unwrap_or(u64::MAX)));
         Space { quota, bytes, inodes: tallied.inodes.max(0) as u64 }
     }
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, reserved, is_trim_due) = Default::default();
+        let (charges, nameless, reserved, is_trim_due, regrowths) = Default::default();
         Arc::new_cyclic(|this| Self {
             context,
             this: this.clone(),
@@ -93,6 +101,7 @@ impl Quotas {
             nameless,
             reserved,
             is_trim_due,
+            regrowths,
         })
     }
 
@@ -188,36 +197,57 @@ impl Quotas {
             let account = &mut *file.account.lock();
             let bytes = bytes_after(staged, committed, (position, length));
             let charge = account.charge_for(committed, bytes, staged.data_bytes() + length);
-            if bytes > account.entitlement(committed, staged.allowance) {
+            if bytes > account.entitlement(committed, staged.allowance)
+                && let Some(limit) = count.quota.bytes
+            {
                 let after = Count { charge: count.charge - account.charge() + charge, ..count };
-                require(count.quota.allows_bytes(after.space().bytes), libc::EDQUOT)?;
+                let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
+                let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };
+                require(self.regrowths.admit(regrowth, used, limit, step(limit)), libc::EDQUOT)?;
             }
             staged.allowance.get_or_insert_default().add(account, committed, bytes);
             account.set_charge(&self.charges, charge);
-            account.last_write = length;
+            (account.bytes, account.last_write) = (bytes, length);
             Ok(())
         });
         admitted.await
     }
 
-    /// Lends the room that a staged edit has freed, by removing what `file` had in `range`. A truncation
-    /// may begin a rewrite, and names the handle of that. The caller has the file's turn.
+    /// Frees the room of what a staged edit through `handle` has removed from `range`, or keeps it for the
+    /// file if that edit begins a rewrite. `charge` is from before the edit, since [`Self::charge_again`] may
+    /// have seen it already. The caller has the file's turn.
     pub(crate) async fn note_removal(
         &self,
-        file: &OpenFile,
-        range: Range<u64>,
-        rewriter: Option<Handle>,
+        (file, handle): (&OpenFile, Handle),
+        (range, charge): (Range<u64>, Charge),
+        begins_rewrite: bool,
     ) {
         // If this fails, the room is free at the commit.
         let noted = self.with_committed(file.ino, |transaction, committed| {
+            let Some(count) = self.count_in(transaction)? else { return Ok(()) };
             let mut staged = file.staged.lock();
             staged.removal.add(transaction, (file.ino, committed), range.clone())?;
-            if let Some(handle) = rewriter {
-                file.account.lock().begin_rewrite(handle, committed, staged.allowance);
-            }
             let bytes = bytes_after(&mut staged, committed, (Position::End, 0));
+            let mut account = file.account.lock();
+            let before = account.entitlement_under(charge, committed, staged.allowance);
+            // Another mount can take free room just as the file grows back. Without an end to that, each
+            // such race would take the volume further over its limit than the last.
+            let is_far_over = !count.quota.allows_bytes(count.expected().div_ceil(2));
+            // A rewriter may set the file's size on its way. Any other removal is meant to free room.
+            if !begins_rewrite && (bytes < account.bytes || !account.is_rewriter(handle)) {
+                account.end_promise();
+                account.last_write = 0;
+            }
+            if begins_rewrite || is_far_over {
+                account.begin_rewrite(handle, committed, before);
+            }
+            if bytes.max(account.promise(committed)) < before {
+                let regrowth = self.regrowths.begin(account.regrowth, before, count.expected());
+                account.regrowth = Some(regrowth);
+            }
+            account.bytes = bytes;
             staged.allowance.iter_mut().for_each(|it| it.shrink(committed, bytes));
-            drop(staged);
+            drop((account, staged));
             self.charge_as_staged(file, committed, 0);
             Ok(())
         });
@@ -232,6 +262,12 @@ impl Quotas {
         }
     }
 
+    /// Notes that `file` has lost its last name, and so has no contents left for a rewrite to replace.
+    async fn note_unlinked(&self, file: &OpenFile) {
+        file.account.lock().end_promise();
+        Box::pin(self.charge_again(file)).await;
+    }
+
     /// Notes an fsync. A truncation that is saved with nothing written has freed its room for good, provided
     /// that an ordinary write could take all of it back. Beyond the limit, only a rewrite can.
     pub(crate) async fn note_sync(&self, file: &OpenFile, handle: Handle) {
@@ -239,10 +275,13 @@ impl Quotas {
             return;
         }
         let count = self.context.mount.glimpse(|transaction| self.count_in(transaction)).await;
-        let Ok(Some(Count { quota, tallied, .. })) = count else { return };
-        // Other mounts' reservations outlast their commits for a moment, and so would count those twice.
-        let refilled = tallied.bytes.saturating_add(self.charge().utmost);
-        if quota.allows_bytes(refilled.max(0) as u64) {
+        let Ok(Some(count)) = count else { return };
+        if count.quota.allows_bytes(count.expected()) {
+            {
+                let account = &mut *file.account.lock();
+                let regrowth = self.regrowths.begin(account.regrowth, account.promised_bytes(), 0);
+                account.regrowth = Some(regrowth);
+            }
             self.end_rewrite(file, handle).await;
         }
     }
@@ -278,11 +317,11 @@ impl Quotas {
         self.trim_reservation_soon();
     }
 
-    /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which the file
-    /// may take back, the other mounts must hear of both at once.
+    /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which is
+    /// promised to the file, the other mounts must hear of both at once.
     ///
     /// Two mounts can each replace a file's bytes in such a way that both are kept, and so double it. Neither
-    /// can know that before the later commit, which is refused if it would break the bound on lending.
+    /// can know that before the later commit, which is refused if it would take the volume beyond twice its limit.
     pub(crate) fn prepare_commit(
         &self,
         transaction: &mut Transaction<'_>,
@@ -303,7 +342,13 @@ impl Quotas {
             require(quota.allows_bytes((utmost.max(0) as u64).div_ceil(2)), libc::EDQUOT)?;
         }
         let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
-        let reservation = has_grown.then(|| self.put_reservation(transaction, change));
+        // What this commit tallies must not count as reserved too, even for a moment.
+        let has_shrunk = quota.is_some()
+            && new.links > 0
+            && self.is_reserved_beyond(self.charge() + change)
+            && change.expected < 0;
+        let reservation =
+            (has_grown || has_shrunk).then(|| self.put_reservation(transaction, change));
         Ok(Some(Settlement { old, new, reservation }))
     }
 

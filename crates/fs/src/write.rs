@@ -33,6 +33,16 @@ pub struct Writes {
     reads: Arc<Reads>,
 }
 
+/// What the call that makes an edit says beyond the edit itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Intent {
+    Plain,
+    /// It is a write at a [`Position::InDoubt`].
+    InDoubt,
+    /// It is the truncation of `O_TRUNC`.
+    Rewrite,
+}
+
 impl Writes {
     pub(crate) fn new(
         context: Arc<Context>,
@@ -51,7 +61,8 @@ impl Writes {
             Position::At(offset) | Position::InDoubt(offset) => {
                 require_fits(offset, data.len() as u64)?;
                 let is_in_doubt = matches!(position, Position::InDoubt(_));
-                self.stage(handle, Edit::Write(offset, &data), is_in_doubt).await
+                let intent = if is_in_doubt { Intent::InDoubt } else { Intent::Plain };
+                self.stage(handle, Edit::Write(offset, &data), intent).await
             }
             Position::End => {
                 let open = self.context.open.writable(handle)?;
@@ -136,23 +147,23 @@ impl Writes {
         self.edit(handle, Edit::Truncate(size)).await
     }
 
-    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
-        self.stage(handle, edit, false).await
+    /// Stages the truncation of an `open` with `O_TRUNC`.
+    pub(crate) async fn begin_rewrite(&self, handle: Handle) -> Result<()> {
+        self.stage(handle, Edit::Truncate(0), Intent::Rewrite).await
     }
 
-    async fn stage(&self, handle: Handle, edit: Edit<'_>, is_in_doubt: bool) -> Result<()> {
+    async fn edit(&self, handle: Handle, edit: Edit<'_>) -> Result<()> {
+        self.stage(handle, edit, Intent::Plain).await
+    }
+
+    async fn stage(&self, handle: Handle, edit: Edit<'_>, intent: Intent) -> Result<()> {
         let open = self.context.open.writable(handle)?;
         let _turn = open.file.turn.lock().await;
         open.losses.lock().check_write()?;
-        self.edit_in_turn(&open, edit, is_in_doubt).await
+        self.edit_in_turn(&open, edit, intent).await
     }
 
-    async fn edit_in_turn(
-        &self,
-        open: &OpenHandle,
-        edit: Edit<'_>,
-        is_in_doubt: bool,
-    ) -> Result<()> {
+    async fn edit_in_turn(&self, open: &OpenHandle, edit: Edit<'_>, intent: Intent) -> Result<()> {
         let file = &open.file;
         self.context.require_writer(open.life)?;
         if let Edit::Write(offset, data) = edit {
@@ -160,7 +171,7 @@ impl Writes {
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
         // In a file that has been emptied, an append has a fixed offset like any other write.
-        let is_in_doubt = is_in_doubt && file.staged.lock().cut != Some(0);
+        let is_in_doubt = intent == Intent::InDoubt && file.staged.lock().cut != Some(0);
         let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
         let surveyed = match self.admit_edit(file, edit.replaces()).await {
             Ok(()) => self.survey(open, edit, is_in_doubt).await,
@@ -175,11 +186,17 @@ impl Writes {
         if is_in_doubt {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
-        let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_)).then(|| edit.replaces());
+        let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))
+            .then(|| (edit.replaces(), file.account.lock().charge()));
         file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
         open.note_write();
-        if let Some(range) = removed {
-            Box::pin(self.quotas.note_removal(file, range, cut.map(|_| open.handle))).await;
+        if let Some(removed) = removed {
+            Box::pin(self.quotas.note_removal(
+                (file, open.handle),
+                removed,
+                intent == Intent::Rewrite,
+            ))
+            .await;
         }
         self.spiller.bound_memory(file)
     }

@@ -1,8 +1,7 @@
 //! What one open file adds to a volume's use, beyond what is tallied.
 //!
-//! A file counts as what its commit would leave, so a staged truncation frees its room at once. But
-//! the old bytes stay if that commit never comes, and a truncation often begins a rewrite, which must
-//! fit. So the room is only *lent*: the file may take it back, whoever else has used it meanwhile.
+//! A file counts as what its commit would leave, so a staged truncation frees its room at once. But one
+//! that is being rewritten counts as no less than it held before, since that room is promised to it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,6 +12,7 @@ use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Charge, Ino};
 
+use super::regrowth::Regrowth;
 use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::staged::{Position, Staged};
 use crate::{Handle, Result, extents};
@@ -23,10 +23,16 @@ pub(crate) struct Account {
     charge: Charge,
     /// The sum of its mount's charges, which this one is part of.
     total: Option<Arc<Mutex<Charge>>>,
-    /// The handles through which it has been truncated, and may be filled again.
+    /// The handles through which it is being rewritten.
     rewriters: BTreeSet<Handle>,
-    /// The most that it has held while there were any.
+    /// What it held when that began.
+    promised_bytes: u64,
+    /// How much of that is not in the committed file, for another mount to remove.
     former_bytes: u64,
+    /// What it held before a removal that promised it nothing.
+    pub(super) regrowth: Option<Regrowth>,
+    /// What this mount's last edit left in it.
+    pub(super) bytes: u64,
     /// The length of the last write that was admitted, unless a truncation has come since.
     pub(super) last_write: u64,
 }
@@ -55,7 +61,7 @@ impl Allowance {
     pub(super) fn add(&mut self, account: &Account, committed: &Attributes, bytes: u64) {
         self.former_bytes = self.former_bytes.max(account.former_bytes).max(committed.allocated);
         if bytes > account.entitlement(committed, Some(*self)) {
-            self.growth = self.growth.max(bytes - committed.allocated);
+            self.growth = self.growth.max(bytes.saturating_sub(committed.allocated));
         }
     }
 
@@ -72,7 +78,7 @@ impl Allowance {
 }
 
 impl Account {
-    pub(super) fn charge(&self) -> Charge {
+    pub(crate) fn charge(&self) -> Charge {
         self.charge
     }
 
@@ -83,68 +89,84 @@ impl Account {
 
     /// How many bytes the file may hold without asking for room.
     pub(super) fn entitlement(&self, committed: &Attributes, allowance: Option<Allowance>) -> u64 {
+        self.entitlement_under(self.charge, committed, allowance)
+    }
+
+    /// The same, when its charge was `charge`.
+    pub(super) fn entitlement_under(
+        &self,
+        charge: Charge,
+        committed: &Attributes,
+        allowance: Option<Allowance>,
+    ) -> u64 {
         // Other mounts' commits change the charge, but give no room.
-        let growth = allowance.map_or(0, |it| it.growth.min(self.charge.expected.max(0) as u64));
-        let admitted = committed.allocated.saturating_add(growth);
-        admitted.max(self.former_bytes)
+        let growth = (allowance.map_or(0, |it| it.growth) as i64).min(charge.expected);
+        committed.allocated.saturating_add_signed(growth).max(self.promise(committed))
     }
 
     /// The charge for a file whose commit would leave it with `bytes`, of which `staged` are new.
     pub(super) fn charge_for(&self, committed: &Attributes, bytes: u64, staged: u64) -> Charge {
-        let growth = bytes.max(self.former_bytes).saturating_sub(committed.allocated);
+        let expected = bytes.max(self.promise(committed)).wrapping_sub(committed.allocated) as i64;
         // An overwrite becomes growth as soon as another mount removes the bytes beneath it.
-        let utmost = growth.max(staged.min(bytes));
-        Charge { expected: bytes.wrapping_sub(committed.allocated) as i64, utmost: utmost as i64 }
+        Charge { expected, utmost: expected.max(staged.min(bytes) as i64) }
     }
 
     /// The charge for a file that has nothing staged, once a commit has turned `old` into `new`.
     pub(super) fn charge_after_commit(&self, old: &Attributes, new: &Attributes) -> Charge {
-        let utmost = self.former_bytes_after(old).saturating_sub(new.allocated);
-        Charge { expected: 0, utmost: utmost as i64 }
+        Charge::of(self.promise(old).saturating_sub(new.allocated))
     }
 
     pub(super) fn note_commit(&mut self, old: &Attributes) {
-        self.former_bytes = self.former_bytes_after(old);
+        self.former_bytes = self.promise(old);
     }
 
     /// It may still be filled again. That adds at most `former_bytes`, whatever is committed.
     pub(super) fn note_discard(&mut self) {
         if let Some(total) = self.total.clone() {
-            self.set_charge(&total, Charge { expected: 0, utmost: self.former_bytes as i64 });
+            let bytes = self.former_bytes.min(self.charge.expected.max(0) as u64);
+            self.set_charge(&total, Charge::of(bytes));
         }
     }
 
-    /// Committed bytes are remembered only once this mount removes them. If another does, they are
-    /// gone, since that mount could not know that they were spoken for.
-    fn former_bytes_after(&self, old: &Attributes) -> u64 {
-        if self.rewriters.is_empty() { 0 } else { self.former_bytes.max(old.allocated) }
+    /// How many bytes a rewrite is sure of. Committed bytes are remembered only once this mount removes
+    /// them. If another does, they are gone, since that mount could not know that they were spoken for.
+    pub(super) fn promise(&self, committed: &Attributes) -> u64 {
+        self.promised_bytes.min(self.former_bytes.max(committed.allocated))
     }
 
-    /// Notes a truncation through `handle`, before the charge is worked out again.
-    pub(super) fn begin_rewrite(
-        &mut self,
-        handle: Handle,
-        committed: &Attributes,
-        allowance: Option<Allowance>,
-    ) {
-        let entitlement = self.entitlement(committed, allowance);
-        if entitlement > committed.allocated {
-            self.former_bytes = entitlement;
+    /// Promises the file the `bytes` that it held before a truncation through `handle`.
+    pub(super) fn begin_rewrite(&mut self, handle: Handle, committed: &Attributes, bytes: u64) {
+        self.promised_bytes = bytes;
+        if bytes > committed.allocated {
+            self.former_bytes = bytes;
         }
         self.rewriters.insert(handle);
         self.last_write = 0;
     }
 
+    pub(super) fn end_promise(&mut self) {
+        self.rewriters.clear();
+        (self.promised_bytes, self.former_bytes) = (0, 0);
+    }
+
+    pub(super) fn promised_bytes(&self) -> u64 {
+        self.promised_bytes
+    }
+
+    pub(super) fn is_rewriter(&self, handle: Handle) -> bool {
+        self.rewriters.contains(&handle)
+    }
+
     /// Whether the file has been truncated through `handle`, and not written since.
     pub(super) fn has_yet_to_rewrite(&self, handle: Handle) -> bool {
-        self.rewriters.contains(&handle) && self.last_write == 0
+        self.is_rewriter(handle) && self.last_write == 0
     }
 
     /// Returns whether that was the last handle that could fill the file again.
     pub(super) fn end_rewrite(&mut self, handle: Handle) -> bool {
         let is_last = self.rewriters.remove(&handle) && self.rewriters.is_empty();
         if is_last {
-            self.former_bytes = 0;
+            self.end_promise();
         }
         is_last
     }

@@ -58,11 +58,14 @@ impl Quotas {
         let Ok(Some(_)) = self.context.mount.glimpse(usage::quota).await else { return };
         for (key, value) in batch.changes.iter().filter(|it| it.0.part() == Some(Part::Attributes))
         {
-            if let Some(file) = self.context.open.file(key.ino()) {
-                self.charge_again(&file).await;
+            let attributes = value.as_deref().map(Attributes::decode);
+            let is_unlinked = matches!(attributes, Some(Ok(Attributes { links: 0, .. })));
+            match self.context.open.file(key.ino()) {
+                Some(file) if is_unlinked => self.note_unlinked(&file).await,
+                Some(file) => self.charge_again(&file).await,
+                None => {}
             }
-            if let Some(Ok(Attributes { links: 0, .. })) = value.as_deref().map(Attributes::decode)
-            {
+            if is_unlinked {
                 unlinked.note(key.ino());
             }
         }

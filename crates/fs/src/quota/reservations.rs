@@ -16,6 +16,11 @@ const STEP_BYTES_MIN: u64 = 1 << 20;
 /// How long a reservation waits for other changes to share its PUT.
 const DELAY: Duration = Duration::from_millis(100);
 
+/// How much a mount may add to a volume of this `limit` before it tells the others.
+pub(super) fn step(limit: u64) -> u64 {
+    STEP_BYTES_MIN.max(limit / STEPS)
+}
+
 impl Quotas {
     /// Gives back whatever part of this mount's reservation it no longer needs.
     pub(crate) async fn trim_reservation(&self) {
@@ -43,9 +48,14 @@ impl Quotas {
         let mut named = reserved.iter().flat_map(|it| &it.nameless);
         now.expected < then.expected
             || now.utmost < then.utmost
-            // Room that is no longer lent must not stay on offer, however little it is.
+            // Room that is no longer free must not stay on offer, however little it is.
             || then.expected < now.expected.min(0)
             || named.any(|(ino, _)| !self.is_charged_nameless(*ino))
+    }
+
+    /// Whether the other mounts expect more of this one than `charge`.
+    pub(super) fn is_reserved_beyond(&self, charge: Charge) -> bool {
+        self.reserved.lock().as_ref().is_some_and(|it| charge.expected < it.total().expected)
     }
 
     pub(super) async fn reserve_if_grown(&self, quota: Quota) {
@@ -58,7 +68,7 @@ impl Quotas {
     pub(super) fn has_grown(&self, quota: Quota, charge: Charge) -> bool {
         let then = self.reserved.lock().as_ref().map_or_else(Charge::default, Reservation::total);
         let growth = charge - then;
-        let step = quota.bytes.map(|limit| STEP_BYTES_MIN.max(limit / STEPS));
+        let step = quota.bytes.map(step);
         step.is_some_and(|step| growth.expected.max(growth.utmost) >= step as i64)
     }
 

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tarn_coordination::Timing;
 use tokio::time::timeout;
 
-use super::{Writes, require_fits};
+use super::{Intent, Writes, require_fits};
 use crate::filler::Beneath;
 use crate::open::OpenHandle;
 use crate::staged::{Edit, Staged};
@@ -129,7 +129,7 @@ impl Writes {
                 staged.is_empty() && staged.savepoint.is_none()
             };
             return if is_first {
-                self.edit_in_turn(open, Edit::Grow(0), false).await
+                self.edit_in_turn(open, Edit::Grow(0), Intent::Plain).await
             } else {
                 Ok(())
             };
@@ -143,7 +143,7 @@ impl Writes {
             }
             for store in stores {
                 let edit = Edit::Write(offset + store.start as u64, &pages[store]);
-                self.edit_in_turn(open, edit, false).await?;
+                self.edit_in_turn(open, edit, Intent::Plain).await?;
             }
             return Ok(());
         };
@@ -156,7 +156,7 @@ impl Writes {
             true => unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]),
             false => Vec::new(),
         };
-        self.edit_in_turn(open, Edit::Write(offset, &merged), false).await?;
+        self.edit_in_turn(open, Edit::Write(offset, &merged), Intent::Plain).await?;
         let mut staged = open.file.staged.lock();
         staged.filler.add(gaps, beneath);
         self.spiller.account(&mut staged);

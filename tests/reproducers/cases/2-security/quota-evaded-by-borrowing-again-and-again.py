@@ -1,6 +1,6 @@
-"""However often a user lends the room of truncated files and then fills them again, the volume holds at most twice its quota.
+"""However often a user empties files with O_TRUNC, tries to use their room, and fills them again, the volume holds at most twice its quota.
 
-That goes for truncations that are only staged and for those of a shell's `>`, and whichever mount borrows. Every such rewrite succeeds.
+That goes for truncations that are only staged and for those of a shell's `>`, and whichever mount tries. Every such rewrite succeeds.
 """
 import contextlib
 import os

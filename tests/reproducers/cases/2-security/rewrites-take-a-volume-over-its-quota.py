@@ -1,8 +1,4 @@
-"""A mount that writes alone takes a volume far over its quota, if a truncated file is filled again after its room has gone to another.
-
-The room must be free at once, and the rewrite must fit, so the limit gives, by at most a factor of two. To keep it, one of those
-writes would have to be refused (journal/bugs/rewrite-finds-its-room-taken.md).
-"""
+"""A mount that writes alone keeps to its quota, even if a file is filled again after `ftruncate` has given its room to another."""
 import contextlib
 import os
 

@@ -1,4 +1,7 @@
-"""A file that is opened with O_TRUNC frees its room under a quota, even while it stays open."""
+"""A file that is opened with O_TRUNC frees no room under a quota while it stays open.
+
+That room is promised to the rewrite, as rewrite-finds-its-room-taken requires (journal/bugs/rewrite-finds-its-room-taken.md).
+"""
 import time
 
 

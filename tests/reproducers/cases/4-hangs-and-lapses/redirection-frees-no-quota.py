@@ -1,6 +1,6 @@
-"""Truncations free no more than one quota's worth of room in all, for as long as their descriptors stay open. Writes then get EDQUOT.
+"""A shell's `>` frees no room for as long as its descriptor stays open, so writes can get EDQUOT on a volume of empty files.
 
-Each of those files may be filled again, and without that bound no quota would hold (journal/bugs/rewrite-finds-its-room-taken.md).
+That room is promised to the rewrite, as rewrite-finds-its-room-taken requires (journal/bugs/rewrite-finds-its-room-taken.md).
 """
 import os
 
