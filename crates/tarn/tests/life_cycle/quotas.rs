@@ -1,7 +1,7 @@
 //! Quotas, through real mounts.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
@@ -244,11 +244,14 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
     assert_refused(longer.write(b"1"));
     drop(longer);
 
-    // These two are emptied by name, so no descriptor can come back for their room.
-    mount.run(r#"python3 -c 'import os; os.truncate("one", 0); os.truncate("two", 0)'"#);
-    let [mut one, mut two] =
-        ["one", "two"].map(|name| File::options().write(true).open(mount.join(name)).unwrap());
-    let mut small = redirect(&mount, "small");
+    let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
+    assert_refused(fs::write(mount.join("other"), mebibytes(5)));
+    // That room was promised to the rewrites. What `ftruncate` frees is anybody's.
+    for (file, bytes) in [(&mut one, 4 << 20), (&mut two, 4 << 20), (&mut small, 4096)] {
+        file.write_all(&vec![7; bytes]).unwrap();
+        file.set_len(0).unwrap();
+        file.rewind().unwrap();
+    }
     fs::write(mount.join("other"), mebibytes(5)).unwrap();
     small.write_all(&[7; 4096]).unwrap();
     for _ in 0..8 {
@@ -295,7 +298,7 @@ fn a_rewrite_stays_whole_on_a_full_volume() {
 }
 
 #[test]
-fn a_truncation_lends_its_room_and_a_crash_leaves_the_old_bytes() {
+fn ftruncate_frees_its_room_and_a_crash_leaves_the_old_bytes() {
     let testbed = with_quota(&["--quota", "10MiB"]);
     let [here, there] = testbed.mounts();
     there.run("head -c 6M /dev/zero >dense");
