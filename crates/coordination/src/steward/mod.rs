@@ -162,7 +162,7 @@ impl Steward {
             wakes_at: now,
             quorum_check: QuorumCheck::default(),
             succession: claim.succession,
-            recovery: Some(Recovery::new(now, claim.silent_since)),
+            recovery: Some(Recovery::new(now, claim)),
             inherited_read_lease: claim.inherited_read_lease,
             strays_until: match has_inherited_strays {
                 true => claim.inherited_read_lease,
@@ -277,6 +277,8 @@ impl Steward {
         // reach the log itself, so if the log is down for everybody, the steward stays.
         if (self.holds_others_up() || self.is_cut_off_from_log) && !self.handover.has_successor() {
             self.give_way();
+        } else if self.retirement.is_none() {
+            handover::forget_candidacies(&mut self.peers);
         }
         Ok(())
     }
