@@ -39,7 +39,7 @@ so some of that difference is the machine's. Its least disturbed run took 25.5 a
 - **After a failure.** A resuming mount [can wait for up to 30 s](bugs/redo-misses-what-an-earlier-steward-knew.md) for another that is away. While a mount is away, [an open for writing](bugs/late-removal-takes-an-unheard-open.md) takes a round trip to the steward.
   Recovery takes [about 2 s more](bugs/cut-off-successor-suspends-the-rest.md) if most mounts die together, and after a crash of all, `tarn gc` and `tarn quota` [start 1.6 to 8 s later](bugs/gc-behind-a-firewall-lapses-healthy-mounts.md).
 - **Memory.** A mount can take up to 64 MiB more for [long reads](bugs/large-read-mixes-two-commits.md), 64 for [staged pages](bugs/mapped-save-is-half-done-after-a-crash.md) and 32 for [copies of mapped pages](bugs/many-small-mappings-lose-their-pages.md).
-- **Quotas.** So that a rewrite always fits, [a volume can reach twice its limit](bugs/rewrite-finds-its-room-taken.md).
+- **Quotas.** So that a rewrite always fits, [`O_TRUNC` frees no room](bugs/rewrite-finds-its-room-taken.md) while its descriptor stays open.
 - Some commits that silently destroyed another mount's bytes now fail, and some stalls that silently undid its work now lapse a mount.
   A few of those errors are needless, and [the known issues](../docs/known-issues.md#stalls-and-lapses) list them.
 
