@@ -11,3 +11,5 @@
 **Test.** `backlog-slows-an-unmount` and `backlog-slows-a-redo`.
 
 **Attacked.** Both cases held with eight at a time on two processors. But `backlog-slows-a-redo` broke if its closes came a second after the cut, so it now sets itself up again when that happens.
+
+**Changed test.** Read by somebody else, `backlog-slows-a-redo` is as strict: only its set-up is repeated, before anything is judged, and it still demands a redo, the same bytes and the same 20 s. It still fails without the fix.

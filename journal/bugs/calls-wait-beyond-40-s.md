@@ -20,3 +20,6 @@ of over 40 s, where it used to hang and then succeed. Each request reads the clo
 
 **Attacked.** Four things had got worse, and are mended: [a failed unlock freed a lock that SQLite relied on](failed-unlock-frees-a-lock-in-use.md), so explicit unlocks wait again; [a script's commands, and a long wait for a lock, failed early](one-timeout-fails-all-later-calls.md);
 and [an unlock went ahead of its packs](unlock-goes-ahead-with-packs-unstored.md). Locks of all three kinds were freed after an unlock or an exit in an outage, also with a `SIGTERM` or a lapse. SQLite on two mounts lost nothing in an outage of 50 s, and queued renames and `mkdir`s failed after 40 s.
+
+**Changed tests.** Read by somebody else, `unlock-goes-ahead-with-changes-unstored` is as strict: it looks at the lock after 46 s, where it did after about 43, and still fails without the fix.
+`unlock-goes-on-after-outage` is as strict about locks, bytes and `close`, but not about an explicit unlock's deadline. It now demands that the unlock waits, and the deadline is left to `unlock-outwaits-deadline`, which is open.

@@ -13,3 +13,5 @@ A directory in limbo gets a name as long as a whole path, if the kernel takes th
 Its own name must not be as long as one in limbo, since that parent can be watched (`inotify-shows-a-made-up-name`), and inotify refuses to read an event that does not fit its reader's buffer. The same goes for the moment of any move.
 
 **Test.** `getcwd-below-a-moved-directory-shows-a-made-up-name`.
+
+**Attacked.** A subdirectory was moved out of the tree before its top was removed, and the new parent was covered and uncovered. `getcwd` showed no made-up name, files could be made below, and a lock there kept its one holder.

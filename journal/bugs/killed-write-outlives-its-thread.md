@@ -12,3 +12,5 @@ failure counted after that. So the outcome depended on whether the writing threa
 **Cost.** The close of such a program's file, and the file's other writers, can wait 2 s.
 
 **Test.** `killed-write-outlives-its-thread`, which has the threads gone before the file is closed.
+
+**Attacked.** With `O_APPEND` and a buffer 1.2 s late, with `SIGTERM`, and after a small or a large finished write by the same thread, the killed call left nothing and the finished one stayed.

@@ -14,3 +14,5 @@ the file has lost its last name, the open fails with `ESTALE`, and the kernel wa
 one of several names, the open succeeds on the file in its new place.
 
 **Test.** `late-removal-takes-an-unheard-open`, and `an_open_for_writing_that_the_steward_never_heard_of_does_not_outlive_a_late_removal`.
+
+**Attacked.** Two mounts kept opening files for writing, one of which was being replaced, while a third was absent. The opener was paused or cut off, and the steward paused or killed. No open failed, and none waited over 1.7 s beyond its own mount's stall.

@@ -14,3 +14,5 @@ the kernel's retry only if it is for the same name. A wait for a lock starts its
 **Cost.** One look in `/proc` for each request that follows a failure, and a hash of each name that is looked up.
 
 **Test.** `one-timeout-fails-all-later-calls` and `long-wait-for-a-lock-fails-at-a-stall`.
+
+**Attacked.** In an outage of 70 s, six `mkdir`s began 6 s apart in one directory, one thread kept opening the same name, and another mixed its calls. Each failure came after its own 40 s, and every other call succeeded.

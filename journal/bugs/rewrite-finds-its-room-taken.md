@@ -31,3 +31,9 @@ to be accepted. The rewrite is then either refused, which loses data, or over th
 **Still open.** `close-fails-at-twice-the-quota`. Neither mount knows of the other's write, and neither leaves the file with more bytes than it had. To keep both without bound breaks
 `quota-evaded-by-merging-rewrites`. The write could be refused instead, by counting a file's old bytes against its own writes until the truncation is committed. But on a full volume that
 refuses the rewrite of any file with holes, and the next line of a log that was emptied under a writer without `O_APPEND`. Refusing only what ends beyond the old size would not help a file with holes.
+
+**Changed test.** Read by somebody else, `the_room_of_a_truncated_file_is_not_given_out_twice` is as strict about the limit, with the same bound and one more refusal. It no longer demands that a shell's `>` frees room, which did hold before and is now `redirection-frees-no-quota`.
+
+**Attacked.** The present rule, by somebody else. Fifteen kinds of rewrite stayed whole while both mounts filled the volume, as did one whose truncation was made again after a stall. The room came back after a kill, a crash, or a removal or replacement on either mount.
+But a suspended mount's reservation counts for nothing, while its promises last. So each stall or cut can add a quota, and four gave 40 MiB in a volume of 10 (`stalled-rewrites-take-a-volume-over-its-quota`, open).
+The old rule kept the limit there, but refused the rewrite and left its file empty, which is worse.

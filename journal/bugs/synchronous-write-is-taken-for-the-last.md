@@ -11,3 +11,5 @@ The descriptor's position was tried first, but an appending `pwrite` does not mo
 **Cost.** One more look in `/proc` for each piece of such a call, and another to save it. A kernel without `CONFIG_TASK_IO_ACCOUNTING` has no count, so such calls return a short count there, as they used to.
 
 **Test.** `synchronous-write-is-taken-for-the-last` and `appending-pwrite-is-taken-for-the-last`.
+
+**Attacked.** Three threads made synchronous `write`, `writev` and `pwritev2` calls of 3 MiB, while a fourth kept writing elsewhere. Each returned its full count, and another mount read the right bytes.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `unreachable-parent-stands-for-the-root`.
+
+**Attacked.** Twelve more calls through such a `..`, among them `mkdir`, `rename`, `link`, `unlink`, `O_TMPFILE` and `statfs`, all gave `ESTALE` and left the root alone.

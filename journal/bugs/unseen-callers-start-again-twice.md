@@ -12,3 +12,5 @@ Callers outside the daemon's pid namespace count as one thread. So each answered
 **What is left.** Simultaneous calls on the same last name, in different directories, still share a pass.
 
 **Test.** `unseen-callers-start-again-twice`.
+
+**Attacked.** After a stall, four threads made, moved and linked files through 240 moved symbolic links, then moved and removed those. No call failed.
