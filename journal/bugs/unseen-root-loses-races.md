@@ -14,7 +14,7 @@ passes for the real root, in a call that the kernel has allowed by an owner who 
 Nor does a mode that lets a group write show anything, or a set-group-id bit, or a move of a directory to a new parent. Those calls are sent back as before.
 To drop such a `chown`, as if it had come first, would be a silent loss whenever the kernel's owner is older than the call. To keep the lease for the second try needs a timer, since no such try may come.
 
-**Test.** `unseen-root-loses-races` and `unseen-root-without-power-wins-no-race`. `unseen-root-cannot-take-a-contested-file` shows what is left.
+**Test.** `unseen-root-loses-races` and `unseen-root-without-power-wins-no-race`. `unseen-root-cannot-take-a-contested-file` shows what is left, and `unseen-partial-root-changes-a-strangers-file` the cost.
 
 **Attacked.** User 0 without capabilities, root of a namespace and an ordinary user each raced seven kinds of change against 1,500 withdrawals of ownership or write permission in all. User 0 won nothing.
 The ordinary user's `setxattr` could land just after a `chmod`, which is documented, and which the build before this fix does too.
