@@ -91,6 +91,30 @@ which had long and overlapping faults: `cut:shared:50:both`, `outage:50`, `cut:a
 | 67, for a file that is mapped | `waiting-fault-outwaits-deadline`, found here. It is the price of [revoking pages](bugs/stale-pages-after-stall.md), and holds at d77f543. |
 | 67, for a listing at e686746f | `listing-behind-a-rename-outwaits-deadline`, found here. |
 
+## Runs at 3f50d1d8
+
+A release build, with each of a profile's faults once, and each run once. No run lost confirmed data, no daemon crashed, and every root is an expected failure.
+Up to four ran at once, at a load average of 20 to 240, but the check itself never lagged. `flags` and `fast-log` were not run.
+
+| Profile | Seed | Operations | Faults | Broken at the root |
+| --- | --- | ---: | --- | --- |
+| `mixed` | 18553 | 389,249 | 11 kills, 9 pauses, 5 cuts, 4 outages, a handover, a SIGTERM, a flaky store, killed programs | 43 |
+| `load` | 30059 | 512,630 | 4 kills, 2 pauses, a cut, an outage, a handover, a flaky store, killed programs | 64; 2,164 changes and 350 fsyncs a second |
+| `overlaps` | 19831 | 203,262 | 7 kills, 12 pauses, 4 cuts, 4 outages, 3 handovers, 2 SIGTERMs, 4 spells of a flaky store, killed programs | 43, 66 |
+| `aimed` | 38144 | 159,449 | 2 kills, 4 pauses, 3 cuts, an outage, 2 handovers, a SIGTERM, a flaky store, killed programs | 43, 64 |
+| `last-calls` | 30861 | 200,133 | 8 kills, 6 pauses, 4 cuts, 2 outages | none |
+
+| Root | Reproducer |
+| --- | --- |
+| 43, on a paused mount | `stale-pages-after-pause`, 1,210 times. Each look began during its own mount's pause, or within 30 ms of its end. None was on a mount that was only cut off. |
+| 43, on a dead mount | `stale-pages-after-daemon-ends`, twice, within a second of a SIGTERM. |
+| 64 and 66 | `crash-fails-a-write-beside-appends`, four times. The steward had just been killed (twice), paused or cut off from the store. Each time the close gave `EIO`, and the daemon logged that the writes would destroy what another mount had saved. |
+
+67 held, but only within the slack. The longest wait was 40.3 s in `mixed`. In `overlaps` some closes and fsyncs succeeded after 41.1 s, having met a paused steward and then an outage of 40 s.
+
+The audits of `load` were slow: two took over 150 s, and one of those made 598,608 reads of the store, with no disk cache, on a snapshot of a volume that ended with 28,740 files.
+Their answers were right. They were not compared with an earlier build's.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
