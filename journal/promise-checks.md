@@ -138,6 +138,13 @@ The first two cases hold at ae38934. All three failures are reported to the prog
 That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, and has since been mended.
 At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from 815900000.
 
+## Other checks of the later fixes
+
+- At 3f50d1d8 the simulator passes 6,000 seeds from 720105000, and 2,000 with a fast log from 730105000. `long-stalls` now passes with seed 754291.
+- Volumes that ae38934 and d77f543 wrote, unmounted or crashed, mount and read right at 3f50d1d8, and mixed versions refuse each other.
+- The 191 generic tests of xfstests that pass at ae38934 also pass at d77f543 and at 8bb95c55. Test 306 needs its remount to allow devices, on every build.
+- `containers` and `contained-logs` can still fail, by `unseen-writes-at-the-end-fail`.
+
 ## Rules that changed
 
 Each was reviewed by somebody who had not written it.
@@ -151,7 +158,7 @@ Each was reviewed by somebody who had not written it.
 - **64.** A close whose bytes met another mount's appends was excused during a fault or an export, and always after preallocating. *Not as strict:* that hid
   `handover-fails-a-write-beside-appends`, and would have hidden a refusal with no fault at all. The excuse is gone, and the verdict says which of the three it was.
 
-The next change has not been reviewed by a second person.
+A second person found the next change as strict, though few truncations exercise it, and no self-test does.
 
 - **13, again.** A mode that grants nothing no longer commits a file that has been emptied ([why](bugs/writers-chmod-publishes-half-a-rewrite.md)). No promise says that `fchmod` commits, and 23 forbids
   half a rewrite, so the rule was wrong. For that one case it now forbids the state that it used to require. Every other `fchmod` must still commit.
