@@ -35,5 +35,4 @@ refuses the rewrite of any file with holes, and the next line of a log that was 
 **Changed test.** Read by somebody else, `the_room_of_a_truncated_file_is_not_given_out_twice` is as strict about the limit, with the same bound and one more refusal. It no longer demands that a shell's `>` frees room, which did hold before and is now `redirection-frees-no-quota`.
 
 **Attacked.** The present rule, by somebody else. Fifteen kinds of rewrite stayed whole while both mounts filled the volume, as did one whose truncation was made again after a stall. The room came back after a kill, a crash, or a removal or replacement on either mount.
-But a suspended mount's reservation counts for nothing, while its promises last. So each stall or cut can add a quota, and four gave 40 MiB in a volume of 10 (`stalled-rewrites-take-a-volume-over-its-quota`, open).
-The old rule kept the limit there, but refused the rewrite and left its file empty, which is worse.
+But a suspended mount's reservation counted for nothing, while its promises lasted. Four stalls gave 40 MiB in a volume of 10 ([fixed](stalled-rewrites-take-a-volume-over-its-quota.md)).

@@ -37,7 +37,7 @@ use crate::missed::Missed;
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
-const PROTOCOL_VERSION: u32 = 13;
+const PROTOCOL_VERSION: u32 = 14;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
@@ -378,6 +378,8 @@ pub(crate) struct Roster {
     pub(crate) gaps: BTreeMap<WriterId, Gap>,
     /// Whether the head still lists a writer that has been given up, which a successor would take back.
     pub(crate) has_revivable: bool,
+    /// The suspended writers whose processes are thought to have ended.
+    pub(crate) crashed: Vec<WriterId>,
 }
 
 impl Testimony {

@@ -37,7 +37,7 @@ pub struct Charge {
     pub utmost: i64,
 }
 
-/// What one mount's open files hold beyond what is tallied. It is void unless its writer is live.
+/// What one mount's open files hold beyond what is tallied. It is void once its writer cannot come back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// That mount.

@@ -29,7 +29,7 @@ pub(crate) use self::charges::{Account, Allowance, Removal};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use self::regrowth::Regrowths;
-use self::reservations::step;
+use self::reservations::{charge_of, step};
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
@@ -138,12 +138,10 @@ impl Quotas {
         let (Some(quota), Some(tallied)) = (accounts.quota, accounts.usage()) else {
             return Ok(None);
         };
-        let counts = |reservation: &&Reservation| {
-            reservation.writer != transaction.writer() && transaction.is_live(reservation.writer)
-        };
         let (mut charge, mut listed) = (self.charge(), BTreeMap::new());
-        for reservation in accounts.reservations.iter().filter(counts) {
-            charge = charge + reservation.charge;
+        for reservation in &accounts.reservations {
+            let Some(reserved) = charge_of(transaction, reservation) else { continue };
+            charge = charge + reserved;
             for &(ino, bytes) in &reservation.nameless {
                 listed.entry(ino).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
             }
@@ -292,7 +290,11 @@ impl Quotas {
             return;
         }
         // No commit can fall within a glimpse, so this needs no turn, which a writer may hold for long.
-        let charged = self.with_committed(file.ino, |_, committed| {
+        let charged = self.with_committed(file.ino, |transaction, committed| {
+            if transaction.has_lapsed_since(file.staged.lock().life) {
+                file.account.lock().note_lapse();
+                return Ok(());
+            }
             // That writer's write may have been admitted, and not yet staged.
             let is_writing = file.turn.try_lock().is_err();
             let unstaged = if is_writing { file.account.lock().last_write } else { 0 };
@@ -377,6 +379,8 @@ impl Quotas {
     ) -> Result<()> {
         let charged = self.context.mount.glimpse(|transaction| {
             let Some(quota) = usage::quota(transaction)? else { return Ok(None) };
+            // What was reserved under an id that this mount has lost is void.
+            self.reserved.lock().take_if(|it| it.writer != transaction.writer());
             let committed = transaction.glimpse(&Key::first_of(ino))?;
             Ok(committed.map(|committed| charge(transaction, &committed).map(|()| quota)))
         });

@@ -328,6 +328,12 @@ impl Transaction<'_> {
         self.roster.suspended.contains(&writer)
     }
 
+    /// Whether `writer` is suspended, and is not known to have crashed or to have lapsed.
+    pub fn may_resume(&self, writer: WriterId) -> bool {
+        let has_lapsed = self.roster.absence_of(writer).is_some_and(|it| it.has_lapsed);
+        self.is_suspended(writer) && !self.roster.crashed.contains(&writer) && !has_lapsed
+    }
+
     /// The present tenure. A mount that polls the store holds no real leases, and has none.
     pub fn tenure(&self) -> Option<Tenure> {
         self.has_leases.then_some(self.holdings.tenure)

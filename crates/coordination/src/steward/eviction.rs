@@ -40,7 +40,10 @@ impl Steward {
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
         match (peer.standing, outcome) {
-            (Standing::Suspended, _) => peer.is_gone = is_gone,
+            (Standing::Suspended, _) if peer.is_gone != is_gone => {
+                peer.is_gone = is_gone;
+                self.broadcast_roster();
+            }
             // The summons may have reached the mount before it noticed that its old link had ended,
             // or before the welcome that was sent on that link. So it is summoned again in a
             // moment.

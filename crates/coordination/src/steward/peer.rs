@@ -178,6 +178,11 @@ impl Peer {
         matches!(self.standing, Standing::Suspended | Standing::Ended)
     }
 
+    /// Whether it is suspended, and nothing is left of it to resume.
+    pub(super) fn has_crashed(&self) -> bool {
+        self.standing == Standing::Suspended && self.is_gone && self.resumption.is_none()
+    }
+
     /// Whether it may have files open, and cannot be asked which.
     pub(super) fn is_out_of_touch(&self) -> bool {
         matches!(self.standing, Standing::Sealing | Standing::Sealed | Standing::Suspended)

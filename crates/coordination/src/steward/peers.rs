@@ -97,7 +97,9 @@ impl Peers {
         let counted = self.iter().filter(|peer| !peer.holds_nothing());
         let suspended = self.iter().filter(|peer| peer.standing == Standing::Suspended);
         let resuming = suspended.clone().filter(|peer| peer.resumption.is_some());
+        let crashed = suspended.clone().filter(|peer| peer.has_crashed());
         Roster {
+            crashed: crashed.map(|peer| peer.record.writer).collect(),
             suspended: suspended.map(|peer| peer.record.writer).collect(),
             resuming: resuming.map(|peer| peer.record.writer).collect(),
             steward: self.host.unwrap_or_default(),

@@ -128,6 +128,13 @@ impl Account {
         }
     }
 
+    /// Nothing that was staged will be committed, and no handle from before can write.
+    pub(super) fn note_lapse(&mut self) {
+        self.end_promise();
+        self.regrowth = None;
+        self.note_discard();
+    }
+
     /// How many bytes a rewrite is sure of. Committed bytes are remembered only once this mount removes
     /// them. If another does, they are gone, since that mount could not know that they were spoken for.
     pub(super) fn promise(&self, committed: &Attributes) -> u64 {

@@ -21,6 +21,24 @@ pub(super) fn step(limit: u64) -> u64 {
     STEP_BYTES_MIN.max(limit / STEPS)
 }
 
+/// What `reservation` adds to the volume's use, unless it is void or this mount's own.
+///
+/// A suspended mount may come back with its staged writes and its promises, or leave its staged
+/// truncations undone. So it keeps the room that it has taken, and gives none.
+pub(super) fn charge_of(
+    transaction: &Transaction<'_>,
+    &Reservation { writer, charge, .. }: &Reservation,
+) -> Option<Charge> {
+    if writer == transaction.writer() {
+        None
+    } else if transaction.is_live(writer) {
+        Some(charge)
+    } else {
+        let expected = charge.expected.max(0);
+        transaction.may_resume(writer).then_some(Charge { expected, ..charge })
+    }
+}
+
 impl Quotas {
     /// Gives back whatever part of this mount's reservation it no longer needs.
     pub(crate) async fn trim_reservation(&self) {

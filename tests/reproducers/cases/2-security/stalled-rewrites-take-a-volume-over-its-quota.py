@@ -1,8 +1,4 @@
-"""The room that `O_TRUNC` keeps for a rewrite is given to other files while its mount is stalled. The rewrite gets it too, so each such stall can add a whole quota.
-
-The other mounts stop counting a mount's reservation once it is suspended, as if it had died. Its promises outlast the stall.
-A fix could count the reservation for as long as its mount may resume. A crashed mount's room would then be free only after that time.
-"""
+"""The room that `O_TRUNC` keeps for a rewrite goes to no other file while its mount is stalled."""
 import contextlib
 import os
 import time
