@@ -66,7 +66,7 @@ impl Namespace {
         let mut _holding = self.notifier.holding(dentry.directory);
         let sought = self.own_calls.node_of(thread);
         if let Some(sought) = sought {
-            if let Some(entry) = Box::pin(self.look_up_for_move(dentry)).await? {
+            if let Some(entry) = Box::pin(self.look_up_for_move(thread, dentry)).await? {
                 return Ok(Found(entry, None));
             }
             if dentry.name.len() == NAME_BYTES {

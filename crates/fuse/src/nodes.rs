@@ -73,6 +73,7 @@ struct Node {
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
     names: Box<[Dentry]>,
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
+    /// For a directory, it is the last dentry that it has lost.
     last_name: Option<Box<Dentry>>,
     /// Replies that named this inode, less those that the kernel has forgotten.
     lookups: u64,
@@ -375,7 +376,8 @@ impl Nodes {
 
     /// Where the kernel last found `file`, where it has that directory, and so on up, if that is kept.
     pub(crate) fn last_path_of(&self, file: NodeId) -> Option<Vec<Dentry>> {
-        let name = self.with(file, |node| node.last_name.as_deref().cloned())?;
+        let name = self
+            .with(file, |node| node.last_name.as_deref().filter(|_| !node.is_directory).cloned())?;
         let above = self.dentries_of(name.directory);
         Some([vec![name], above].concat())
     }

@@ -53,6 +53,7 @@ impl InodeAttributes {
         handle: Option<Handle>,
     ) -> Result<Stat> {
         if self.own_calls.node_of(thread).is_some() {
+            self.namespace.refuse_restart(thread)?;
             let mark = self.nodes.mark();
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             self.nodes.tell_since(node, &stat, mark);

@@ -1,9 +1,12 @@
 //! Having the kernel move a directory's node to where another mount has put the directory.
 //!
 //! The kernel does that when a lookup finds the node under a new name. Within one parent it always can.
-//! Across parents it only tries to take the locks, so a thread of ours makes that lookup, under a made-up
-//! name, and repeats it until it works. Any lookup of the real name then does the rest. A node that gets no
-//! real name is left with none, since `getcwd` would show the made-up one.
+//! Across parents it only tries to take the locks, so a thread of ours makes that lookup, and repeats it
+//! until it works.
+//!
+//! `getcwd` and inotify show the name under which the node arrives, so that is the directory's own if it can
+//! be. But the kernel looks a name up for one thread at a time. So if a program waits in a lookup of that
+//! name, the node arrives under a made-up one, and the reply to the program does the rest.
 //!
 //! Our lookup needs the new parent's lock. So it also proves that no rename is between its two lookups
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
@@ -24,7 +27,7 @@ use tokio::time::{sleep, timeout};
 use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{LIMBO, Position};
-use crate::own_calls::{NAME_BYTES, step};
+use crate::own_calls::{NAME_BYTES, node_of, step};
 use crate::threads::{Shares, Thread};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
@@ -82,16 +85,35 @@ pub(super) enum Obstacle {
     Unreachable,
 }
 
-/// One attempt to put `node` at a made-up `dentry`.
+/// Where a node is to go.
+pub(super) struct Route {
+    pub(super) parent: NodeId,
+    /// The name under which it arrives. Without one, a name is made up.
+    pub(super) arrival: Option<Vec<u8>>,
+    /// The name at which lookups then find it. Without one, the kernel is made to drop the other.
+    pub(super) goal: Option<Vec<u8>>,
+}
+
+/// One attempt to put `node` at `dentry`.
 struct Move {
     node: NodeId,
     from: Position,
     dentry: Dentry,
+    /// The thread of ours that makes the lookup.
+    thread: OnceLock<Thread>,
+    /// That thread has had the kernel drop whatever it had at `dentry`.
+    is_cleared: AtomicBool,
     /// Where the node was, once our lookup has been shown it.
     left: Mutex<Option<Option<Dentry>>>,
     is_abandoned: AtomicBool,
     /// Our lookup has been shown the node, and is held up by a lock as the kernel starts it again.
     is_stuck: AtomicBool,
+}
+
+impl Move {
+    fn is_made_up(&self) -> bool {
+        self.dentry.name.len() > NAME_BYTES
+    }
 }
 
 type Turn = tokio::sync::Mutex<()>;
@@ -103,20 +125,19 @@ impl Namespace {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
             let _waiting = self.moves.lookups.clone();
-            let bring = self.bring(caller, node, dentry.directory, Some(&dentry.name));
-            let _ = timeout(LOOKUP_PATIENCE, bring).await;
+            let route =
+                Route { parent: dentry.directory, arrival: None, goal: Some(dentry.name.clone()) };
+            let _ = timeout(LOOKUP_PATIENCE, self.bring(caller, node, route)).await;
         }
     }
 
-    /// Has the kernel put `node` in `parent`, where lookups of `name` will then find it.
+    /// Has the kernel move `node` along `route`.
     pub(super) async fn bring(
         &'static self,
         caller: Thread,
         node: NodeId,
-        parent: NodeId,
-        name: Option<&[u8]>,
+        route: Route,
     ) -> Outcome {
-        let goal = name.map(|name| Dentry { directory: parent, name: name.to_vec() });
         let is_stuck =
             || self.moves.under_way.lock().get(&node).is_some_and(|it| it.is_stuck.load(SeqCst));
         let until_stuck = async {
@@ -127,7 +148,7 @@ impl Namespace {
         };
         tokio::select! {
             biased;
-            outcome = self.repeat_attempts(caller, node, parent, goal) => outcome,
+            outcome = self.repeat_attempts(caller, node, route) => outcome,
             () = until_stuck => Err(Obstacle::Lock),
         }
     }
@@ -136,22 +157,26 @@ impl Namespace {
         &'static self,
         caller: Thread,
         node: NodeId,
-        parent: NodeId,
-        goal: Option<Dentry>,
+        Route { parent, mut arrival, goal }: Route,
     ) -> Outcome {
+        let goal = goal.map(|name| Dentry { directory: parent, name });
         let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
         loop {
             let turn = self.moves.turn_of(node).lock_owned().await;
             if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
                 return Ok(());
             }
-            let attempt = self.begin_attempt(node, parent).ok_or(Obstacle::Overtaken)?;
+            let attempt =
+                self.begin_attempt(node, parent, arrival.clone()).ok_or(Obstacle::Overtaken)?;
             let _abandon = Abandon(&attempt);
             // Once the kernel has been shown the node, the record must be kept whoever is waiting.
             let work = self.attempt(caller, attempt.clone(), goal.clone());
             let task = tokio::spawn(async move { (work.await, turn).0 });
-            if task.await.unwrap_or(Err(Obstacle::Unreachable))? {
-                return Ok(());
+            match task.await.unwrap_or(Err(Obstacle::Unreachable)) {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(Obstacle::Lock) if self.may_be_behind_lookup(&attempt) => arrival = None,
+                Err(obstacle) => return Err(obstacle),
             }
             looks += usize::from(!self.is_lock_accounted_for(&attempt));
             if looks >= LOOKS_MAX {
@@ -179,19 +204,35 @@ impl Namespace {
         self.call(caller, NodeId::ROOT, || self.notifier.is_held(NodeId::ROOT), look).await
     }
 
-    /// Answers a lookup by a thread of ours, if it is of a name that a move has made up.
-    pub(super) async fn look_up_for_move(&self, dentry: &Dentry) -> Result<Option<Entry>> {
-        if dentry.name.len() <= NAME_BYTES || self.nodes.directory_at(dentry).is_some() {
-            return Ok(None);
+    /// Answers a lookup by a `thread` of ours, if a move has a say in it.
+    pub(super) async fn look_up_for_move(
+        &self,
+        thread: Thread,
+        dentry: &Dentry,
+    ) -> Result<Option<Entry>> {
+        let Some(attempt) = self.move_by(thread).filter(|it| it.dentry == *dentry) else {
+            // The record may not yet say what the kernel has there, and another answer would drop that.
+            let is_arriving = |it: &Arc<Move>| it.dentry == *dentry && it.left.lock().is_some();
+            if self.moves.under_way.lock().values().any(is_arriving) {
+                return Err(UNANSWERED);
+            }
+            if dentry.name.len() <= NAME_BYTES || self.nodes.directory_at(dentry).is_some() {
+                return Ok(None);
+            }
+            // ENOENT makes the kernel drop a name that a move has left, but would let a `mkdir` go ahead.
+            let is_left = [NAME_BYTES + 1, LONGEST_NAME_BYTES].contains(&dentry.name.len());
+            return Err(if is_left { Errno(libc::ENOENT) } else { UNANSWERED });
+        };
+        if !attempt.is_made_up() && !self.may_take_name(attempt.node, dentry).await? {
+            return Err(UNANSWERED);
         }
-        let attempt = self.moves.under_way.lock().values().find(|it| it.dentry == *dentry).cloned();
-        // ENOENT makes the kernel drop a name that a move has left, but would let a `mkdir` go ahead.
-        let is_left = [NAME_BYTES + 1, LONGEST_NAME_BYTES].contains(&dentry.name.len());
-        let attempt = attempt.ok_or(if is_left { Errno(libc::ENOENT) } else { UNANSWERED })?;
+        if !attempt.is_cleared.load(SeqCst) {
+            return Err(Errno(libc::ENOENT));
+        }
         let (node, mark) = (attempt.node, self.nodes.mark());
         let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
         let mut left = attempt.left.lock();
-        // After ESTALE the kernel asks once more by itself.
+        // If this was only to check a name that the kernel had, it asks once more.
         if left.is_none()
             && !attempt.is_abandoned.load(SeqCst)
             && (dentry.directory == LIMBO
@@ -204,15 +245,53 @@ impl Namespace {
         Ok(Some(self.entry(node, stat, is_contradicted)))
     }
 
-    fn begin_attempt(&self, node: NodeId, parent: NodeId) -> Option<Arc<Move>> {
-        let from = self.nodes.position(node)?;
-        // It is too long for a real name, and new, so that the kernel cannot find it without the lock.
+    /// Call this for each GETATTR by a `thread` of ours. It fails if that is the kernel starting a move's
+    /// lookup again by itself, which could wait for a program that is waiting for the move.
+    pub(crate) fn refuse_restart(&self, thread: Thread) -> Result<()> {
+        match self.move_by(thread).is_some_and(|it| it.left.lock().is_some()) {
+            true => Err(Errno(libc::ESTALE)),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether `dentry` belongs to no other inode, and to no other node that a program has used. The kernel
+    /// would detach whatever is mounted on or below that one.
+    pub(super) async fn may_take_name(&self, node: NodeId, dentry: &Dentry) -> Result<bool> {
+        let (ino, parent) = (self.nodes.ino(node), self.nodes.ino(dentry.directory));
+        let owner = self.filesystem.names.resolve(parent, &dentry.name).await?;
+        let gives_way = |other| self.nodes.is_stand_in(other) && self.nodes.ino(other) == ino;
+        Ok(owner.is_none_or(|owner| owner == ino)
+            && self.nodes.directory_at(dentry).is_none_or(gives_way))
+    }
+
+    fn move_by(&self, thread: Thread) -> Option<Arc<Move>> {
+        self.moves.under_way.lock().values().find(|it| it.thread.get() == Some(&thread)).cloned()
+    }
+
+    /// Whether our lookup may be waiting for a program's lookup of the same name, which waits for its turn.
+    fn may_be_behind_lookup(&self, attempt: &Move) -> bool {
+        !attempt.is_made_up() && self.moves.has_waiting_lookup()
+    }
+
+    /// A name that is too long for a real one, and new, so that the kernel has nothing there.
+    fn make_up_name(&self, parent: NodeId) -> Vec<u8> {
         let is_longest = parent == LIMBO && self.moves.may_use_longest_name.load(SeqCst);
         let digits = if is_longest { LONGEST_NAME_BYTES - 1 } else { NAME_BYTES };
-        let name = format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst));
-        let (dentry, (left, is_abandoned, is_stuck)) =
-            (Dentry { directory: parent, name: name.into() }, Default::default());
-        let attempt = Arc::new(Move { node, from, dentry, left, is_abandoned, is_stuck });
+        format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst)).into()
+    }
+
+    fn begin_attempt(
+        &self,
+        node: NodeId,
+        parent: NodeId,
+        name: Option<Vec<u8>>,
+    ) -> Option<Arc<Move>> {
+        let (from, is_cleared) = (self.nodes.position(node)?, name.is_none().into());
+        let dentry =
+            Dentry { directory: parent, name: name.unwrap_or_else(|| self.make_up_name(parent)) };
+        let (thread, left, is_abandoned, is_stuck) = Default::default();
+        let attempt =
+            Arc::new(Move { node, from, dentry, thread, is_cleared, left, is_abandoned, is_stuck });
         self.moves.under_way.lock().insert(node, attempt.clone());
         Some(attempt)
     }
@@ -226,7 +305,7 @@ impl Namespace {
     ) -> Outcome<bool> {
         let Move { node, from, dentry, .. } = &*attempt;
         let _pinned = self.nodes.pin(*node);
-        let outcome = self.look_up_made_up_name(caller, &attempt).await;
+        let outcome = self.make_lookup(caller, &attempt).await;
         let left = attempt.left.lock().clone();
         if outcome != Ok(true) {
             if let Some(left) = left {
@@ -235,34 +314,33 @@ impl Namespace {
             self.moves.under_way.lock().remove(node);
             return outcome;
         }
-        self.moves.under_way.lock().remove(node);
+        let may_arrive =
+            self.cached_names.may_arrive(*node, from.parent, goal.as_ref().unwrap_or(dentry)).await;
         let Some(goal) = goal else {
+            self.moves.under_way.lock().remove(node);
             // Calls in the directory go ahead once the move has ended.
             self.take_back(caller, dentry.clone(), None).await;
             self.nodes.end_move(*node, dentry.directory, None);
             return outcome;
         };
         self.nodes.end_move(*node, dentry.directory, None);
-        if self.cached_names.may_arrive(*node, from.parent, &goal).await {
+        if may_arrive {
             self.nodes.end_move(*node, goal.directory, Some(goal));
         }
+        self.moves.under_way.lock().remove(node);
         // A lookup of the real name may be waiting for this attempt, and ours would wait for that.
         tokio::spawn(self.take_back(caller, dentry.clone(), self.nodes.dentry_of(*node)));
         outcome
     }
 
-    /// Has the kernel exchange a `made_up` name for the `real` one, or else drop it.
-    async fn take_back(&'static self, caller: Thread, made_up: Dentry, real: Option<Dentry>) {
-        for dentry in real.iter().chain([&made_up]) {
+    /// Has the kernel exchange a node's name of `arrival` for the `real` one, or else drop it.
+    async fn take_back(&'static self, caller: Thread, arrival: Dentry, real: Option<Dentry>) {
+        for dentry in real.iter().filter(|real| **real != arrival).chain([&arrival]) {
             let _ = self.show(caller, dentry).await;
         }
     }
 
-    async fn look_up_made_up_name(
-        &'static self,
-        caller: Thread,
-        attempt: &Arc<Move>,
-    ) -> Outcome<bool> {
+    async fn make_lookup(&'static self, caller: Thread, attempt: &Arc<Move>) -> Outcome<bool> {
         let Move { from, dentry, left, is_abandoned, .. } = &**attempt;
         let is_worth_waiting = || !is_abandoned.load(SeqCst) && self.is_lock_accounted_for(attempt);
         // A reply that has shown the node in its old parent would take it back there, so its caller must
@@ -275,18 +353,30 @@ impl Namespace {
                 return Err(Obstacle::Lock);
             }
         }
-        let (name, (end, ended)) = (dentry.name.clone(), tokio::sync::oneshot::channel());
-        let look = move |parent: BorrowedFd<'_>| _ = end.send(step(parent, &name).map(drop));
+        let (own, (end, ended)) = (attempt.clone(), tokio::sync::oneshot::channel());
+        let look = move |parent: BorrowedFd<'_>| {
+            own.thread.get_or_init(Thread::current);
+            // The kernel checks a name that it has without any lock, and would wait for one afterwards.
+            if !own.is_cleared.load(SeqCst) {
+                drop(step(parent, &own.dentry.name));
+                own.is_cleared.store(true, SeqCst);
+            }
+            let _ = end.send(step(parent, &own.dentry.name).map(|found| node_of(&found)));
+        };
+        let is_worth_waiting = || is_worth_waiting() && !self.may_be_behind_lookup(attempt);
         let called = self.call(caller, dentry.directory, is_worth_waiting, look).await;
         is_abandoned.store(true, SeqCst);
         if left.lock().is_none() {
             called?;
-            let is_refused = ended.await == Ok(Err(rustix::io::Errno::NOMEM));
+            // The lookup succeeds without a request if the kernel has cached the name meanwhile.
+            let is_refused = matches!(ended.await, Ok(Ok(_) | Err(rustix::io::Errno::NOMEM)));
             return Err(if is_refused { Obstacle::Overtaken } else { Obstacle::Unreachable });
         }
         attempt.is_stuck.store(called.is_err(), SeqCst);
         match ended.await {
-            Ok(Ok(())) => Ok(true),
+            Ok(Ok(found)) if found == Some(attempt.node) => Ok(true),
+            // It has arrived, with whatever is mounted on it.
+            Ok(Err(rustix::io::Errno::XDEV)) => Ok(true),
             Ok(Err(rustix::io::Errno::STALE)) => Ok(false),
             _ => Err(Obstacle::Overtaken),
         }

@@ -14,7 +14,7 @@ use tarn_fs::{Errno, Result, Stat};
 use tokio::time::sleep;
 
 use super::Namespace;
-use super::moves::{Obstacle, Outcome};
+use super::moves::{Obstacle, Outcome, Route};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::LIMBO;
 use crate::own_calls::NAME_BYTES;
@@ -118,19 +118,27 @@ impl Namespace {
             pinned.push(self.nodes.withhold(parent));
         }
         let is_main = self.nodes.main_node(stat.ino) == Some(directory);
-        let name = match is_main && !self.nodes.is_in_layer(directory) {
-            true => self.name_of(stat).await.ok(),
-            false => None,
+        let name = match stat.attributes.links {
+            0 => self.nodes.last_name_of(directory),
+            _ => self.name_of(stat).await.ok(),
         };
         let dentry = name.map(|name| Dentry { directory: parent, name });
-        if let Some(dentry) = &dentry {
+        let keeps_name = is_main && stat.attributes.links > 0 && !self.nodes.is_in_layer(directory);
+        let (mut arrival, goal) = (None, dentry.clone().filter(|_| keeps_name));
+        if let Some(goal) = &goal {
             // This makes a stand-in, which takes the name from whatever the kernel has there.
-            pinned.push(self.nodes.withhold(self.introduce_directory(dentry).await?));
+            pinned.push(self.nodes.withhold(self.introduce_directory(goal).await?));
         }
-        self.bring(caller, directory, parent, dentry.as_ref().map(|it| &*it.name)).await?;
-        if let Some(dentry) = dentry {
+        if let Some(dentry) = dentry
+            && self.may_take_name(directory, &dentry).await == Ok(true)
+        {
+            arrival = Some(dentry.name);
+        }
+        let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name) };
+        self.bring(caller, directory, route).await?;
+        if let Some(goal) = goal {
             // `..` is right already. This is for `getcwd`.
-            let _ = self.show(caller, &dentry).await;
+            let _ = self.show(caller, &goal).await;
         }
         Ok(())
     }
@@ -145,11 +153,11 @@ impl Namespace {
         let _pinned = self.nodes.withhold(LIMBO);
         self.show(caller, &dentry).await?;
         self.try_longest_name(caller).await?;
-        self.bring(caller, directory, LIMBO, None).await
+        self.bring(caller, directory, Route { parent: LIMBO, arrival: None, goal: None }).await
     }
 
     /// Has the kernel drop the names that it still has in the `removed` directory, and so on down. `getcwd`
-    /// looks only at the last name of a path, and would show the made-up one above it.
+    /// looks only at the last name of a path, and would show the dropped one above it.
     async fn drop_names_below(&'static self, caller: Thread, removed: NodeId) {
         let (mut parents, mut below) = (HashSet::from([removed]), Vec::new());
         while !parents.is_empty() {

@@ -81,6 +81,13 @@ impl Nodes {
         self.directories.lock().by_dentry.get(dentry).copied()
     }
 
+    /// The name that the kernel has for `directory`, even if it has dropped that.
+    pub(crate) fn last_name_of(&self, directory: NodeId) -> Option<Vec<u8>> {
+        self.with(directory, |node| {
+            Some(node.dentry.as_ref().or(node.last_name.as_ref())?.name.clone())
+        })
+    }
+
     /// The directories that the kernel has in any of `parents`. This looks at all that it has anywhere.
     pub(crate) fn directories_in(&self, parents: &HashSet<NodeId>) -> Vec<(Dentry, NodeId)> {
         let directories = self.directories.lock();
@@ -168,7 +175,7 @@ impl Nodes {
         let dentry = self.with(directory, |node| {
             (node.position == position).then(|| {
                 node.position.parent = NodeId::default();
-                node.dentry.take().map(|dentry| *dentry)
+                node.lose_dentry()
             })
         })?;
         dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
@@ -245,7 +252,14 @@ impl Nodes {
     /// Returns the node that was at `dentry`, which then has none.
     fn vacate(&self, directories: &mut Directories, dentry: &Dentry) -> Option<NodeId> {
         let directory = directories.by_dentry.remove(dentry)?;
-        self.with(directory, |node| node.dentry = None);
+        self.with(directory, Node::lose_dentry);
         Some(directory)
+    }
+}
+
+impl Node {
+    fn lose_dentry(&mut self) -> Option<Dentry> {
+        let dentry = self.dentry.take()?;
+        Some(*self.last_name.insert(dentry).clone())
     }
 }
