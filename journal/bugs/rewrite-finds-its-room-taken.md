@@ -22,15 +22,16 @@ which earlier builds ignore. Overwrites are reserved too.
 **Test.** `rewrite-finds-its-room-taken`, `rewrites-take-a-volume-over-its-quota`, `quota-evaded-by-racing-rewrites`, `quota-evaded-by-racing-ftruncates`, `quota-evaded-by-borrowing-again-and-again`,
 and in `life_cycle/quotas.rs`, `the_room_of_a_truncated_file_is_not_given_out_twice`.
 
-**Attacked.** These attacks were on the lending. Two mounts could each use the room of one file's old bytes, at different offsets, and so double it without end. So a commit that adds more than its
-writes were admitted for is a conflict, if it would take the volume beyond twice its limit (`quota-evaded-by-merging-rewrites`). A rule about `fsync` emptied a file ([fixed](synced-truncation-leaves-a-file-empty.md)).
+**Attacked.** These attacks were on the lending. Two mounts could each use the room of one file's old bytes, at different offsets, and so double it without end. That
+[has a bound](close-fails-at-twice-the-quota.md) (`quota-evaded-by-merging-rewrites`). A rule about `fsync` emptied a file ([fixed](synced-truncation-leaves-a-file-empty.md)).
 
 **Why no fix is possible** for `open-with-o-trunc-frees-no-quota` and `redirection-frees-no-quota`. They make the same calls as `rewrite-finds-its-room-taken`, up to another file's write, and need that write
 to be accepted. The rewrite is then either refused, which loses data, or over the limit.
+No bound on lending and no timer gets round that. With 1.6 quotas' worth of files emptied by `>`, `redirection-frees-no-quota` needs a new file of 0.8 to be accepted at once. With 1.5,
+`quota-evaded-by-borrowing-again-and-again` needs one of 0.75 to be refused, at once and after 1.5 s. The rewrite wins, since its file has nothing else left.
 
-**Still open.** `close-fails-at-twice-the-quota`. Neither mount knows of the other's write, and neither leaves the file with more bytes than it had. To keep both without bound breaks
-`quota-evaded-by-merging-rewrites`. The write could be refused instead, by counting a file's old bytes against its own writes until the truncation is committed. But on a full volume that
-refuses the rewrite of any file with holes, and the next line of a log that was emptied under a writer without `O_APPEND`. Refusing only what ends beyond the old size would not help a file with holes.
+Nor is a fix possible for `crash-takes-a-volume-over-its-quota`. After `ftruncate`, another file must get the room, and a crash must bring back the old bytes, or it would leave half a save.
+The volume then holds both. The old bytes win, and the volume refuses growth until something is removed.
 
 **Changed test.** Read by somebody else, `the_room_of_a_truncated_file_is_not_given_out_twice` is as strict about the limit, with the same bound and one more refusal. It no longer demands that a shell's `>` frees room, which did hold before and is now `redirection-frees-no-quota`.
 

@@ -63,6 +63,8 @@ pub enum QuotaKey {
     Tally(Seat),
     /// The [`Reservation`] of the last writer in this seat that made one.
     Reservation(Seat),
+    /// The bytes that the volume held when its limit on them was last changed.
+    Initial,
 }
 
 /// All that the quota's keys say.
@@ -76,6 +78,8 @@ pub struct Accounts {
     pub tallied: Usage,
     /// Every seat's, void or not.
     pub reservations: Vec<Reservation>,
+    /// See [`QuotaKey::Initial`]. It is 0 if that is not known.
+    pub initial_bytes: u64,
 }
 
 impl Quota {
@@ -185,6 +189,7 @@ impl QuotaKey {
             Self::Tally(seat) => key(&[2, seat.0]),
             // Earlier builds kept reservations of another form under 3.
             Self::Reservation(seat) => key(&[4, seat.0]),
+            Self::Initial => key(&[5]),
         }
     }
 
@@ -194,6 +199,7 @@ impl QuotaKey {
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
             (Ino(0), Part::Xattr([4, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([5])) => Some(Self::Initial),
             _ => None,
         }
     }
@@ -207,6 +213,7 @@ impl Accounts {
             Some(QuotaKey::Base) => self.base = Some(Usage::decode(value)?),
             Some(QuotaKey::Tally(_)) => self.tallied += Usage::decode(value)?,
             Some(QuotaKey::Reservation(_)) => self.reservations.push(Reservation::decode(value)?),
+            Some(QuotaKey::Initial) => self.initial_bytes = u64::decode(value)?,
             None => {}
         }
         Ok(())

@@ -203,12 +203,7 @@ impl Commits {
         };
         self.context.require_writer(life)?;
         let committed = loop {
-            let attempt = match self.try_commit(file, life, step).await {
-                // Both these writes and another mount's have taken the room of the file's old bytes.
-                Err(Errno(libc::EDQUOT)) => Attempt::Conflict,
-                attempt => attempt?,
-            };
-            match attempt {
+            match self.try_commit(file, life, step).await? {
                 Attempt::Committed { .. } => break Ok(()),
                 Attempt::Unfounded => {
                     self.lose(file);
@@ -254,11 +249,8 @@ impl Commits {
             };
             step(transaction, now)?;
             let keeps_time = inode::load(transaction, file.ino)?.modified == attributes.modified;
-            let settlement = self.quotas.prepare_commit(
-                transaction,
-                (file, &staged),
-                (old, attributes.clone()),
-            )?;
+            let settlement =
+                self.quotas.prepare_commit(transaction, file, (old, attributes.clone()))?;
             transaction.confirm()?;
             if keeps_time && !staged.has_set_time() {
                 transaction.note_dated(file.ino);

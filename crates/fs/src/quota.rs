@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
-use self::charges::bytes_after;
 pub(crate) use self::charges::{Account, Allowance, Removal};
+use self::charges::{bytes_after, is_in_place};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use self::regrowth::Regrowths;
@@ -33,7 +33,7 @@ use self::reservations::{charge_of, step};
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
-use crate::staged::{Position, Staged};
+use crate::staged::Position;
 use crate::{Errno, Handle, Result, inode, usage};
 
 /// A volume's quota, and how much of it is taken.
@@ -51,6 +51,8 @@ pub struct Space {
 #[derive(Clone, Copy)]
 struct Count {
     quota: Quota,
+    /// What it held when its limit was set.
+    initial_bytes: u64,
     tallied: Usage,
     /// Every mount's.
     charge: Charge,
@@ -82,11 +84,21 @@ impl Count {
         self.tallied.bytes.saturating_add(self.charge.expected).max(0) as u64
     }
 
+    /// What it would hold if other mounts turned every overwrite into growth.
+    fn utmost(self) -> u64 {
+        self.tallied.bytes.saturating_add(self.charge.utmost).max(0) as u64
+    }
+
+    /// Whether `bytes` are more than the volume comes to unless its mounts race for room again and again.
+    fn is_far_over(self, bytes: u64) -> bool {
+        self.quota.bytes.is_some_and(|limit| bytes.div_ceil(2) > limit.max(self.initial_bytes))
+    }
+
     fn space(self) -> Space {
-        let Self { quota, tallied, charge } = self;
+        let Self { quota, tallied, .. } = self;
         // Overwrites count for nothing, yet other mounts can turn them into growth. That needs a bound.
-        let utmost = tallied.bytes.saturating_add(charge.utmost).max(0) as u64;
-        let bytes = self.expected().max(utmost.saturating_sub(quota.bytes.unwrap_or(u64::MAX)));
+        let bytes =
+            self.expected().max(self.utmost().saturating_sub(quota.bytes.unwrap_or(u64::MAX)));
         Space { quota, bytes, inodes: tallied.inodes.max(0) as u64 }
     }
 }
@@ -116,6 +128,10 @@ impl Quotas {
     /// counted by the next compaction. Until then [`Self::space`] cannot be trusted, so set no limit before.
     pub async fn set(&self, quota: Option<Quota>) -> Result<()> {
         let set = self.context.change(|transaction, _| {
+            let count = self.count_in(transaction)?;
+            if count.and_then(|it| it.quota.bytes) != quota.and_then(|it| it.bytes) {
+                transaction.put(QuotaKey::Initial.key(), &count.map_or(0, Count::expected));
+            }
             match quota {
                 Some(quota) => transaction.put(QuotaKey::Limits.key(), &quota),
                 None => transaction.delete(QuotaKey::Limits.key()),
@@ -150,7 +166,7 @@ impl Quotas {
         for (ino, bytes) in listed {
             charge = charge + Charge::of(bytes.saturating_sub(own.bytes_of(ino).unwrap_or(0)));
         }
-        Ok(Some(Count { quota, tallied, charge }))
+        Ok(Some(Count { quota, initial_bytes: accounts.initial_bytes, tallied, charge }))
     }
 
     /// This mount's, in all.
@@ -195,15 +211,21 @@ impl Quotas {
             let account = &mut *file.account.lock();
             let bytes = bytes_after(staged, committed, (position, length));
             let charge = account.charge_for(committed, bytes, staged.data_bytes() + length);
-            if bytes > account.entitlement(committed, staged.allowance)
-                && let Some(limit) = count.quota.bytes
-            {
-                let after = Count { charge: count.charge - account.charge() + charge, ..count };
+            let after = Count { charge: count.charge - account.charge() + charge, ..count };
+            let entitlement = account.entitlement(committed, staged.allowance);
+            // Two mounts can each use the room of a file's old bytes. If they write to different places,
+            // both are kept and the file doubles. A commit must not fail for that, so it ends here.
+            let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
+            let is_in_place = is_in_place(committed, former, (position, length));
+            require(is_in_place || !after.is_far_over(after.utmost()), libc::EDQUOT)?;
+            if let Some(limit) = count.quota.bytes.filter(|_| bytes > entitlement) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
                 let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };
                 require(self.regrowths.admit(regrowth, used, limit, step(limit)), libc::EDQUOT)?;
             }
-            staged.allowance.get_or_insert_default().add(account, committed, bytes);
+            if bytes > entitlement {
+                staged.allowance.grow(committed, bytes);
+            }
             account.set_charge(&self.charges, charge);
             (account.bytes, account.last_write) = (bytes, length);
             Ok(())
@@ -230,7 +252,7 @@ impl Quotas {
             let before = account.entitlement_under(charge, committed, staged.allowance);
             // Another mount can take free room just as the file grows back. Without an end to that, each
             // such race would take the volume further over its limit than the last.
-            let is_far_over = !count.quota.allows_bytes(count.expected().div_ceil(2));
+            let is_far_over = count.is_far_over(count.expected());
             // A rewriter may set the file's size on its way. Any other removal is meant to free room.
             if !begins_rewrite && (bytes < account.bytes || !account.is_rewriter(handle)) {
                 account.end_promise();
@@ -244,7 +266,7 @@ impl Quotas {
                 account.regrowth = Some(regrowth);
             }
             account.bytes = bytes;
-            staged.allowance.iter_mut().for_each(|it| it.shrink(committed, bytes));
+            staged.allowance.shrink(committed, bytes);
             drop((account, staged));
             self.charge_as_staged(file, committed, 0);
             Ok(())
@@ -321,13 +343,10 @@ impl Quotas {
 
     /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which is
     /// promised to the file, the other mounts must hear of both at once.
-    ///
-    /// Two mounts can each replace a file's bytes in such a way that both are kept, and so double it. Neither
-    /// can know that before the later commit, which is refused if it would take the volume beyond twice its limit.
     pub(crate) fn prepare_commit(
         &self,
         transaction: &mut Transaction<'_>,
-        (file, staged): (&OpenFile, &Staged),
+        file: &OpenFile,
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
         let (quota, account) = (usage::quota(transaction)?, file.account.lock());
@@ -335,14 +354,6 @@ impl Quotas {
             return Ok(None);
         }
         let change = account.charge_after_commit(&old, &new) - account.charge();
-        if staged.allowance.is_some_and(|it| !it.covers(&old, &new))
-            && let Some(Count { quota, tallied, charge }) = self.count_in(transaction)?
-        {
-            let growth = (new.allocated - old.allocated) as i64;
-            let utmost =
-                tallied.bytes.saturating_add((charge + change).utmost).saturating_add(growth);
-            require(quota.allows_bytes((utmost.max(0) as u64).div_ceil(2)), libc::EDQUOT)?;
-        }
         let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
         // What this commit tallies must not count as reserved too, even for a moment.
         let has_shrunk = quota.is_some()

@@ -56,8 +56,7 @@ pub(crate) struct Staged {
     pub(crate) replaced: Replaced,
     /// Kept only under a quota.
     pub(crate) removal: Removal,
-    /// `None` until a quota has admitted one of them.
-    pub(crate) allowance: Option<Allowance>,
+    pub(crate) allowance: Allowance,
     pub(crate) savepoint: Option<Savepoint>,
     pub(crate) lost_privileges: LostPrivileges,
     pub(crate) memory_share: Option<MemoryShare>,

@@ -47,33 +47,19 @@ pub(crate) struct Removal {
     version: Option<u64>,
 }
 
-/// What a file's staged writes were admitted for.
+/// What a file's staged writes were given room to add.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Allowance {
-    /// The most that the file has held, for them to replace.
-    former_bytes: u64,
-    /// What they were given room to add.
-    growth: u64,
-}
+pub(crate) struct Allowance(u64);
 
 impl Allowance {
-    /// Takes in a write that leaves the file with `bytes`.
-    pub(super) fn add(&mut self, account: &Account, committed: &Attributes, bytes: u64) {
-        self.former_bytes = self.former_bytes.max(account.former_bytes).max(committed.allocated);
-        if bytes > account.entitlement(committed, Some(*self)) {
-            self.growth = self.growth.max(bytes.saturating_sub(committed.allocated));
-        }
+    /// Takes in a write that was given room, and leaves the file with `bytes`.
+    pub(super) fn grow(&mut self, committed: &Attributes, bytes: u64) {
+        self.0 = self.0.max(bytes.saturating_sub(committed.allocated));
     }
 
     /// Gives up the growth that a removal, which leaves the file with `bytes`, has undone.
     pub(super) fn shrink(&mut self, committed: &Attributes, bytes: u64) {
-        self.growth = self.growth.min(bytes.saturating_sub(committed.allocated));
-    }
-
-    /// Whether it accounts for a commit that turns `old` into `new`. It does unless another mount has
-    /// put the file's old bytes somewhere else, so that both mounts have used the same room.
-    pub(super) fn covers(self, old: &Attributes, new: &Attributes) -> bool {
-        new.allocated <= self.former_bytes.max(old.allocated).saturating_add(self.growth)
+        self.0 = self.0.min(bytes.saturating_sub(committed.allocated));
     }
 }
 
@@ -88,7 +74,7 @@ impl Account {
     }
 
     /// How many bytes the file may hold without asking for room.
-    pub(super) fn entitlement(&self, committed: &Attributes, allowance: Option<Allowance>) -> u64 {
+    pub(super) fn entitlement(&self, committed: &Attributes, allowance: Allowance) -> u64 {
         self.entitlement_under(self.charge, committed, allowance)
     }
 
@@ -97,10 +83,10 @@ impl Account {
         &self,
         charge: Charge,
         committed: &Attributes,
-        allowance: Option<Allowance>,
+        allowance: Allowance,
     ) -> u64 {
         // Other mounts' commits change the charge, but give no room.
-        let growth = (allowance.map_or(0, |it| it.growth) as i64).min(charge.expected);
+        let growth = (allowance.0 as i64).min(charge.expected);
         committed.allocated.saturating_add_signed(growth).max(self.promise(committed))
     }
 
@@ -250,4 +236,15 @@ pub(super) fn bytes_after(
     let bytes = kept.saturating_add(staged.data_bytes() + length);
     // A truncation spares what other mounts have written since, so the file may end up larger.
     if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
+}
+
+/// Whether a write lies within the first `former` bytes of a file that has no holes. However many mounts
+/// make such writes, they leave the file no larger than that.
+pub(super) fn is_in_place(
+    committed: &Attributes,
+    former: u64,
+    (position, length): (Position, u64),
+) -> bool {
+    let (Position::At(offset) | Position::InDoubt(offset)) = position else { return false };
+    offset + length <= former && committed.allocated == committed.size
 }

@@ -320,3 +320,21 @@ print(flush=True); time.sleep(600)'"#,
     assert_eq!(fs::read(here.join("dense")).unwrap().len() as u64, 6 * MIB);
     assert_eq!(fs::metadata(here.join("sparse")).unwrap().len(), (1 << 30) + 4 * MIB);
 }
+
+#[test]
+fn any_rewrite_fits_under_a_limit_that_was_set_far_too_low() {
+    let testbed = with_quota(&["--quota", "20MiB"]);
+    let mount = testbed.mount();
+    mount.run("truncate -s 1G sparse; head -c 8M /dev/zero | tee log >>sparse");
+    quota(&testbed, VOLUME, &["2MiB"]);
+    redirect(&mount, "sparse").write_all_at(&mebibytes(8), 1 << 30).unwrap();
+    let mut log = File::options().append(true).open(mount.join("log")).unwrap();
+    log.set_len(0).unwrap();
+    log.sync_all().unwrap();
+    log.write_all(&mebibytes(8)).unwrap();
+    log.sync_all().unwrap();
+
+    log.set_len(0).unwrap();
+    fs::remove_file(mount.join("sparse")).unwrap();
+    wait_until("the room of both is free", || fs::write(mount.join("other"), mebibytes(2)).is_ok());
+}

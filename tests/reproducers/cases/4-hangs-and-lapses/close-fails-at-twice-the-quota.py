@@ -1,8 +1,4 @@
-"""A close fails with EIO for the quota's sake, though its writes were accepted, if another mount has moved the file's bytes meanwhile.
-
-Both mounts have then used the room of the old bytes, and neither could know it when it wrote. The later commit is refused only if the volume
-would pass twice its limit. Otherwise two mounts could double a file without end (quota-evaded-by-merging-rewrites).
-"""
+"""The close of an accepted write succeeds, even if another mount has moved the file's bytes meanwhile and both are kept."""
 import contextlib
 import os
 
