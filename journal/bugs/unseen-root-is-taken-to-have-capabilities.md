@@ -19,4 +19,4 @@ to a new parent is [referred to the kernel](sticky-directory-yields-to-repeated-
 
 **Attacked.** Root ran `tar x`, `cp -a`, `rsync -a`, `chown -R`, `mv` and `rm -r` under a container's daemon, beside readers and `chown -R` on two other mounts, without an error.
 A `chown` beside `fsync`s, a stalled reader or an outage did no harm. But root was [refused after a `chown` that its mount had missed](unseen-root-refused-after-a-missed-chown.md), and it gets `ESTALE`
-in a race with repeated changes (`unseen-root-loses-races`, [since fixed in part](unseen-root-loses-races.md)). The kernel starts a call again only once, and to trust the second try would bring this bug back.
+in a race with repeated changes (`unseen-root-loses-races`, [since fixed](unseen-root-loses-races.md)). The kernel starts a call again only once, and to trust the second try would bring this bug back.

@@ -5,7 +5,7 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Transaction, Use};
+use tarn_coordination::{Reservation, Transaction, Use};
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
@@ -77,6 +77,11 @@ impl Inodes {
     /// The attributes of `ino`; ESTALE if it is gone.
     pub async fn stat(&self, ino: Ino) -> Result<Stat> {
         self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
+    }
+
+    /// Keeps other mounts from `ino` for a moment, for a change that is about to be tried again.
+    pub async fn reserve(&self, ino: Ino) -> Option<Reservation> {
+        self.context.mount.reserve(ino).await
     }
 
     /// A symbolic link's target.

@@ -6,16 +6,20 @@
 //!
 //! 1. If the kernel can only have gone by the values that the transaction has read, its verdict stands.
 //! 2. Otherwise we apply the same rule, to what we can see of the caller.
-//! 3. If user 0 is hidden from us, and the kernel can have allowed it only by a capability, it has shown
-//!    that capability. That holds for this call, whoever the owner is by now.
-//! 4. If we would refuse a caller who may have more than we see, the kernel is given the true values, and
+//! 3. If we would refuse a caller who may have more than we see, the kernel is given the true values, and
 //!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
+//!
+//! That the kernel has allowed a call by one owner shows nothing about another, not even for user 0: a
+//! capability reaches only the users of its holder's namespace.
 //!
 //! The kernel makes no call on a descriptor again, and checks it by the owner that it has cached. So a
 //! `chown` waits until every kernel that has the inode open has the new owner (`KernelCache::impose_owner`).
 
 mod referrals;
+mod reservations;
 mod right;
+
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
@@ -24,6 +28,7 @@ use tarn_fs::{
 };
 
 use self::referrals::{Referral, Referrals};
+use self::reservations::Reservations;
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
@@ -37,6 +42,7 @@ use crate::nodes::{Nodes, Protection};
 pub(crate) struct Checks {
     cache: &'static KernelCache,
     pub(crate) referrals: Referrals,
+    reservations: Reservations,
 }
 
 /// The check of one request.
@@ -45,6 +51,8 @@ pub(crate) struct Check {
     pub(crate) caller: Caller,
     /// The nodes that the request names. Its caller holds their locks exclusively.
     locked: [NodeId; 2],
+    /// The inode whose attributes it has asked to change.
+    changed: OnceLock<Ino>,
     doubts: Mutex<Doubts>,
 }
 
@@ -57,21 +65,33 @@ struct Doubts {
 
 impl Checks {
     pub(crate) fn new(cache: &'static KernelCache, cached_names: &'static CachedNames) -> Self {
-        Self { cache, referrals: Referrals::new(cache, cached_names) }
+        Self {
+            cache,
+            referrals: Referrals::new(cache, cached_names),
+            reservations: Reservations::default(),
+        }
     }
 
     /// A request that names only one node gives it twice. Pass its outcome to [`Check::end`].
     pub(crate) fn begin(&'static self, caller: Caller, locked: [NodeId; 2]) -> Check {
-        Check { checks: self, caller, locked, doubts: Mutex::default() }
+        Check { checks: self, caller, locked, changed: OnceLock::new(), doubts: Mutex::default() }
     }
 }
 
 impl Check {
     /// Call this last, before the reply lets the kernel check another call on the same nodes.
     pub(crate) async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
-        let Checks { cache, referrals } = self.checks;
-        if outcome.is_err() {
+        let Checks { cache, referrals, reservations } = self.checks;
+        self.end_reservation();
+        if let Err(errno) = &outcome {
             let doubts = std::mem::take(&mut *self.doubts.lock());
+            if let Some(ino) = self.changed.get()
+                && *errno == Errno(libc::ESTALE)
+                && !doubts.nodes.is_empty()
+                && let Some(reservation) = Box::pin(cache.filesystem.inodes.reserve(*ino)).await
+            {
+                reservations.keep((self.locked[0], self.caller.user), reservation);
+            }
             for node in doubts.nodes {
                 cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
                 // This is rare, and would make every request's future several times as large.
@@ -87,6 +107,13 @@ impl Check {
         outcome
     }
 
+    /// Lets other mounts have the inode, if it has been kept for this call.
+    pub(crate) fn end_reservation(&self) {
+        if self.changed.get().is_some() {
+            self.checks.reservations.end((self.locked[0], self.caller.user));
+        }
+    }
+
     /// Whether the caller has `right` over one of the inodes that the request names.
     fn has(&self, right: Right, inode: &Stat) -> Result<bool> {
         if self.kernel_knew(right, inode) || right.is_held_by(self.caller, &inode.attributes) {
@@ -94,9 +121,6 @@ impl Check {
         }
         if self.caller.is_fully_seen() {
             return Ok(false);
-        }
-        if self.caller.passes_for_root() && self.kernel_knew_or_saw_capability(right, inode) {
-            return Ok(true);
         }
         // ESTALE would be the end of such a call.
         if right.is_checked_once() && self.was_fetched_for(right, inode) {
@@ -121,10 +145,10 @@ impl Check {
         }
         let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
         let dentry = Dentry { directory, name: place.name.to_vec() };
+        let is_guarded = |it: Protection| it.mode & STICKY != 0 && it.uid != self.caller.user;
         if matches!(right, Right::Evict)
-            && self.caller.passes_for_root()
-            && self.all_checked(place.directory.ino, |it| it.mode & STICKY != 0 && it.uid != 0)
-            && self.checks.referrals.has_shown_nothing_of_roots(&dentry)
+            && self.all_checked(place.directory.ino, is_guarded)
+            && self.checks.referrals.has_shown_only_owner(&dentry, attributes.into())
         {
             return Ok(());
         }
@@ -146,15 +170,6 @@ impl Check {
     fn kernel_knew(&self, right: Right, inode: &Stat) -> bool {
         let actual = Protection::from(&inode.attributes);
         self.all_checked(inode.ino, |checked| right.carries_over(self.caller, checked, actual))
-    }
-
-    /// The same, or else they would have stopped a user 0 without capabilities.
-    fn kernel_knew_or_saw_capability(&self, right: Right, inode: &Stat) -> bool {
-        let actual = Protection::from(&inode.attributes);
-        self.all_checked(inode.ino, |checked| {
-            right.carries_over(self.caller, checked, actual)
-                || right.takes_capability_of_root(checked)
-        })
     }
 
     /// Whether the kernel has gone by attributes that it fetched during the call, and not by an old owner.
@@ -253,9 +268,10 @@ impl Permissions for Check {
     }
 
     fn set_attributes(&self, inode: &Stat, changes: AttributeChanges) -> Result<AttributeChanges> {
+        self.changed.get_or_init(|| inode.ino);
         let AttributeChanges { mut mode, uid, gid, size, accessed, modified, .. } = changes;
         if let Some(user) = uid {
-            self.require(Right::GiveToUser(user), inode)?;
+            self.require(Right::GiveToUser(user, gid), inode)?;
         }
         // Whoever may give it to another user may give it to any group.
         if let Some(group) = gid.filter(|_| uid.is_none_or(|user| user == self.caller.user)) {
@@ -283,6 +299,7 @@ impl Permissions for Check {
     /// The other names are guarded by capabilities that do not depend on the inode. And the kernel
     /// removes a file's capabilities on behalf of anybody who writes to it.
     fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()> {
+        self.changed.get_or_init(|| inode.ino);
         if name.starts_with(b"user.") {
             if inode.attributes.kind == Kind::Directory && inode.attributes.mode & STICKY != 0 {
                 self.require(Right::AnnotateSticky, inode)?;

@@ -33,7 +33,7 @@ tokio::task_local! {
 }
 
 /// What an attempt needs before the next one.
-enum Lack {
+pub(super) enum Lack {
     ReadLease,
     Room,
     Checkpoint,
@@ -55,7 +55,7 @@ enum Lack {
 pub(super) struct Waiting<'a>(&'a Shared);
 
 /// Keeps a grant from being recalled before the operation that asked for it has run.
-struct Pin<'a> {
+pub(super) struct Pin<'a> {
     shared: &'a Arc<Shared>,
     request: u64,
 }
@@ -378,6 +378,15 @@ impl Shared {
         self.await_patiently(pin!(value)).await
     }
 
+    pub(super) fn unpin(self: &Arc<Self>, request: u64) {
+        self.with_state(|state| {
+            if let Some(session) = &mut state.session {
+                session.requests.remove(&request);
+                self.answer_recalls(state);
+            }
+        });
+    }
+
     pub(super) fn waiting(&self) -> Waiting<'_> {
         self.note_use(self.setup.host.now());
         self.liveness.lock().begin_waiting();
@@ -416,7 +425,7 @@ impl State {
     /// name changes often, it would refer to another inode by the operation's next turn. So in that
     /// case the operation keeps its `pins` and asks only for the rest. Pins expire, which ends any
     /// deadlock that this causes.
-    fn ask_for(&mut self, mut leases: Vec<Lease>, pins: &[Pin<'_>]) -> Lack {
+    pub(super) fn ask_for(&mut self, mut leases: Vec<Lease>, pins: &[Pin<'_>]) -> Lack {
         let (Some(writer), Some(session)) = (&self.writer, &mut self.session) else {
             return Lack::ReadLease;
         };
@@ -473,11 +482,6 @@ impl Drop for Waiting<'_> {
 
 impl Drop for Pin<'_> {
     fn drop(&mut self) {
-        self.shared.with_state(|state| {
-            if let Some(session) = &mut state.session {
-                session.requests.remove(&self.request);
-                self.shared.answer_recalls(state);
-            }
-        });
+        self.shared.unpin(self.request);
     }
 }

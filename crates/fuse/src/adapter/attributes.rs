@@ -151,6 +151,7 @@ impl InodeAttributes {
             let holding = self.notifier.holding(node);
             Box::pin(set()).await?;
             drop(holding);
+            check.end_reservation();
             Box::pin(self.filesystem.commits.await_alerts(ino)).await;
         }
         let holding = self.notifier.holding(node);

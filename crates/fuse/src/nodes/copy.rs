@@ -35,8 +35,8 @@ pub(crate) struct KernelCopy {
     former_sizes: FormerSizes,
     /// What else the kernel may have gone by, in checking a call that holds the inode's lock.
     former: Former,
-    /// Whether any reply has shown user 0 as the owner.
-    was_roots: bool,
+    /// Whether any two replies have shown different owners or groups.
+    has_changed_hands: bool,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -96,10 +96,10 @@ impl KernelCopy {
     }
 
     pub(super) fn tell(&mut self, facts: Facts) -> u64 {
-        self.was_roots |= facts.protection.uid == 0;
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
             self.changes += 1;
+            self.has_changed_hands |= !old.protection.has_owner_of(facts.protection);
             if old.protection != facts.protection {
                 self.former.add(old.protection, self.changes);
             }
@@ -256,15 +256,15 @@ impl KernelCopy {
             && self.former.last_change().is_none_or(|change| self.has(change))
     }
 
-    /// Whether the kernel may ever have taken user 0 for the owner.
-    pub(crate) fn may_have_been_roots(&self) -> bool {
-        self.was_roots || self.told.is_none()
+    /// Whether every reply has shown the owner and group in `protection`.
+    pub(crate) fn has_had_only_owner(&self, protection: Protection) -> bool {
+        !self.has_changed_hands && self.protection().is_some_and(|it| it.has_owner_of(protection))
     }
 
     /// Whether a call may have been checked against an earlier owner or group.
     pub(crate) fn has_former_owner(&self) -> bool {
         self.told.is_some_and(|Facts { protection: told, .. }| {
-            !self.former.all(|it| (it.uid, it.gid) == (told.uid, told.gid))
+            !self.former.all(|it| it.has_owner_of(told))
         })
     }
 

@@ -17,6 +17,13 @@ pub(crate) struct Protection {
 #[derive(Default)]
 pub(super) struct Former(Vec<(Option<Protection>, u64)>);
 
+impl Protection {
+    /// Whether it has the same owner and group.
+    pub(crate) fn has_owner_of(self, other: Self) -> bool {
+        (self.uid, self.gid) == (other.uid, other.gid)
+    }
+}
+
 impl Former {
     pub(super) fn add(&mut self, protection: Protection, replaced_by: u64) {
         self.0.retain(|(other, _)| *other != Some(protection));

@@ -5,7 +5,7 @@
 //! verdict stands, for any caller, for as long as it is shown no other inode, mode or owner there.
 //!
 //! The name may be replaced before the call is back. So all that the kernel finds there from then on is
-//! recorded too: if none of it was user 0's, the kernel lets that user pass only by a capability.
+//! recorded too: its verdict holds for any inode that has the same owner and group as all of that.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -71,14 +71,15 @@ impl Referrals {
         })
     }
 
-    /// Whether the call that holds the directory's lock can only have found another user's inode at `dentry`.
-    pub(super) fn has_shown_nothing_of_roots(&self, dentry: &Dentry) -> bool {
+    /// Whether the call that holds the directory's lock can only have found, at `dentry`, an inode with the
+    /// owner and group in `actual`.
+    pub(super) fn has_shown_only_owner(&self, dentry: &Dentry, actual: Protection) -> bool {
         let nodes = &self.cache.nodes;
         let mut found = self.findings.lock().names.get(dentry).cloned().unwrap_or_default();
         // That call keeps the kernel from forgetting what it has found.
         found.retain(|node| nodes.has(*node));
         !found.is_empty()
-            && found.iter().all(|node| nodes.copy(*node, |copy| !copy.may_have_been_roots()))
+            && found.iter().all(|node| nodes.copy(*node, |copy| copy.has_had_only_owner(actual)))
     }
 
     /// Call this before a reply after which the kernel has the node `found` at `dentry`, or may have anything.

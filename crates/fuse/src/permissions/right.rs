@@ -34,7 +34,8 @@ pub(super) enum Right {
     SetGroup,
     /// Set both its times to the present.
     Touch,
-    GiveToUser(u32),
+    /// Give it to a user, in a call that may name a group too.
+    GiveToUser(u32, Option<u32>),
     GiveToGroup(u32),
     /// Change its `user.` attributes.
     Annotate,
@@ -66,7 +67,7 @@ impl Right {
             }
             Self::Own | Self::AnnotateSticky => caller.owns(inode),
             Self::Touch => caller.owns(inode) || caller.may_access(inode, WRITE),
-            Self::GiveToUser(user) => is_owner && user == inode.uid || has(CapabilitySet::CHOWN),
+            Self::GiveToUser(user, _) => is_owner && user == inode.uid || has(CapabilitySet::CHOWN),
             Self::GiveToGroup(group) => {
                 is_owner && (group == inode.gid || caller.is_in_group(group))
                     || has(CapabilitySet::CHOWN)
@@ -90,7 +91,11 @@ impl Right {
             Self::GiveToGroup(group) if caller.user == actual.uid => {
                 same_group && same_user || checked.gid != group
             }
-            Self::GiveToUser(_) | Self::GiveToGroup(_) | Self::Empower => same_user && same_group,
+            // A call can name only the ids of its caller's namespace, which a capability reaches.
+            Self::GiveToUser(user, group) => {
+                (same_user || actual.uid == user) && (same_group || Some(actual.gid) == group)
+            }
+            Self::GiveToGroup(_) | Self::Empower => same_user && same_group,
             Self::ChangeNames | Self::Bind => {
                 let allows = |mode: u16, shift| mode >> shift & (WRITE | SEARCH) == WRITE | SEARCH;
                 let is_kept = |shift| !allows(checked.mode, shift) || allows(actual.mode, shift);
@@ -100,20 +105,6 @@ impl Right {
                     && [6, 3, 0].into_iter().all(is_kept)
             }
             _ => checked == actual,
-        }
-    }
-
-    /// Whether user 0 can have this right by `checked` only through a capability that reaches another
-    /// user. So it does not by ownership, by any group, or as root of a namespace that has nobody else.
-    pub(super) fn takes_capability_of_root(self, checked: Protection) -> bool {
-        let is_anothers = checked.uid != 0;
-        match self {
-            Self::GiveToUser(user) => is_anothers || user != 0,
-            Self::GiveToGroup(_) | Self::Own => is_anothers,
-            Self::ChangeNames | Self::Bind | Self::Touch | Self::Annotate => {
-                is_anothers && checked.mode & (WRITE << 3 | WRITE) == 0
-            }
-            _ => false,
         }
     }
 

@@ -1,7 +1,4 @@
-"""Under a daemon in a container, root of a namespace that has user 0 and some others can change a file that has just gone to a user outside it.
-
-The kernel allows the call by the old owner, who is in the namespace, and the daemon takes that to show a capability over every user.
-"""
+"""Under a daemon in a container, root of a namespace that has user 0 and some others cannot change a file that has just gone to a user outside it."""
 import os
 import subprocess
 import sys

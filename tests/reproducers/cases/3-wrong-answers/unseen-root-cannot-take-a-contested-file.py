@@ -1,9 +1,4 @@
-"""Under a daemon in a container, root can get ESTALE from a `chown` to root, while other mounts keep giving the file to root and away again.
-
-Nothing is changed by such a call, and it can be made again. With `hostPID` it does not happen.
-Cause: the kernel has seen root as the owner in both tries, and any user 0 may give its own file to itself. So the call has shown no
-capability, and to allow it would let a user 0 without any take back what has been given away (journal/bugs/unseen-root-loses-races.md).
-"""
+"""Under a daemon in a container, root gets no ESTALE from a `chown` to root, while other mounts keep giving the file to root and away again."""
 import os
 import subprocess
 import sys
