@@ -8,7 +8,6 @@
 
 **Cost.** Every write under a quota reads all the lists. In a debug build, a small write took 120 µs in place of 29 while another mount held that many, and nothing changes with 64 or fewer.
 
-**What is left.** Files beyond those still count once for each mount (`thousands-of-nameless-files-count-twice`). With no bound, a user who held a million would slow every write on every
-mount. To leave the rest out, or to count only one mount's sum, would let a user keep more than the quota.
+**What was left.** Files beyond those still counted once for each mount, until [the steward took the lists over](thousands-of-nameless-files-count-twice.md).
 
 **Test.** `many-nameless-files-count-twice`.

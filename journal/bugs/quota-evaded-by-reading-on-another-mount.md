@@ -14,4 +14,4 @@ asks five times a second whether the file is still held, as a compaction would (
 **Test.** `quota-evaded-by-reading-on-another-mount` and `quota-evaded-by-holding-on-another-mount`.
 
 **Attacked.** Watches on files that another mount removed or replaced got the same events of removal with a quota as without. Two gaps have cases:
-`quota-evaded-by-reading-on-a-read-only-mount`, which is open, and [one that came with this fix](many-nameless-files-count-twice.md).
+`quota-evaded-by-reading-on-a-read-only-mount`, and [one that came with this fix](many-nameless-files-count-twice.md). [Both are closed](thousands-of-nameless-files-count-twice.md), and reservations list no files any more.

@@ -39,6 +39,9 @@ use crate::previews::{News, Preview};
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
 const PROTOCOL_VERSION: u32 = 14;
 
+/// How many files one message about held files lists at most.
+pub(crate) const HELD_PER_MESSAGE: usize = 4096;
+
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {
@@ -219,6 +222,8 @@ pub(crate) enum ToSteward {
         asker: WriterId,
         question: u64,
     },
+    /// Nameless files that the sender holds, with their bytes, or with 0 if it has let go of them.
+    Held(Vec<(Ino, u64)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -305,6 +310,8 @@ pub(crate) enum ToMount {
     ReleasesFinished {
         question: u64,
     },
+    /// The same as [`ToSteward::Held`], of all the other mounts together.
+    HeldElsewhere(Vec<(Ino, u64)>),
 }
 
 /// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.
@@ -400,6 +407,12 @@ impl Testimony {
 }
 
 impl Roster {
+    /// Whether `writer` is suspended, and is not known to have crashed or to have lapsed.
+    pub(crate) fn may_resume(&self, writer: WriterId) -> bool {
+        let has_lapsed = self.absence_of(writer).is_some_and(|it| it.has_lapsed);
+        self.suspended.contains(&writer) && !self.crashed.contains(&writer) && !has_lapsed
+    }
+
     pub(crate) fn absence_of(&self, writer: WriterId) -> Option<Absence> {
         self.absent.iter().find(|absence| absence.writer == writer).copied()
     }

@@ -117,6 +117,8 @@ pub(crate) const ROUND: Duration = scaled(TRIP, 1, 3);
 pub(crate) const ROUND_PER_MOUNT: Duration = scaled(ROUND, 1, 64);
 /// How often a mount is sent the batches and previews that it is not waiting for.
 pub(crate) const DEFERRAL: Duration = scaled(TRIP, 3, 1);
+/// How long a mount holds a file that has no name before it tells the others. Most are let go at once.
+pub(crate) const HOLDING_DELAY: Duration = scaled(TRIP, 2, 1);
 /// The shared lane costs about one PUT in this time.
 pub(crate) const SHARED_PUT: Duration = scaled(TRIP, 11, 50);
 

@@ -37,15 +37,13 @@ pub struct Charge {
     pub utmost: i64,
 }
 
-/// What one mount's open files hold beyond what is tallied. It is void once its writer cannot come back.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What one mount's open files add to what is committed. It is void once its writer cannot come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// That mount.
     pub writer: WriterId,
-    /// All but what is in `nameless`.
+    /// The sum for those files.
     pub charge: Charge,
-    /// Files that have no name, with their bytes. Each counts once, however many mounts list it.
-    pub nameless: Vec<(Ino, u64)>,
 }
 
 impl Value for Quota {}
@@ -116,13 +114,6 @@ impl Charge {
     }
 }
 
-impl Reservation {
-    /// Its charge and its nameless files together.
-    pub fn total(&self) -> Charge {
-        self.nameless.iter().fold(self.charge, |sum, (_, bytes)| sum + Charge::of(*bytes))
-    }
-}
-
 // The arithmetic wraps, so that no stored value can make a mount panic.
 impl Add for Charge {
     type Output = Self;
@@ -187,8 +178,8 @@ impl QuotaKey {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
             Self::Tally(seat) => key(&[2, seat.0]),
-            // Earlier builds kept reservations of another form under 3.
-            Self::Reservation(seat) => key(&[4, seat.0]),
+            // Earlier builds kept reservations of other forms under 3 and 4.
+            Self::Reservation(seat) => key(&[6, seat.0]),
             Self::Initial => key(&[5]),
         }
     }
@@ -198,7 +189,7 @@ impl QuotaKey {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
-            (Ino(0), Part::Xattr([4, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([6, seat])) => Some(Self::Reservation(Seat(*seat))),
             (Ino(0), Part::Xattr([5])) => Some(Self::Initial),
             _ => None,
         }

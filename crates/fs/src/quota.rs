@@ -1,7 +1,7 @@
 //! Counting what a volume uses, and refusing to let it grow beyond its quota.
 //!
-//! What is committed is counted by the transaction that commits it, in its seat's tally. What a
-//! file in use holds beyond that, because it is only staged or has lost its last name, is that file's *charge*.
+//! What is committed is counted by the transaction that commits it, in its seat's tally. What an
+//! open file has only staged is its *charge*, and files that have lost their last name are counted apart (`nameless`).
 //! A write is refused before it is staged, so that its close need not be, and nothing is
 //! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
 //! of this takes a lease, so mounts that fill a volume together can overshoot a little.
@@ -15,7 +15,6 @@ mod nameless;
 mod regrowth;
 mod reservations;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -54,7 +53,7 @@ struct Count {
     /// What it held when its limit was set.
     initial_bytes: u64,
     tallied: Usage,
-    /// Every mount's.
+    /// Every mount's, and the nameless files.
     charge: Charge,
 }
 
@@ -72,7 +71,7 @@ pub struct Quotas {
     /// The sum of the open files' [`Account`]s.
     charges: Arc<Mutex<Charge>>,
     nameless: Mutex<NamelessFiles>,
-    /// What this mount last told the others. Its lock comes before that of `nameless`.
+    /// What this mount last told the others.
     reserved: Mutex<Option<Reservation>>,
     is_trim_due: AtomicBool,
     regrowths: Regrowths,
@@ -154,25 +153,15 @@ impl Quotas {
         let (Some(quota), Some(tallied)) = (accounts.quota, accounts.usage()) else {
             return Ok(None);
         };
-        let (mut charge, mut listed) = (self.charge(), BTreeMap::new());
-        for reservation in &accounts.reservations {
-            let Some(reserved) = charge_of(transaction, reservation) else { continue };
-            charge = charge + reserved;
-            for &(ino, bytes) in &reservation.nameless {
-                listed.entry(ino).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
-            }
-        }
-        let own = self.nameless.lock();
-        for (ino, bytes) in listed {
-            charge = charge + Charge::of(bytes.saturating_sub(own.bytes_of(ino).unwrap_or(0)));
-        }
+        let nameless = Charge::of(self.context.mount.nameless_bytes());
+        let reserved = accounts.reservations.iter().filter_map(|it| charge_of(transaction, it));
+        let charge = reserved.fold(self.charge() + nameless, |sum, charge| sum + charge);
         Ok(Some(Count { quota, initial_bytes: accounts.initial_bytes, tallied, charge }))
     }
 
     /// This mount's, in all.
     fn charge(&self) -> Charge {
-        let nameless = self.nameless.lock().bytes();
-        *self.charges.lock() + Charge::of(nameless)
+        *self.charges.lock()
     }
 
     /// Fails if the volume has all the inodes that it may.
@@ -357,7 +346,6 @@ impl Quotas {
         let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
         // What this commit tallies must not count as reserved too, even for a moment.
         let has_shrunk = quota.is_some()
-            && new.links > 0
             && self.is_reserved_beyond(self.charge() + change)
             && change.expected < 0;
         let reservation =

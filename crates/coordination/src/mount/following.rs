@@ -71,6 +71,7 @@ impl Shared {
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
                 state.reporting.note_answer(sent);
+                self.nameless.note_answer(sent, &state.roster);
                 state.revive_if_allowed(&self.in_use);
                 self.progress.notify_waiters();
             }
@@ -146,6 +147,7 @@ impl Shared {
                 self.answer_for_releases(asker, ino, question)
             }
             ToMount::ReleasesFinished { question } => _ = state.release_questions.remove(&question),
+            ToMount::HeldElsewhere(files) => self.nameless.note_held_elsewhere(files),
             ToMount::RollCall => self.liveness.lock().beat(now),
             ToMount::Nominate => self.handle_nomination(state),
             ToMount::Succeed { head, version } => {

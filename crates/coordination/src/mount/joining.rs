@@ -144,6 +144,7 @@ impl Shared {
         if !state.collections.is_empty() {
             sender.send(&ToSteward::CollectGarbage);
         }
+        self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         state.session = Some(Session {

@@ -24,6 +24,7 @@ mod liveness;
 mod lock_releases;
 mod lock_traces;
 mod losses;
+mod nameless;
 mod outbox;
 mod own_lane;
 mod pacing;

@@ -11,6 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use super::in_use::Registry;
 use super::liveness::Liveness;
 use super::lock_releases::FinishReleases;
+use super::nameless::Nameless;
 use super::state::State;
 use crate::election::Event;
 use crate::message::ToSteward;
@@ -37,6 +38,7 @@ pub(super) struct Shared {
     pub(super) quicken: Notify,
     pub(super) signals: mpsc::UnboundedSender<Signal>,
     pub(super) in_use: Registry,
+    pub(super) nameless: Nameless,
     pub(super) finish_releases: OnceLock<FinishReleases>,
     pub(super) next_name: AtomicU64,
 }

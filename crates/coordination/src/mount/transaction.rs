@@ -330,8 +330,7 @@ impl Transaction<'_> {
 
     /// Whether `writer` is suspended, and is not known to have crashed or to have lapsed.
     pub fn may_resume(&self, writer: WriterId) -> bool {
-        let has_lapsed = self.roster.absence_of(writer).is_some_and(|it| it.has_lapsed);
-        self.is_suspended(writer) && !self.roster.crashed.contains(&writer) && !has_lapsed
+        self.roster.may_resume(writer)
     }
 
     /// The present tenure. A mount that polls the store holds no real leases, and has none.

@@ -167,6 +167,7 @@ impl Steward {
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);
         }
+        self.holders.welcome(writer, &mut self.peers);
         self.peers[writer].send_uses();
         let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
         let accounts: Vec<_> = others.filter_map(Peer::account).collect();

@@ -100,6 +100,7 @@ impl Steward {
         sealed.into_iter().try_for_each(|(writer, slots)| self.account_for(writer, slots))?;
         self.advance_recovery()?;
         self.advance_giving_up();
+        self.holders.advance(&mut self.peers);
         let has_strays = self.now < self.strays_until;
         if std::mem::replace(&mut self.has_strays, has_strays) != has_strays {
             self.broadcast_roster();

@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, and the [`holders`] of nameless files |
 //! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -26,6 +26,7 @@ mod contention;
 mod driver;
 mod eviction;
 mod handover;
+mod holders;
 mod job;
 mod ledger;
 mod membership;
@@ -56,6 +57,7 @@ use tarn_host::Moment;
 use self::chores::{Chores, Context};
 pub(crate) use self::driver::StewardHandle;
 use self::handover::Handover;
+use self::holders::Holders;
 use self::job::{Action, Actions};
 pub(crate) use self::job::{Applicant, Event};
 use self::ledger::{Gap, Ledger};
@@ -139,6 +141,7 @@ struct Steward {
     next_writer: WriterId,
     links_opened: u64,
     evictions: Evictions,
+    holders: Holders,
 
     table: LeaseTable,
     ledger: Ledger,
@@ -176,6 +179,7 @@ impl Steward {
             next_writer: current.head.next_writer,
             links_opened: 0,
             evictions: Evictions::default(),
+            holders: Holders::default(),
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),

@@ -78,6 +78,7 @@ impl Steward {
                     asker.send(&ToMount::ReleasesFinished { question });
                 }
             }
+            ToSteward::Held(files) => self.holders.note(writer, files, &mut self.peers),
             ToSteward::Willing => peer.candidacy = Candidacy::Willing,
             ToSteward::CollectGarbage => self.chores.collections.ask(writer),
             ToSteward::Reads(reads) => self.actions.push(Action::NoteReads(reads)),

@@ -31,11 +31,12 @@ struct Unlinked {
 impl Quotas {
     /// Keeps the charges of this mount's files true as other mounts change them. It never ends.
     pub async fn follow_changes(&self) {
-        if self.context.options.read_only {
-            return std::future::pending().await;
-        }
         let unlinked = Unlinked::default();
-        tokio::join!(self.follow_feed(&unlinked), self.charge_while_held(&unlinked));
+        tokio::join!(
+            self.follow_feed(&unlinked),
+            self.charge_while_held(&unlinked),
+            self.context.mount.tell_of_nameless()
+        );
     }
 
     async fn follow_feed(&self, unlinked: &Unlinked) {
@@ -88,7 +89,6 @@ impl Quotas {
             for &ino in new.intersection(&kept) {
                 held.extend(self.count_if_nameless(ino).await.map(|charge| (ino, charge)));
             }
-            self.trim_reservation().await;
         }
     }
 }

@@ -1,9 +1,9 @@
 //! The committed bytes of files that have no name, and so are in no tally.
 //!
 //! They count for as long as the file can be read here: while it is open, or could be opened again.
-//! Several mounts may hold one file, so reservations list them by number.
+//! Several mounts may hold one file, so the [`Mount`](tarn_coordination::Mount) keeps the sum.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -13,15 +13,10 @@ use tarn_format::{Attributes, Ino, Kind};
 use super::Quotas;
 use crate::open::OpenFile;
 
-/// How many files a reservation lists. Smaller ones count once for each mount that holds them.
-const LISTED_MAX: usize = 1024;
-
 /// Those that one mount holds.
 #[derive(Default)]
 pub(super) struct NamelessFiles {
     files: BTreeMap<Ino, (Weak<Nameless>, u64)>,
-    by_size: BTreeSet<(u64, Ino)>,
-    bytes: u64,
 }
 
 /// Its open file and its [`References`](crate::References) share it, and it counts until all let go.
@@ -33,27 +28,8 @@ pub(crate) struct Nameless {
 }
 
 impl NamelessFiles {
-    pub(super) fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
     pub(super) fn bytes_of(&self, ino: Ino) -> Option<u64> {
         self.files.get(&ino).map(|(_, bytes)| *bytes)
-    }
-
-    /// The files for a reservation to list, and the bytes of the rest.
-    pub(super) fn largest(&self) -> (Vec<(Ino, u64)>, u64) {
-        let largest = self.by_size.iter().rev().take(LISTED_MAX);
-        let listed = Vec::from_iter(largest.map(|&(bytes, ino)| (ino, bytes)));
-        let rest = self.bytes - listed.iter().map(|(_, bytes)| bytes).sum::<u64>();
-        (listed, rest)
-    }
-
-    fn remove(&mut self, ino: Ino) -> Option<Weak<Nameless>> {
-        let (file, bytes) = self.files.remove(&ino)?;
-        self.by_size.remove(&(bytes, ino));
-        self.bytes -= bytes;
-        Some(file)
     }
 }
 
@@ -82,12 +58,11 @@ impl Quotas {
     /// Counts `bytes` for the nameless file `ino`, in place of what was counted for it before.
     fn count_nameless(&self, ino: Ino, bytes: u64) -> Arc<Nameless> {
         let mut all = self.nameless.lock();
-        let file = all.remove(ino).and_then(|it| it.upgrade()).unwrap_or_else(|| {
+        let file = all.files.get(&ino).and_then(|(it, _)| it.upgrade()).unwrap_or_else(|| {
             Arc::new(Nameless { ino, quotas: self.this.clone(), is_known_held: false.into() })
         });
         all.files.insert(ino, (Arc::downgrade(&file), bytes));
-        all.by_size.insert((bytes, ino));
-        all.bytes += bytes;
+        self.context.mount.hold_nameless(ino, bytes);
         file
     }
 
@@ -95,10 +70,6 @@ impl Quotas {
     pub(super) fn count_while_open(&self, file: &OpenFile, bytes: u64) {
         let nameless = self.count_nameless(file.ino, bytes);
         *file.nameless.lock() = Some(nameless);
-    }
-
-    pub(super) fn is_charged_nameless(&self, ino: Ino) -> bool {
-        self.nameless.lock().files.contains_key(&ino)
     }
 
     /// The kernel lets go of a file only after `unlink` has returned. This waits for that, so that the
@@ -125,9 +96,8 @@ impl Drop for Nameless {
         let Some(quotas) = self.quotas.upgrade() else { return };
         let mut all = quotas.nameless.lock();
         if all.files.get(&self.ino).is_some_and(|(file, _)| file.strong_count() == 0) {
-            all.remove(self.ino);
+            all.files.remove(&self.ino);
+            quotas.context.mount.hold_nameless(self.ino, 0);
         }
-        drop(all);
-        quotas.trim_reservation_soon();
     }
 }

@@ -27,7 +27,7 @@ pub(super) fn step(limit: u64) -> u64 {
 /// truncations undone. So it keeps the room that it has taken, and gives none.
 pub(super) fn charge_of(
     transaction: &Transaction<'_>,
-    &Reservation { writer, charge, .. }: &Reservation,
+    &Reservation { writer, charge }: &Reservation,
 ) -> Option<Charge> {
     if writer == transaction.writer() {
         None
@@ -61,19 +61,20 @@ impl Quotas {
     }
 
     fn has_room_to_give(&self) -> bool {
-        let (now, reserved) = (self.charge(), self.reserved.lock());
-        let then = reserved.as_ref().map_or_else(Charge::default, Reservation::total);
-        let mut named = reserved.iter().flat_map(|it| &it.nameless);
+        let (now, then) = (self.charge(), self.reserved_charge());
         now.expected < then.expected
             || now.utmost < then.utmost
             // Room that is no longer free must not stay on offer, however little it is.
             || then.expected < now.expected.min(0)
-            || named.any(|(ino, _)| !self.is_charged_nameless(*ino))
+    }
+
+    fn reserved_charge(&self) -> Charge {
+        self.reserved.lock().map_or_else(Charge::default, |it| it.charge)
     }
 
     /// Whether the other mounts expect more of this one than `charge`.
     pub(super) fn is_reserved_beyond(&self, charge: Charge) -> bool {
-        self.reserved.lock().as_ref().is_some_and(|it| charge.expected < it.total().expected)
+        self.reserved.lock().is_some_and(|it| charge.expected < it.charge.expected)
     }
 
     pub(super) async fn reserve_if_grown(&self, quota: Quota) {
@@ -84,8 +85,7 @@ impl Quotas {
 
     /// Whether `charge` is further above what the other mounts know than it may be.
     pub(super) fn has_grown(&self, quota: Quota, charge: Charge) -> bool {
-        let then = self.reserved.lock().as_ref().map_or_else(Charge::default, Reservation::total);
-        let growth = charge - then;
+        let growth = charge - self.reserved_charge();
         let step = quota.bytes.map(step);
         step.is_some_and(|step| growth.expected.max(growth.utmost) >= step as i64)
     }
@@ -109,9 +109,8 @@ impl Quotas {
         transaction: &mut Transaction<'_>,
         change: Charge,
     ) -> Reservation {
-        let (nameless, unlisted) = self.nameless.lock().largest();
-        let charge = *self.charges.lock() + change + Charge::of(unlisted);
-        let reservation = Reservation { writer: transaction.writer(), charge, nameless };
+        let reservation =
+            Reservation { writer: transaction.writer(), charge: self.charge() + change };
         transaction.put(QuotaKey::Reservation(transaction.seat()).key(), &reservation);
         reservation
     }

@@ -1,7 +1,4 @@
-"""Files that are open on a read-only mount stop counting against the quota once another mount removes them, though they can still be read.
-
-A mount tells the others what it holds in a reservation, and a read-only mount can store none.
-"""
+"""Files that are open on a read-only mount count against the quota for as long as they can be read, though another mount has removed them."""
 import contextlib
 import os
 import time

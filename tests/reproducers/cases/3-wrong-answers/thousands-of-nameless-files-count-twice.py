@@ -1,7 +1,4 @@
-"""Beyond the 1,024 largest, a removed file counts against the quota once for each mount that holds it.
-
-A reservation lists only that many by inode, and has one sum for the rest (journal/bugs/many-nameless-files-count-twice.md).
-"""
+"""However many removed files two mounts hold, each counts against the quota once."""
 import os
 import resource
 import time
