@@ -11,9 +11,9 @@ and for those that inspect callers or search for watches.
 **Cost.** While all the threads are taken, a close can wait about 5 s, and an uninspected `write` that follows it can return a short count or `EINTR`. Each look at a process reads one more link.
 
 **What is left.** A daemon in a container cannot see whose ids they are, and no call only *tries* for an inode's lock. Where a refresh needs that lock, the only way to do without a thread would be
-to let the kernel go by an old mode. So eight ids can still make such a call fail (`stalled-listings-of-many-ids-fail-others-calls`, which is expected to fail).
+to let the kernel go by an old mode. So eight ids could still make such a call fail ([since narrowed](stalled-callers-take-the-threads.md)).
 
 **Test.** `many-user-ids-hold-up-other-users`, `stalled-writes-of-many-ids-hold-up-unseen-closes` and `containers-ids-take-many-shares`.
 
 **Attacked.** With every thread taken, eight programs made writes of 1 kB to 30 MB beside closes. No call hung, and each file had the size that its writes had returned. But even small
-writes got `EINTR` (`stalled-writes-of-many-ids-fail-others-writes`, open), where they hung before.
+writes got `EINTR` ([since fixed](stalled-callers-take-the-threads.md)), where they hung before.

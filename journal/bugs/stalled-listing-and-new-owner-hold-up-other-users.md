@@ -12,4 +12,4 @@ everybody, and a file's close waited behind its request for one.
 
 **Test.** `stalled-listing-and-new-owner-hold-up-other-users` and `stalled-writes-and-new-sizes-hold-up-others-closes`.
 
-**Attacked.** A user who locks somebody else's directory uses up that owner's share, with 100 opens where it took over 500 before (`stalled-listing-takes-the-owners-share`, open).
+**Attacked.** A user who locks somebody else's directory uses up that owner's share, with 100 opens where it took over 500 before ([since fixed](stalled-callers-take-the-threads.md)).

@@ -13,4 +13,4 @@ Refreshing a new file waits for its directory's lock too, and for that the file'
 **Test.** `stalled-listing-holds-up-other-users` and `stalled-listings-and-refreshes-hold-up-other-users`.
 
 **Attacked.** Somebody who did not write the fix had a user keep one directory locked, and open it 600 times after another mount's `chgrp`. That took all the threads of another kind, and
-another user's `stat` failed ([since fixed](stalled-listing-and-new-owner-hold-up-other-users.md)). Nine ids can still do it (`stalled-listings-of-many-ids-fail-others-calls`, open).
+another user's `stat` failed ([since fixed](stalled-listing-and-new-owner-hold-up-other-users.md)). So could nine ids ([since fixed](stalled-callers-take-the-threads.md)).

@@ -29,13 +29,17 @@ const THREADS_MAX: usize = 512;
 
 /// What a thread is started for. Callers decide how many are needed and for how long, so each kind
 /// has a limit. The limits are separate, since a thread of one kind may wait for one of another.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Errand {
     /// Waiting for the kernel's lock on a file, which a writer may keep for as long as it likes.
     Lock,
     Call,
-    /// A call that needs an inode's lock, which a stalled caller may have.
+    /// A call that needs an inode's lock.
     LockingCall,
+    /// The same for a file that is open, whose lock a stalled writer may have.
+    LockingOpenFile,
+    /// The same for any inode, if no request needs that call.
+    Precaution,
     ManyCalls,
     Notification,
     /// A notification that needs a directory's lock.
@@ -47,9 +51,13 @@ pub(crate) enum Errand {
 impl Errand {
     /// The name of its threads, and the places that are free for them.
     fn threads(self) -> (&'static str, &'static Semaphore) {
-        static PLACES: [Semaphore; 7] = [const { Semaphore::const_new(THREADS_MAX) }; 7];
+        static PLACES: [Semaphore; 9] = [const { Semaphore::const_new(THREADS_MAX) }; 9];
         let name = match self {
-            Self::Lock | Self::Call | Self::LockingCall => "own-call",
+            Self::Lock
+            | Self::Call
+            | Self::LockingCall
+            | Self::LockingOpenFile
+            | Self::Precaution => "own-call",
             Self::ManyCalls => "own-calls",
             Self::Notification | Self::LockingNotification | Self::Raising => "notification",
         };

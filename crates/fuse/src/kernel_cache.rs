@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
+use crate::device::Errand;
 use crate::nodes::{Nodes, Protection, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
@@ -165,7 +166,7 @@ impl KernelCache {
         if !caller.is_visible() && self.nodes.copy(node, |copy| copy.has_former_owner()) {
             Box::pin(async {
                 tokio::select! {
-                    () = self.impose(node, Some(caller)) => {}
+                    () = self.impose_as(Errand::Precaution, node, Some(caller)) => {}
                     _ = self.deadlock(node) => {}
                 }
             })
@@ -179,7 +180,10 @@ impl KernelCache {
     /// So this waits only briefly, and the call of our own goes on. Giving up is safe: `permissions.rs`
     /// refuses what the kernel may have allowed by the old owner.
     pub(crate) async fn impose_owner(&'static self, node: NodeId) {
-        let impose = tokio::spawn(timeout(IMPOSING_PATIENCE, self.impose(node, None)));
+        let impose = tokio::spawn(timeout(
+            IMPOSING_PATIENCE,
+            self.impose_as(Errand::Precaution, node, None),
+        ));
         // A call that waits for other mounts may have the lock, and its round may be behind this one.
         let is_in_the_way = async {
             while !self.filesystem.commits.is_alerting(self.nodes.ino(node)) {
@@ -335,8 +339,14 @@ impl KernelCache {
     }
 
     async fn impose(&'static self, node: NodeId, caller: Option<Thread>) {
+        let is_open = self.nodes.may_be_open(self.nodes.ino(node));
+        let errand = if is_open { Errand::LockingOpenFile } else { Errand::LockingCall };
+        self.impose_as(errand, node, caller).await;
+    }
+
+    async fn impose_as(&'static self, errand: Errand, node: NodeId, caller: Option<Thread>) {
         let owner = self.nodes.copy(node, |copy| copy.owner());
-        self.own_calls.impose_attributes(self.target(node), caller, owner).await;
+        self.own_calls.impose_attributes(errand, self.target(node), caller, owner).await;
     }
 
     pub(crate) fn target(&self, node: NodeId) -> Target {
@@ -348,9 +358,14 @@ impl KernelCache {
 
     /// Whether the caller of `reply` is seen to have run. Nothing can hold it up before it has taken the
     /// reply to a directory's SETATTR, so then any sleep will do, such as one for that directory's lock.
+    ///
+    /// A listing that has had the lock since shows that too. So no thread waits for one that has stalled.
     fn is_taken(&self, reply: &UnconditionalReply, node: NodeId) -> bool {
         let never_blocks = reply.lock == node && self.nodes.is_directory(node);
-        reply.is_sent() && (never_blocks && reply.thread.is_blocked() || reply.thread.has_run())
+        reply.is_sent()
+            && (self.nodes.copy(reply.lock, |copy| copy.was_listed_after(reply))
+                || never_blocks && reply.thread.is_blocked()
+                || reply.thread.has_run())
     }
 
     /// Waits for proof that the kernel has taken `reply`, and records it. The proof is that its

@@ -14,9 +14,11 @@ mod target;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tokio::sync::oneshot::{self, Receiver, Sender};
+use tokio::time::timeout;
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
 use crate::caller::Caller;
@@ -31,7 +33,11 @@ const ITSELF: AtFlags = AtFlags::EMPTY_PATH;
 /// The threads that wait for a writer's lock. It can keep that for as long as it likes.
 static LOCK_SHARES: Shares = Shares::of(128);
 /// Those that wait for any inode's lock, to impose its attributes. They count against its owner.
-static IMPOSING_SHARES: Shares = Shares::of(64);
+static IMPOSING_SHARES: Shares<(Errand, Option<u32>)> = Shares::of(64);
+/// One thread waits for each such lock, however many requests do.
+static IMPOSING_TURNS: Shares<NodeId> = Shares::of(1);
+/// How long a precaution waits for a thread, before it is done without.
+const PRECAUTION_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(crate) struct OwnCalls {
     pub(crate) mount: MountEntry,
@@ -103,13 +109,24 @@ impl OwnCalls {
     /// The kernel must take the inode's lock to send it.
     pub(crate) async fn impose_attributes(
         &'static self,
+        errand: Errand,
         target: Target,
         caller: Option<Thread>,
         owner: Option<u32>,
     ) {
-        let place = IMPOSING_SHARES.take_for(owner).await;
-        let make = move |inode: BorrowedFd<'_>| (touch(inode), place).0;
-        let _ = self.start(Errand::LockingCall, target, caller, None, make).await.await;
+        let turn = IMPOSING_TURNS.take_for(target.node()).await;
+        let start = async {
+            let place = IMPOSING_SHARES.take_for((errand, owner)).await;
+            let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
+            self.start(errand, target, caller, None, make).await
+        };
+        let call = match errand {
+            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok(),
+            _ => Some(start.await),
+        };
+        if let Some(call) = call {
+            let _ = call.await;
+        }
     }
 
     /// Makes the kernel ask for the attributes, and returns whether it kept the reply. Either way,

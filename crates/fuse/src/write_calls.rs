@@ -50,7 +50,7 @@ pub(crate) struct WriteCalls {
     /// Held by the one request that is trying for the kernel's lock on the file. That takes a
     /// thread, and there is no limit to the number of requests that may want it.
     locking: Mutex<()>,
-    /// Set up for the first synchronous piece whose call cannot be seen.
+    /// Set up for the first piece whose call cannot be seen, if that is synchronous or the lock cannot be had.
     returns: OnceLock<Returns>,
     saved: parking_lot::Mutex<Option<Saved>>,
 }
@@ -108,7 +108,11 @@ impl WriteCalls {
         let mut turn = self.progress.lock().await;
         let is_cut_short = match *turn {
             Progress::Stopped => return Err(Errno(libc::ENOTCONN)),
-            Progress::CutAfter(last) => piece.may_continue(&last) && !last.is_surely_last(),
+            Progress::CutAfter(last) => {
+                piece.may_continue(&last)
+                    && !last.is_surely_last()
+                    && !(last.is_watched && self.has_returned().await)
+            }
             Progress::Synced(last) => piece.may_continue(&last) && !self.has_returned().await,
             Progress::BetweenCalls | Progress::After(_) => false,
         };
@@ -191,16 +195,42 @@ impl WriteCalls {
         own_calls: &'static OwnCalls,
         node: NodeId,
     ) {
-        if self.returns.get().is_none() {
-            Returns::watch(own_calls, node, piece.writer.thread)
-                .await
-                .map(|it| self.returns.set(it));
-        }
-        self.returns.get().map(Returns::expect);
+        self.expect_return(own_calls, node, piece.writer.thread).await;
         let mut turn = self.progress.lock().await;
         if !matches!(*turn, Progress::Stopped) {
             *turn = Progress::Synced(piece);
         }
+    }
+
+    /// Has the kernel say when the call of `piece` has returned, if no thread would be left to find that out
+    /// by the file's lock. A cut then spares the next call. The caller must still be waiting for our reply.
+    pub(crate) async fn watch_if_crowded(
+        &self,
+        piece: Piece,
+        own_calls: &'static OwnCalls,
+        node: NodeId,
+    ) {
+        if matches!(piece.sequel, Sequel::Unknown)
+            && (self.returns.get().is_some() || Errand::Lock.is_crowded())
+            && Box::pin(self.expect_return(own_calls, node, piece.writer.thread)).await
+            && let Progress::After(last) | Progress::CutAfter(last) =
+                &mut *self.progress.lock().await
+        {
+            last.is_watched = true;
+        }
+    }
+
+    /// Returns whether the kernel will say when the call that `writer` is making has returned.
+    async fn expect_return(
+        &self,
+        own_calls: &'static OwnCalls,
+        node: NodeId,
+        writer: Thread,
+    ) -> bool {
+        if self.returns.get().is_none() {
+            Returns::watch(own_calls, node, writer).await.map(|it| self.returns.set(it));
+        }
+        self.returns.get().map(Returns::expect).is_some()
     }
 
     async fn has_returned(&self) -> bool {

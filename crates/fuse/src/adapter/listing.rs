@@ -93,6 +93,7 @@ impl Listings {
         mut add: impl FnMut(&Listed, u64) -> bool,
     ) -> Result<()> {
         let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
+        self.nodes.copy(node, |copy| copy.note_listed());
         let listing = self.listings.lock().get(&handle).cloned().ok_or(Errno(libc::EBADF))?;
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);

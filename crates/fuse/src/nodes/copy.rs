@@ -11,6 +11,7 @@
 //! latest that the kernel is known to have taken.
 
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use tarn_format::Attributes;
 
@@ -46,6 +47,8 @@ pub(crate) struct KernelCopy {
     writing_to: Option<u64>,
     /// The unconditional replies that the kernel is not yet known to have taken.
     unconditional_replies: Vec<UnconditionalReply>,
+    /// A moment at which the last listing had this directory's lock.
+    listed_at: Option<Instant>,
     /// Held by the request that is bringing the copy up to date.
     turn: Option<Arc<tokio::sync::Mutex<()>>>,
 }
@@ -56,6 +59,8 @@ pub(crate) struct UnconditionalReply {
     pub(crate) thread: Thread,
     /// The inode whose lock `thread` holds until the kernel has taken this reply.
     pub(crate) lock: NodeId,
+    /// A moment at which it had that lock.
+    locked_at: Instant,
     /// The change that it shows, once it has been computed.
     change: Option<u64>,
     /// The size that it shows then.
@@ -309,6 +314,7 @@ impl KernelCopy {
         self.unconditional_replies.push(UnconditionalReply {
             thread,
             lock,
+            locked_at: Instant::now(),
             change: None,
             size: 0,
             has_rival,
@@ -334,6 +340,16 @@ impl KernelCopy {
     /// all its earlier holders.
     pub(crate) fn note_lock_taken(&mut self, lock: NodeId) {
         self.conclude(|reply| reply.lock == lock);
+    }
+
+    /// Records a READDIR, whose caller has the directory's lock.
+    pub(crate) fn note_listed(&mut self) {
+        self.listed_at = Some(Instant::now());
+    }
+
+    /// Whether this directory has been listed since the caller of `reply` had its lock.
+    pub(crate) fn was_listed_after(&self, reply: &UnconditionalReply) -> bool {
+        self.listed_at > Some(reply.locked_at)
     }
 
     pub(crate) fn note_unconditional_taken(&mut self, reply: &UnconditionalReply) {

@@ -11,17 +11,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Thread;
 
-pub(crate) struct Shares {
+/// There is a share for each `Holder`, which is usually a user. The callers that cannot be seen have one between them.
+pub(crate) struct Shares<Holder = Option<u32>> {
     size: usize,
-    /// The callers that cannot be seen have one between them.
-    users: Mutex<BTreeMap<Option<u32>, Weak<Semaphore>>>,
+    holders: Mutex<BTreeMap<Holder, Weak<Semaphore>>>,
 }
 
 impl Shares {
-    pub(crate) const fn of(size: usize) -> Self {
-        Self { size, users: Mutex::new(BTreeMap::new()) }
-    }
-
     /// Waits for a place in the share of `thread`'s user.
     pub(crate) async fn take(&self, thread: Thread) -> OwnedSemaphorePermit {
         self.take_for(thread.process().map(|process| process.user)).await
@@ -31,17 +27,23 @@ impl Shares {
     pub(crate) fn try_take(&self, thread: Thread) -> Option<OwnedSemaphorePermit> {
         self.share_of(thread.process().map(|process| process.user)).try_acquire_owned().ok()
     }
+}
 
-    pub(crate) async fn take_for(&self, user: Option<u32>) -> OwnedSemaphorePermit {
-        self.share_of(user).acquire_owned().await.expect("a share is never closed")
+impl<Holder: Ord> Shares<Holder> {
+    pub(crate) const fn of(size: usize) -> Self {
+        Self { size, holders: Mutex::new(BTreeMap::new()) }
     }
 
-    fn share_of(&self, user: Option<u32>) -> Arc<Semaphore> {
-        let mut users = self.users.lock();
-        users.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
+    pub(crate) async fn take_for(&self, holder: Holder) -> OwnedSemaphorePermit {
+        self.share_of(holder).acquire_owned().await.expect("a share is never closed")
+    }
+
+    fn share_of(&self, holder: Holder) -> Arc<Semaphore> {
+        let mut holders = self.holders.lock();
+        holders.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
             let share = Arc::new(Semaphore::new(self.size));
-            users.retain(|_, share| share.strong_count() > 0);
-            users.insert(user, Arc::downgrade(&share));
+            holders.retain(|_, share| share.strong_count() > 0);
+            holders.insert(holder, Arc::downgrade(&share));
             share
         })
     }

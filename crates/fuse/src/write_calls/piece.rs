@@ -29,6 +29,8 @@ pub(crate) struct Piece {
     /// Its call may have been an append, for all that the kernel's size shows.
     pub(crate) may_append: bool,
     pub(super) sequel: Sequel,
+    /// The kernel will say when its call has returned.
+    pub(super) is_watched: bool,
 }
 
 /// What follows a piece in its call.
@@ -43,7 +45,17 @@ pub(super) enum Sequel {
 impl Piece {
     pub(crate) fn new(writer: Caller, handle: Handle, bytes: Range<u64>, is_direct: bool) -> Self {
         let (Range { start, end }, intent, sequel) = (bytes, Intent::default(), Sequel::Unknown);
-        Self { writer, handle, start, end, is_direct, intent, may_append: false, sequel }
+        Self {
+            writer,
+            handle,
+            start,
+            end,
+            is_direct,
+            intent,
+            may_append: false,
+            sequel,
+            is_watched: false,
+        }
     }
 
     pub(crate) fn bytes(&self) -> Range<u64> {

@@ -1,7 +1,6 @@
-"""Under a daemon in a container, a user who keeps somebody else's directory locked can make calls on that owner's other files fail with ESTALE.
+"""Under a daemon in a container, a user who keeps somebody else's directory locked cannot make calls on that owner's other files fail.
 
-It takes a change of the directory's owner or group on another mount. Each open then has a thread wait for the directory's lock, and those threads
-count against the directory's owner, not against the caller (crates/fuse/src/own_calls.rs).
+Another mount changes the directory's group, and the user then opens it again and again.
 """
 import ctypes
 import os

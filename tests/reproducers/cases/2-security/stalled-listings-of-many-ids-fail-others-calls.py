@@ -1,7 +1,6 @@
-"""Under a daemon in a container, somebody with eight user ids can make another user's `stat` fail with ESTALE, after another mount's change.
+"""Under a daemon in a container, somebody with many user ids cannot make another user's `stat` fail by keeping directories locked.
 
-That takes a file whose attributes this mount has set too. Only a thread that takes the file's lock can then prove the kernel's copy right. Each id has a
-share of those threads, and keeps it waiting for a directory that it has locked. The daemon cannot see whose ids they are (journal/bugs/many-user-ids-hold-up-other-users.md).
+That user's file has had its attributes set on both mounts, so only a thread that takes its lock can prove the kernel's copy right.
 """
 import ctypes
 import os

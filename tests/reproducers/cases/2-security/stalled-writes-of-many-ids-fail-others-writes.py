@@ -1,7 +1,6 @@
-"""Under a daemon in a container, somebody with many user ids can make another user's `write` fail with EINTR, if it follows a close of a duplicate.
+"""Under a daemon in a container, somebody with many user ids cannot make another user's `write` fail, if it follows a close of a duplicate.
 
-They take every thread that can wait for a file's lock. The close then has no proof that the earlier call is over, and so refuses what
-may be the rest of it (journal/bugs/many-user-ids-hold-up-other-users.md). Nothing is written, and the call can be made again.
+They take every thread that can wait for a file's lock, so the close has no proof from that lock that the earlier call is over.
 """
 import ctypes
 import os

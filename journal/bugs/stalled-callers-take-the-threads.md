@@ -1,0 +1,22 @@
+# Stalled callers took the threads that other users needed
+
+**How it showed.** Under a daemon in a container, a user whose `getdents` had stalled could make another user's `stat` fail with `ESTALE`, with one id against the directory's owner and with eight against anybody.
+With four ids and stalled writes, another user's `write` after the close of a duplicate gave `EINTR`.
+
+**Cause.** Each request had its own thread wait for the stalled caller's lock, and only shares by user id kept those from the threads that others needed. Such a daemon cannot see whose ids they are.
+
+**Fix.** The shares stay, but much less rests on them.
+
+- A READDIR proves that the directory's lock has changed hands, and a listing can stall only after it has sent one. So no request needs a thread to wait for a stalled listing (`KernelCopy::was_listed_after`).
+- The call that gives the kernel a new owner is only a precaution. It has threads of its own, and is done without if it gets none.
+- Only an open file can have a stalled writer, so open files have threads of their own too. And one thread waits for each inode, however many requests do (`own_calls.rs`).
+- While no thread is left to take a writer's lock, the daemon watches the file for the event that ends each `write` call, as it does for synchronous calls. A close then cuts only a call that is still under way.
+
+**Cost.** The daemon can have 1,024 more threads. While precautions get no thread, an open after a change of owner takes 250 ms, and a call on that descriptor that needs a capability can get `ESTALE` once.
+
+**What is left.** Eight ids with 512 stalled writes can fill the threads for open files. A write stalls before it sends any request, so nothing shows that it has the lock, and no call only tries for that lock.
+Lately `chown_common` waits with `inode_lock_killable`, so a process that can be killed could wait in place of a thread. On 6.6 it could not, and that has not been tried.
+A call that keeps one inode locked while it waits for a stalled one, such as a `rename`, should be able to fill the other threads likewise.
+
+**Test.** `stalled-listing-takes-the-owners-share`, `stalled-listings-of-many-ids-fail-others-calls`, `stalled-listings-of-many-directories-take-no-share` and `stalled-writes-of-many-ids-fail-others-writes`.
+`stalled-writes-of-many-ids-fail-calls-on-open-files` shows what is left.

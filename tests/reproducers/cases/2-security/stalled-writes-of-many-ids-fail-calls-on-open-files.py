@@ -1,0 +1,41 @@
+"""Under a daemon in a container, somebody with eight user ids and 512 stalled writes can make another user's `stat` of an open file fail with ESTALE.
+
+That takes a file whose attributes this mount has set, and another has changed since. A file that is not open is spared.
+Cause: only a thread that takes the file's lock can then prove the kernel's copy right, and one that waits for a stalled write cannot be called back.
+Fix: wait in a process that can be killed, on kernels whose wait allows that (journal/bugs/stalled-callers-take-the-threads.md).
+"""
+import ctypes
+import os
+import threading
+import time
+
+libc = ctypes.CDLL(None)
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a.chmod(0o1777)
+
+    def stall():
+        names = [f"{os.getuid()}-{number}" for number in range(64)]
+        for name in names:
+            file = os.open(a / name, os.O_WRONLY | os.O_CREAT)
+            os.fchmod(file, 0o640)
+            threading.Thread(target=libc.write, args=[file, page, 1]).start()
+        time.sleep(0.2)
+        for name in names:
+            os.chmod(b / name, 0o600)
+            threading.Thread(target=libc.access, args=[bytes(a / name), os.R_OK]).start()
+
+    for user in range(100000, 100009):
+        rig.tenant(user, stall)
+    time.sleep(1)
+    (a / "closed").touch(), os.open(a / "open", os.O_WRONLY | os.O_CREAT)
+    for name in "closed", "open":
+        os.chmod(a / name, 0o640), os.chmod(b / name, 0o600)
+        try:
+            os.stat(a / name)
+        except OSError as error:
+            rig.expect(False, f"another user's stat of the {name} file failed: {error.strerror}")
+    rig.kill("stalled")
