@@ -132,6 +132,12 @@ impl Handles {
         }
     }
 
+    /// Whether this mount is lapsed, or has lapsed since `handle` was opened.
+    pub fn has_met_lapse(&self, handle: Handle) -> bool {
+        let open = self.context.open.handle(handle);
+        open.is_ok_and(|open| self.context.mount.has_lapsed_since(open.life))
+    }
+
     /// Begins the close of a handle that is open for writing. That close answers for other mounts'
     /// changes to the file too, so this mount must have them.
     pub async fn catch_up(&self, handle: Handle) -> Result<()> {

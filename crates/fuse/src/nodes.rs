@@ -40,6 +40,13 @@ use crate::write_calls::WriteCalls;
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 /// How the name of its rollback journal ends.
 pub(crate) const JOURNAL_SUFFIX: &[u8] = b"-journal";
+/// How the name of its write-ahead log ends.
+pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
+
+/// Whether `name` could be that of a SQLite database's rollback journal or write-ahead log.
+pub(crate) fn may_be_journal(name: &[u8]) -> bool {
+    name.ends_with(JOURNAL_SUFFIX) || name.ends_with(WAL_SUFFIX)
+}
 
 /// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
 pub(crate) fn lmdb_data_name(name: &[u8]) -> Option<&[u8]> {
@@ -190,8 +197,9 @@ impl Nodes {
         }
         let may_be_shared_memory =
             dentry.name.ends_with(SHARED_MEMORY_SUFFIX) || lmdb_data_name(&dentry.name).is_some();
-        let may_be_journal = dentry.name.ends_with(JOURNAL_SUFFIX);
-        if stat.attributes.kind == Kind::File && (may_be_shared_memory || may_be_journal) {
+        if stat.attributes.kind == Kind::File
+            && (may_be_shared_memory || may_be_journal(&dentry.name))
+        {
             node.dentry = Some(Box::new(dentry.clone()));
         }
         node.last_name = self.keeps_last_names.then(|| Box::new(dentry.clone()));

@@ -177,11 +177,11 @@ impl Dispatcher {
                 if caller.is_some() && offset == 0 {
                     adapter.reads.note_start_read(Handle(fh), lock_owner);
                 }
-                self.answer_for_open_file(
-                    id,
-                    Operation::Read,
-                    adapter.reads.read(Handle(fh), thread, Read { offset, length: size, caller }),
-                )
+                let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
+                let work = adapter.reads.read(handle, thread, read).map_err(move |error| {
+                    if caller.is_some() { adapter.reads.error_for(handle, error) } else { error }
+                });
+                self.answer_for_open_file(id, Operation::Read, work)
             }
             FUSE_WRITE => {
                 let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;

@@ -204,6 +204,7 @@ impl Handles {
             lock_owners,
             unfinished_unlocks: Default::default(),
             first_reader,
+            is_database: Default::default(),
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),

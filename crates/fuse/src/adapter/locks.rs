@@ -65,6 +65,7 @@ impl Locks {
             self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
+        Sqlite::note_lock(&file, request);
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {

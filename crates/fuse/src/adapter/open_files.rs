@@ -26,6 +26,8 @@ pub(super) struct OpenFile {
     pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<Result<()>>>>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
+    /// Whether SQLite has locked the file through this handle.
+    pub(super) is_database: AtomicBool,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.

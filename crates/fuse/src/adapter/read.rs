@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::mapped_buffers::{MappedBuffers, Store};
 use super::open_files::OpenFiles;
+use super::sqlite::Sqlite;
 use crate::kernel_cache::KernelCache;
 use crate::nodes::{Nodes, Twins};
 use crate::notifier::Notifier;
@@ -51,6 +52,7 @@ pub(crate) struct Reads {
     own_calls: &'static OwnCalls,
     files: &'static OpenFiles,
     buffers: MappedBuffers,
+    sqlite: Sqlite,
     calls: ReadCalls,
     /// Held while room is being made for twins.
     making_room: Mutex<()>,
@@ -67,6 +69,7 @@ impl Reads {
             own_calls,
             files,
             buffers: MappedBuffers::new(cache),
+            sqlite: Sqlite::new(cache, files),
             calls: ReadCalls::default(),
             making_room: Mutex::default(),
         }
@@ -175,6 +178,11 @@ impl Reads {
                 join_all(self.files.inodes().into_iter().map(forget)).await;
             });
         }
+    }
+
+    /// See [`Sqlite::read_error`].
+    pub(crate) fn error_for(&self, handle: Handle, error: Errno) -> Errno {
+        self.sqlite.read_error(handle, error)
     }
 
     /// Notes that the process which locks as `owner` is reading the start of the file.

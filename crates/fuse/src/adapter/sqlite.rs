@@ -6,13 +6,15 @@
 //! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
-use tarn_format::{Ino, LockFamily};
-use tarn_fs::{Filesystem, LockRequest, Result};
+use std::sync::atomic::Ordering;
 
-use super::open_files::OpenFiles;
+use tarn_format::{Ino, LockFamily};
+use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
+
+use super::open_files::{OpenFile, OpenFiles};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{JOURNAL_SUFFIX, Nodes, SHARED_MEMORY_SUFFIX};
+use crate::nodes::{JOURNAL_SUFFIX, Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, may_be_journal};
 use crate::write_calls::Proof;
 
 /// Every connection has a shared lock on this byte.
@@ -31,6 +33,26 @@ impl Sqlite {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, nodes, .. } = cache;
         Self { filesystem, nodes, files }
+    }
+
+    /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
+    pub(super) fn note_lock(file: &OpenFile, request: LockRequest) {
+        if request.family == LockFamily::Range && request.first == FIRST_SHARED_BYTE {
+            file.is_database.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
+    /// as a corrupt database, which many programs then delete. After a lapse or in an outage nothing is damaged.
+    pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
+        let is_sqlites = |file: &OpenFile| {
+            file.is_database.load(Ordering::Relaxed)
+                || self.nodes.dentry_of(file.ino.into()).is_some_and(|it| may_be_journal(&it.name))
+        };
+        let would_mislead = error == Errno(libc::EIO)
+            && self.files.get(handle).is_ok_and(|file| is_sqlites(&file))
+            && (self.filesystem.handles.has_met_lapse(handle) || self.filesystem.is_in_outage());
+        if would_mislead { Errno(libc::ENOLCK) } else { error }
     }
 
     /// Makes `request` exclude all other mounts, if `ino` is a database's shared memory.
@@ -83,7 +105,7 @@ impl Sqlite {
             return Ok(());
         };
         let database = shared.name.strip_suffix(SHARED_MEMORY_SUFFIX).unwrap_or_default();
-        for name in [[database, b"-wal"].concat(), database.to_vec()] {
+        for name in [[database, WAL_SUFFIX].concat(), database.to_vec()] {
             let found = self.filesystem.names.lookup(self.nodes.ino(shared.directory), &name).await;
             let Ok(found) = found else { continue };
             let writer = self.files.find(|file| file.ino == found.ino);

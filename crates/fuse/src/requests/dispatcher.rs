@@ -164,7 +164,9 @@ impl Dispatcher {
         self.runtime.spawn(async move {
             let outcome = work.await.map(T::into);
             drop((stopwatch, call));
-            if matches!(outcome, Err(Errno(libc::EIO))) && filesystem.is_in_outage() {
+            // SQLite's reads time out with ENOLCK.
+            if matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK))) && filesystem.is_in_outage()
+            {
                 self.queues.note_failure(heading);
             }
             self.answer_late(Answer(heading.id, outcome));
