@@ -1,13 +1,19 @@
-# Mappings go on showing old bytes once their daemon has ended
+# Mappings went on showing old bytes while their daemon was paused, and for good once it had ended
 
-**How it showed.** After SIGTERM or SIGKILL, a mapping and `sendfile` gave a file's old bytes though another mount had rewritten and closed it. A `read` gave `ENOTCONN`.
+**How it showed.** After SIGSTOP, SIGTERM or SIGKILL, a mapping and `sendfile` gave a file's old bytes though another mount had rewritten and closed it.
 
-**Cause.** Only a notification can [take a mapped page away](stale-pages-after-stall.md), that needs the connection, and the kernel keeps the pages when the connection ends.
+**Cause.** Only a notification can [take a mapped page away](stale-pages-after-stall.md), only the daemon sent any, and the kernel keeps the pages when the connection ends.
 
-**Not fixed, and not yet tried.** A daemon that is terminated could refuse all further pages and then revoke. One that is killed would need a sentinel that keeps the connection open, knows
-which files are open, and fails the requests that have pages locked. Ours is a line of shell whose purpose is to end the connection at once.
+**Fix.** A daemon that is terminated refuses further pages and revokes, before it leaves the volume. For the rest, the sentinel is now the daemon's own program, and holds the connection (`fuse/src/sentinel.rs`).
+It shares a list of the files that are being read, and a timer that goes off 100 ms before the read lease ends, unless the daemon has put it off or has revoked. Then, and when the daemon dies, it drops those files' pages.
+It never reads a request. After a death it aborts the connection once every notification has begun, which frees the pages that they wait for. In a pause it goes round such a page, with a thread for each.
+A snapshot keeps its pages, and so does a running program's own file.
 
-**What a fix would cost.** Every program with a shared library on the mount would get `SIGBUS` as soon as the daemon ended, even for an upgrade, and before it could report `ENOTCONN` or save its work elsewhere.
-Now it runs on until it touches a page that is not cached.
+**Cost.** A program with a shared library on the mount gets `SIGBUS` as soon as the daemon ends, even for an upgrade, where it used to run on until it touched a page that was not cached.
+It stops for as long as the daemon is paused. The sentinel has 1.1 MB of private memory in a debug build, where the shell had 0.1. An open for reading and its release each make one more system call. No message has changed.
 
-**Test.** `stale-pages-after-daemon-ends` is expected to fail.
+**Why no fix is possible** for the rest. A page has no term: `filemap_fault` and `filemap_splice_read` (`mm/filemap.c`) use any that is up to date, and one that is mapped is read without entering the kernel.
+`fuse_abort_conn` drops none. So nothing helps if the sentinel is frozen or killed too, or if somebody else aborts the connection. In a pause, a page that a mapping has changed cannot go either, since
+`fuse_launder_folio` waits for its write-back: faults on it wait, but `sendfile` still sends it. The sentinel gives up after 512 such hold-ups. A daemon that cannot abort its connection has no sentinel, as before.
+
+**Test.** `stale-pages-after-daemon-ends`, `stale-pages-after-pause`, `stale-pages-behind-a-held-page` and `daemons-end-spares-good-pages`. `stale-pages-without-a-sentinel` is expected to fail.

@@ -12,9 +12,7 @@ waits without limit, since `SIGBUS` would kill programs that used to outlive an 
 **Cost.** While a file is open for reading, the head is swapped every 0.6 s, not every 6 s. In an outage, a program stops at its next touch of a
 mapping or a shared library on the mount, where it used to run on from cached pages. No message has changed.
 
-**Why no fix is possible** for the rest. *A frozen daemon:* a page has no term. `filemap_fault` and `filemap_splice_read` (`mm/filemap.c`) use any page that
-is up to date, FUSE's timeouts cover only attributes and names, and a page that is mapped is read without entering the kernel. So only a running process can drop one. A
-watchdog process could stand in for a daemon that alone has been sent `SIGSTOP`, but a paused container or machine freezes it too, and we have not built one.
+**Why no fix is possible** for the rest. A daemon that is paused or has ended has [an entry of its own](stale-pages-after-daemon-ends.md).
 *The old end:* `filemap_splice_read` and `fuse_direct_IO` (`fs/fuse/file.c`) return 0 at the kernel's size, with no request. Raising that size would make them
 ask, but `FIONREAD`, `statx` with `AT_STATX_DONT_SYNC` and the offset of an append take it as it is, and would give one that the file never had. The true size is what
 a mount that is cut off cannot know, so every value is wrong for some call. We keep the one that was true.
@@ -22,7 +20,7 @@ a mount that is cut off cannot know, so every value is wrong for some call. We k
 and nothing is left to say so. So the only other answer would be bytes that may be old. Nor can such a file keep its pages: a mount is not told whether others have it open for writing.
 Revoking stays, since old bytes went unnoticed on any file after 2 s, while this needs a removed file and 30 s, and is noticed.
 
-**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `stale-pages-after-pause`, `old-end-on-a-cut-off-mount`,
+**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `old-end-on-a-cut-off-mount`,
 `stale-pages-without-a-steward` and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.
 
 **Attacked.** A program, a shared library, git's packs, SQLite with mappings, LMDB and private copies went through cuts of 5 s and 45 s, an outage of 60 s, a lapse and a rejoin. No rewrite was published half-way.

@@ -51,6 +51,7 @@ use crate::own_calls::OwnCalls;
 use crate::permissions::Checks;
 use crate::references::KernelReferences;
 use crate::replay::Replay;
+use crate::sentinel::Sentinel;
 
 /// The parts that answer requests. Each depends only on those above it.
 pub(crate) struct Adapter {
@@ -75,8 +76,9 @@ impl Adapter {
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
+        sentinel: Sentinel,
     ) -> Self {
-        let cache = leak(KernelCache::new(filesystem, notifier, own_calls));
+        let cache = leak(KernelCache::new(filesystem, notifier, own_calls, sentinel));
         cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));

@@ -25,6 +25,7 @@ use crate::dentry::NodeId;
 use crate::nodes::{Nodes, Protection, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
+use crate::sentinel::Sentinel;
 use crate::threads::{Shares, Thread};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -48,9 +49,12 @@ pub(crate) struct KernelCache {
     pub(crate) nodes: Nodes,
     pub(crate) notifier: Arc<Notifier>,
     pub(crate) own_calls: OwnCalls,
+    pub(crate) sentinel: Sentinel,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
     stopping: SetOnce<()>,
+    /// Set once the kernel is to be given no more pages.
+    withdrawal: SetOnce<()>,
 }
 
 impl KernelCache {
@@ -58,10 +62,11 @@ impl KernelCache {
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
+        sentinel: Sentinel,
     ) -> Self {
         let nodes = Nodes::new(!notifier.can_prune());
-        let (revocations, stopping) = Default::default();
-        Self { filesystem, nodes, notifier, own_calls, revocations, stopping }
+        let (revocations, stopping, withdrawal) = Default::default();
+        Self { filesystem, nodes, notifier, own_calls, sentinel, revocations, stopping, withdrawal }
     }
 
     /// Returns an inode's attributes. After this returns, the kernel uses no older attributes and

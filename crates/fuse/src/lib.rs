@@ -9,6 +9,7 @@
 //! | module | what the kernel would do without it |
 //! | --- | --- |
 //! | `nodes`, `kernel_cache` | It would go by a file's old mode or size, or map its old pages. |
+//! | `sentinel` | It would go on mapping those pages once the daemon has been stopped or killed. |
 //! | `permissions` | It would allow a change by a mode, an owner or a name that another mount has since changed. |
 //! | `cached_names` | It would walk through a directory that another mount has moved. |
 //! | `namespace` | It would leave a moved directory in its old parent, with its locks and watches. |
@@ -44,6 +45,7 @@ mod references;
 mod rename_race;
 mod replay;
 mod requests;
+mod sentinel;
 mod sharded;
 mod threads;
 mod write_calls;
@@ -53,3 +55,4 @@ pub use ioctls::{Batch, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, MountOptions, Place, Serving};
 pub use mount_table::{MountEntry, Unmount, mount_points, resolve};
+pub use sentinel::serve_if_sentinel;

@@ -2,7 +2,6 @@
 
 mod connection;
 mod place;
-mod sentinel;
 
 use std::fs::File;
 use std::io;
@@ -23,6 +22,7 @@ use crate::own_calls::OwnCalls;
 use crate::readers::Readers;
 use crate::replay;
 use crate::requests::Dispatcher;
+use crate::sentinel::Sentinel;
 
 /// How a mount appears to the kernel.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct MountOptions {
     pub source: String,
     /// Have the kernel refuse every change.
     pub read_only: bool,
+    /// The volume never changes, so the kernel may keep its pages when the daemon has gone.
+    pub is_snapshot: bool,
 }
 
 /// A mount whose requests wait, since it has no filesystem yet. Dropping it unmounts it.
@@ -39,6 +41,7 @@ pub struct MountOptions {
 pub struct Mount {
     device: File,
     attachment: Attachment,
+    sentinel: Sentinel,
     is_read_only: bool,
 }
 
@@ -58,7 +61,8 @@ struct Attachment {
 impl Mount {
     /// Mounts on `directory`, a path from [`resolve`](crate::resolve). Root lets other users in.
     ///
-    /// The mount stops working when the calling thread ends.
+    /// The mount stops working when the calling thread ends. The program must have called
+    /// [`serve_if_sentinel`](crate::serve_if_sentinel).
     pub fn attach(directory: &Path, options: MountOptions) -> io::Result<Self> {
         let device = connection::open(directory, &options)?;
         let entry = MountEntry::at(directory)?
@@ -67,10 +71,11 @@ impl Mount {
             Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
         let attachment = Attachment { entry, notifier: Arc::new(notifier) };
         connection::negotiate(&device)?;
-        if let Err(error) = sentinel::post(&attachment.entry) {
+        let sentinel = Sentinel::new(!options.is_snapshot)?;
+        if let Err(error) = sentinel.post(&attachment.entry, attachment.notifier.device()) {
             tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
         }
-        Ok(Self { device, attachment, is_read_only: options.read_only })
+        Ok(Self { device, attachment, sentinel, is_read_only: options.read_only })
     }
 
     /// How the kernel lists this mount.
@@ -86,11 +91,11 @@ impl Mount {
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
-        let Self { device, attachment, is_read_only } = self;
+        let Self { device, attachment, sentinel, is_read_only } = self;
         let Attachment { entry, notifier } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
-        let adapter =
-            Adapter::new(filesystem, notifier.clone(), OwnCalls::new(entry.clone(), devices));
+        let own_calls = OwnCalls::new(entry.clone(), devices);
+        let adapter = Adapter::new(filesystem, notifier.clone(), own_calls, sentinel);
         // A process serves one mount until it exits, so requests may borrow all this for good.
         let dispatcher = &*Box::leak(Box::new(Dispatcher::new(adapter, entry.clone(), device)?));
         let locks = &dispatcher.adapter.cache.filesystem.locks;
@@ -121,7 +126,7 @@ impl Serving {
     /// Serves until somebody unmounts, or until `stop` ends, which unmounts even a busy mount.
     ///
     /// When this returns, no `write()` call is half-way through and no new one can start, so every
-    /// file may be committed.
+    /// file may be committed. And the kernel has no pages that would go out of date.
     pub async fn until(self, stop: impl Future<Output = ()>) {
         tokio::select! {
             () = self.readers.ended() => {}
@@ -129,6 +134,7 @@ impl Serving {
         }
         drop(self.attachment);
         self.dispatcher.adapter.handles.stop_writes().await;
+        self.dispatcher.adapter.handles.withdraw_pages().await;
     }
 }
 

@@ -116,8 +116,13 @@ impl Notifier {
 
     /// Begins to drop all the pages of `nodes`. Any one of them may hold its thread up, so threads are added for as
     /// long as some are left. A thread for each would take too long to start.
-    pub(crate) async fn drop_all_pages_at_once(self: &Arc<Self>, nodes: Vec<NodeId>) {
-        let left = Arc::new(Mutex::new(nodes));
+    ///
+    /// Each of the receivers ends with one of those threads.
+    pub(crate) async fn drop_all_pages_at_once(
+        self: &Arc<Self>,
+        nodes: Vec<NodeId>,
+    ) -> Vec<oneshot::Receiver<()>> {
+        let (left, mut threads) = (Arc::new(Mutex::new(nodes)), Vec::new());
         while !left.lock().is_empty() {
             let (this, left, (begin, begun)) =
                 (self.clone(), left.clone(), oneshot::channel::<()>());
@@ -130,10 +135,11 @@ impl Notifier {
                 }
                 Some(())
             });
-            drop(started.await);
+            threads.push(started.await);
             // This ends once the thread has taken its first node.
             let _ = begun.await;
         }
+        threads
     }
 
     /// Returns once whoever held `directory`'s lock has let go of it.
@@ -194,6 +200,11 @@ impl Notifier {
             Err(error) => panic!("the kernel refused to drop what it has cached: {error}"),
         }
     }
+}
+
+/// The notification that drops the pages of `node` in `bytes`.
+pub(crate) fn message_to_drop(node: NodeId, bytes: Range<u64>) -> Vec<u8> {
+    message(INVALIDATE_INODE, &stretch_of(node, bytes.start as i64, bytes.end - bytes.start))
 }
 
 fn message(code: i32, body: &[u8]) -> Vec<u8> {

@@ -54,6 +54,7 @@ fn run() -> Result<(), Failure> {
 }
 
 fn main() -> ExitCode {
+    tarn_fuse::serve_if_sentinel();
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {

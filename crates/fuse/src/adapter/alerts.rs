@@ -42,10 +42,16 @@ pub(super) async fn watch_read_lease(cache: &'static KernelCache, files: &'stati
         let mut renewal = pin!(filesystem.next_renewal());
         let left = filesystem.read_lease_left();
         if left > REVOCATION_TIME {
-            sleep(left - REVOCATION_TIME).await;
+            cache.sentinel.follow_read_lease(filesystem);
+            // The sentinel hears of each renewal well before it would act.
+            sleep((left - REVOCATION_TIME).min(REVOCATION_TIME)).await;
             continue;
         }
-        cache.revoke(being_read);
+        let revocation = cache.revoke(being_read);
+        tokio::spawn(async {
+            revocation.begun().await;
+            cache.sentinel.stand_down();
+        });
         if timeout(left, &mut renewal).await.is_err() {
             // What has been opened or looked at in the meantime is no better.
             files.being_read().into_iter().for_each(|ino| cache.nodes.note_stale(ino));
@@ -87,7 +93,7 @@ async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
     let mut catching_up = pin!(cache.catch_up(ino.into(), None));
     if timeout(CATCHING_UP_PATIENCE, &mut catching_up).await.is_err() {
         match has_changed {
-            true => cache.revoke([ino]),
+            true => _ = cache.revoke([ino]),
             false => cache.nodes.note_stale(ino),
         }
         let _ = join(cache.raise_size(ino, 0..0), catching_up).await;

@@ -216,6 +216,10 @@ impl Handles {
         if access.writes {
             self.filesystem.batches.note_open(handle, || batch_tag(open.caller.thread));
         }
+        if open.can_call_read() {
+            self.cache.sentinel.guard(handle, ino);
+            self.cache.sentinel.follow_read_lease(self.filesystem);
+        }
         self.cache.drop_old_pages(&stat).await;
         // The files that were open when the read lease ended have lost their pages already.
         if open.can_call_read() && self.filesystem.is_between_read_leases() {

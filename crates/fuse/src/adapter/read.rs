@@ -111,7 +111,12 @@ impl Reads {
             if self.cache.is_stopping() {
                 Began::LONG_AGO.make_current();
             }
-            self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await
+            if self.cache.is_withdrawn() && !access.executes() {
+                return Err(Errno(libc::ENOTCONN));
+            }
+            let bytes = self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await?;
+            self.cache.sentinel.follow_read_lease(self.filesystem);
+            Ok(bytes)
         };
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
     }

@@ -12,7 +12,9 @@ use futures::FutureExt;
 use futures::future::join_all;
 use rustix::param::page_size;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Result, Timing};
+use tokio::sync::oneshot::Receiver;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::{KernelCache, LOOK_INTERVAL};
@@ -22,19 +24,47 @@ use crate::threads::Thread;
 /// that lease.
 pub(crate) const REVOCATION_TIME: Duration = Duration::from_millis(200);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
+/// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
+const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;
 const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const END: u64 = i64::MAX as u64;
 
+/// The dropping of some files' pages, which goes on whether or not anybody waits for it.
+pub(crate) struct Revocation(Option<JoinHandle<Vec<Receiver<()>>>>);
+
+impl Revocation {
+    /// Waits until every file's turn has come. The receivers end once the pages have gone.
+    pub(crate) async fn begun(self) -> Vec<Receiver<()>> {
+        let Some(task) = self.0 else { return Vec::new() };
+        task.await.unwrap_or_default()
+    }
+}
+
 impl KernelCache {
     /// Begins to drop all the pages of `files`.
-    pub(crate) fn revoke(&'static self, files: impl IntoIterator<Item = Ino>) {
+    pub(crate) fn revoke(&'static self, files: impl IntoIterator<Item = Ino>) -> Revocation {
         let stale = files.into_iter().inspect(|ino| self.nodes.note_stale(*ino));
         let nodes =
             Vec::from_iter(stale.filter(|ino| self.nodes.note_revoked(*ino)).map(Into::into));
-        if !nodes.is_empty() {
-            tokio::spawn(self.notifier.drop_all_pages_at_once(nodes));
-            self.revocations.notify_waiters();
+        if nodes.is_empty() {
+            return Revocation(None);
         }
+        let task = tokio::spawn(self.notifier.drop_all_pages_at_once(nodes));
+        self.revocations.notify_waiters();
+        Revocation(Some(task))
+    }
+
+    /// Takes the pages of `files` away for good, since no close will wait for a mount that has left.
+    pub(crate) async fn withdraw(&'static self, files: impl IntoIterator<Item = Ino>) {
+        if self.sentinel.guards_pages() {
+            let _ = self.withdrawal.set(());
+            let dropped = async { join_all(self.revoke(files).begun().await).await };
+            let _ = timeout(WITHDRAWAL_PATIENCE, dropped).await;
+        }
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.withdrawal.initialized()
     }
 
     /// Does the `work` of a request that holds pages up to `end`. The kernel drops pages in order and

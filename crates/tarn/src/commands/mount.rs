@@ -204,7 +204,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     // A daemon should keep no directory busy.
     env::set_current_dir("/")?;
 
-    let options = MountOptions { source: args.url.to_string(), read_only };
+    let options = MountOptions { source: args.url.to_string(), read_only, is_snapshot };
     let mount = Mount::attach(&directory, options).map_err(|error| {
         Failure::at(&directory, error).hint(
             "Mounting needs /dev/fuse, and either root or fusermount3 and a directory of your own.",

@@ -1,9 +1,4 @@
-"""Once a mount's daemon has been terminated or killed, a mapping and sendfile go on giving a file's old bytes after another mount has rewritten and closed it.
-
-A plain read fails with ENOTCONN. Cause: pages are revoked as the read lease runs out, but nothing revokes them when the daemon ends, and the
-kernel keeps them when the connection is aborted. A daemon that is terminated could drop them as it leaves, and the sentinel could for one that is killed.
-The price is SIGBUS at a program's next touch of a mapping.
-"""
+"""Once a mount's daemon has been terminated or killed, neither a mapping nor sendfile gives a file's old bytes after another mount has rewritten and closed it."""
 import mmap
 import os
 import signal

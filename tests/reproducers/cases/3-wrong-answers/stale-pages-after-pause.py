@@ -1,8 +1,4 @@
-"""On a mount whose daemon is paused, a mapping and sendfile go on giving a file's old bytes after another mount has rewritten and closed it.
-
-The kernel's pages have no term, so only a running process can drop them (journal/bugs/stale-pages-after-stall.md). A watchdog process could do so
-for a daemon that alone is stopped, as here, but not in a paused container or machine.
-"""
+"""On a mount whose daemon is paused, neither a mapping nor sendfile gives a file's old bytes after another mount has rewritten and closed it."""
 import mmap
 import os
 import time

@@ -50,6 +50,7 @@ impl Handles {
     /// too.
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
+        self.cache.sentinel.release(handle);
         let proof = Proof::Released(handle);
         self.locks.unlock_at_release(&file, handle).await;
         match file.access.writes {
@@ -69,5 +70,10 @@ impl Handles {
         let dirty = self.files.inodes().into_iter().filter(|ino| self.nodes.may_be_dirty(*ino));
         join_all(dirty.map(|ino| self.cache.notifier.drop_pages(ino.into()))).await;
         self.files.stop_writes().await;
+    }
+
+    /// Takes away the pages of the files that are being read, and refuses more. No file can be opened by now.
+    pub(crate) async fn withdraw_pages(&self) {
+        self.cache.withdraw(self.files.being_read()).await;
     }
 }

@@ -1,0 +1,125 @@
+//! A child process that does what the daemon cannot, once that has been stopped or killed.
+//!
+//! The kernel's pages have no term, so somebody must be running to take them away as the read lease ends.
+//! The daemon keeps a list of the files that are being read, and a timer that it puts off while it is at work.
+//! The sentinel shares both, and drops those files' pages if the timer goes off or the daemon dies.
+//!
+//! After that death it also ends the connection. One of the daemon's threads may be inside a notification,
+//! waiting for a kernel lock whose holder is waiting for a reply. That thread cannot be killed and keeps the
+//! connection open, so both would wait for ever.
+
+mod list;
+mod sweep;
+mod watch;
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{self, Command, Stdio};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+use tarn_format::Ino;
+use tarn_fs::{Filesystem, Handle};
+
+use self::list::List;
+pub use self::watch::serve_if_sentinel;
+use crate::kernel_cache::REVOCATION_TIME;
+use crate::mount_table::{MountEntry, abort_switch};
+
+const NAME: &str = "tarn-sentinel";
+/// How long before the end of a read lease the timer goes off. A daemon that is running has acted by then.
+const LEAD: Duration = REVOCATION_TIME.checked_div(2).unwrap();
+/// The timer is not worth putting off by less.
+const STEP: Duration = Duration::from_millis(10);
+
+/// The daemon's side.
+pub(crate) struct Sentinel {
+    /// `None` for a volume that never changes, whose pages are good for ever.
+    list: Option<Mutex<List>>,
+    timer: OwnedFd,
+    /// When the timer goes off, as time since boot. Zero means never.
+    alarm: Mutex<Duration>,
+}
+
+impl Sentinel {
+    pub(crate) fn new(may_change: bool) -> io::Result<Self> {
+        let list = may_change.then(List::new).transpose()?.map(Mutex::new);
+        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
+        let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
+        Ok(Self { list, timer, alarm: Mutex::default() })
+    }
+
+    /// Starts the process, which is this program again. Call this on the main thread, since the sentinel acts
+    /// when the *thread* that started it ends.
+    ///
+    /// It gets `device` only if it can abort the connection, since it would otherwise keep that open.
+    pub(crate) fn post(&self, entry: &MountEntry, device: BorrowedFd<'_>) -> io::Result<()> {
+        let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
+        let shared = Vec::from_iter([self.timer.as_raw_fd()].into_iter().chain(list));
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(NAME).arg(process::id().to_string()).env_clear().process_group(0);
+        command.args(shared.iter().map(ToString::to_string));
+        command.stdin(device.try_clone_to_owned()?);
+        command.stdout(abort_switch(entry)?).stderr(Stdio::null());
+        let prepare = move || {
+            for number in &shared {
+                // SAFETY: `self` keeps it open until the process has started.
+                fcntl_setfd(unsafe { BorrowedFd::borrow_raw(*number) }, FdFlags::empty())?;
+            }
+            watch::listen_for_death()
+        };
+        // SAFETY: it makes a few system calls, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(prepare) }.spawn().map(drop)
+    }
+
+    /// Whether the pages of this volume's files can go out of date.
+    pub(crate) fn guards_pages(&self) -> bool {
+        self.list.is_some()
+    }
+
+    /// Has the pages of `ino` guarded for as long as `handle` is open.
+    pub(crate) fn guard(&self, handle: Handle, ino: Ino) {
+        self.list.iter().for_each(|list| list.lock().add(handle, ino.into()));
+    }
+
+    pub(crate) fn release(&self, handle: Handle) {
+        self.list.iter().for_each(|list| list.lock().remove(handle));
+    }
+
+    /// Sets the timer by the present read lease. Call it before any page may rest on that lease.
+    pub(crate) fn follow_read_lease(&self, filesystem: &Filesystem) {
+        // In this order, a pause between the two can only make the timer early.
+        let (now, left) = (since_boot(), filesystem.read_lease_left());
+        let mut alarm = self.alarm.lock();
+        if left > REVOCATION_TIME && now + left - LEAD > *alarm + STEP {
+            self.set(&mut alarm, now + left - LEAD);
+        }
+    }
+
+    /// Stops the timer, since the daemon has dealt with the end of the read lease itself. It runs on
+    /// if it has been set by a later lease.
+    pub(crate) fn stand_down(&self) {
+        let mut alarm = self.alarm.lock();
+        if *alarm <= since_boot() + REVOCATION_TIME - LEAD {
+            self.set(&mut alarm, Duration::ZERO);
+        }
+    }
+
+    fn set(&self, alarm: &mut Duration, time: Duration) {
+        *alarm = time;
+        let it_value = time.try_into().expect("the machine has not been up for so long");
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)
+            .expect("the timer and the time are valid");
+    }
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("it is not negative")
+}

@@ -1,0 +1,83 @@
+//! The sentinel's process. Its standard input is the connection, and its standard output the abort file.
+
+use std::fs::File;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::{env, io, mem, process, ptr};
+
+use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, c_int};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+
+use super::sweep::{HoldUps, Sweep};
+use super::{NAME, list};
+
+/// Returns at once, unless a daemon has started this process as its sentinel. A program that mounts
+/// must call this first.
+pub fn serve_if_sentinel() {
+    if env::args_os().next().is_none_or(|name| name != NAME) {
+        return;
+    }
+    let mut numbers = env::args().skip(1).map_while(|number| number.parse().ok());
+    let daemon = numbers.next().and_then(Pid::from_raw);
+    // SAFETY: the daemon has passed these descriptors on for us alone.
+    let mut files = numbers.map(|number| unsafe { File::from_raw_fd(number) });
+    let (Some(daemon), Some(timer), list) = (daemon, files.next(), files.next()) else {
+        process::exit(2)
+    };
+    // Whoever kills every `tarn` by name means the daemons.
+    let _ = rustix::thread::set_name(c"sentinel");
+    let sweep = |hold_ups| {
+        let nodes = list.as_ref().and_then(|list| list::read(list).ok());
+        Sweep::begin(nodes.unwrap_or_default(), hold_ups)
+    };
+    if watch(daemon, &timer, || drop(sweep(HoldUps::GoRound))).is_err() {
+        process::exit(1);
+    }
+    // The kernel takes no notification after the abort. But that frees the pages for those that have begun.
+    let last = sweep(HoldUps::Wait);
+    let _ = rustix::io::write(io::stdout(), b"1");
+    last.finish();
+    process::exit(0);
+}
+
+/// Has the end of the parent's thread send SIGUSR1, and blocks that and the signals that ask for an orderly end.
+pub(super) fn listen_for_death() -> io::Result<()> {
+    let blocked = set_of(&[SIGHUP, SIGINT, SIGTERM, SIGUSR1]);
+    // SAFETY: it reads one whole set.
+    unsafe { libc::sigprocmask(libc::SIG_BLOCK, &blocked, ptr::null_mut()) };
+    Ok(set_parent_process_death_signal(Some(Signal::USR1))?)
+}
+
+/// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.
+fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
+    // The kernel forgets the request when it runs a program that has capabilities of its own.
+    listen_for_death()?;
+    // SAFETY: it reads one whole set, and the descriptor that it returns is new.
+    let death = match unsafe { libc::signalfd(-1, &set_of(&[SIGUSR1]), 0) } {
+        -1 => return Err(io::Error::last_os_error()),
+        // SAFETY: see above.
+        number => unsafe { OwnedFd::from_raw_fd(number) },
+    };
+    while getppid() == Some(daemon) {
+        let mut events = [PollFd::new(&death, PollFlags::IN), PollFd::new(timer, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut events, None))?;
+        if !events[0].revents().is_empty() {
+            break;
+        }
+        // There is nothing to read if the daemon has just put the timer off.
+        if rustix::io::read(timer, &mut [0; 8]).is_ok() {
+            on_alarm();
+        }
+    }
+    Ok(())
+}
+
+fn set_of(signals: &[c_int]) -> libc::sigset_t {
+    // SAFETY: all zeros are the empty set, and adding to it writes nothing else.
+    unsafe {
+        let mut set = mem::zeroed();
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, *signal));
+        set
+    }
+}

@@ -1,0 +1,53 @@
+"""A mount whose daemon is paused or killed shows no old page that lies behind one which the kernel cannot drop without that daemon.
+
+Such a page is one that a fault is waiting for, or one that a mapping has changed.
+"""
+import mmap
+import os
+import signal
+import time
+
+PAGE, PAGES = mmap.PAGESIZE, 3000
+HELD, LOOKED_AT = (0, 5, 6, 1500), (1, 7, 1501, PAGES - 1)
+
+
+def in_child(work):
+    if not (child := os.fork()):
+        try:
+            work()
+        finally:
+            os._exit(0)
+    return child
+
+
+def run(rig):
+    rig.start(latency="5")
+    a = rig.mount("a")
+    for blow in "paused", "killed":
+        for holder in "faults", "stores":
+            name = f"{blow}-{holder}"
+            (a / name).write_bytes(b"o" * PAGE * PAGES)
+            pages = mmap.mmap(os.open(rig.mount(name) / name, os.O_RDWR), 0)
+            pages.madvise(mmap.MADV_RANDOM)
+            assert all(pages[page * PAGE] == ord("o") for page in LOOKED_AT)
+            for page in HELD if holder == "stores" else ():
+                pages[page * PAGE] = ord("s")
+            rig.pause(name)
+            for page in HELD if holder == "faults" else ():
+                in_child(lambda: pages[page * PAGE])
+            time.sleep(0.2)
+            if blow == "killed":
+                os.kill(rig.pids[name], signal.SIGKILL)
+            with open(a / name, "r+b") as other:
+                other.write(b"n" * PAGE * PAGES)
+            # Children look, since they may rightly have to wait, or get SIGBUS.
+            answer, answers = os.pipe()
+            children = [in_child(lambda: os.write(answers, pages[page * PAGE:page * PAGE + 1])) for page in LOOKED_AT]
+            time.sleep(1)
+            if blow == "paused":
+                rig.resume(name)
+            for child in children:
+                os.waitpid(child, 0)
+            os.close(answers)
+            seen = os.read(answer, len(LOOKED_AT))
+            rig.expect(seen == (b"n" * len(LOOKED_AT) if blow == "paused" else b""), f"behind {holder} on a {blow} mount, a mapping gave {seen}")
