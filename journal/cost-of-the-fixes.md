@@ -23,7 +23,7 @@ so some of that difference is the machine's. Its least disturbed run took 25.5 a
 - [Giving up an exclusive lock](bugs/sqlite-commit-rolled-back-after-a-cut.md) waits for a PUT if its mount has unsaved changes.
 - [Writers wait](bugs/checkpoint-backlog-stalls-resume.md) when checkpoints are far behind.
 - [Stores through a mapping](bugs/mapping-overwrites-other-mounts-bytes.md) are slower, and so are [the reads of a process that has one](bugs/read-into-mapping-lost.md).
-- **Requests.** While any file is open for reading, [the head is swapped every 0.6 s](bugs/stale-pages-after-stall.md), and not every 6 s, even if the volume is idle.
+- **Requests.** While any file is mapped, [the head is swapped every 0.6 s](bugs/stale-pages-after-stall.md), and not every 6 s, even if the volume is idle.
   A read-only mount with no steward [makes a GET every second](bugs/read-only-open-file-reclaimed.md) while it has a file open.
 - **A fast log** takes [one more GET for each segment](bugs/emptied-log-confirms-commits.md). A small save went from 11 to 20 ms.
 - **Reads** take [a look in `/proc`](bugs/large-read-mixes-two-commits.md). A cached one of 4 KiB went from 14 to 24 µs.

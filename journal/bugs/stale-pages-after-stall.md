@@ -4,12 +4,12 @@
 
 **Cause.** Only an alert dropped pages, and nobody waits for a silent mount beyond its read lease. An idle mount had no read lease at all.
 
-**Fix.** Pages last no longer than the read lease. A mount keeps one while a file is open for reading, revokes the pages 200 ms before it ends, and
+**Fix.** Pages last no longer than the read lease. A mount keeps one while [an open file has pages](open-file-keeps-a-volume-busy.md), revokes the pages 200 ms before it ends, and
 gives out none in that time. The kernel drops pages in order and waits for a locked one, so each request that holds pages drops those behind them.
 The first page that is read afterwards raises the size first, or `sendfile` would cut the new bytes off at the old end. A fault on a revoked page
 waits without limit, since `SIGBUS` would kill programs that used to outlive an outage. A running program's own file keeps its pages.
 
-**Cost.** While a file is open for reading, the head is swapped every 0.6 s, not every 6 s. In an outage, a program stops at its next touch of a
+**Cost.** Meanwhile the head is swapped every 0.6 s, not every 6 s. In an outage, a program stops at its next touch of a
 mapping or a shared library on the mount, where it used to run on from cached pages. No message has changed.
 
 **Why no fix is possible** for the rest. A daemon that is paused or has ended has [an entry of its own](stale-pages-after-daemon-ends.md).

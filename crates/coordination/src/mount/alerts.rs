@@ -12,7 +12,7 @@
 //! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
 //!
 //! No close waits for a silent mount beyond its read lease. So a mount keeps a read lease while its
-//! kernel has a file open, and takes the kernel's pages away before that lease runs out.
+//! kernel has pages of an open file, and takes them away before that lease runs out.
 
 use std::time::Duration;
 

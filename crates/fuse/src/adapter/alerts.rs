@@ -29,14 +29,14 @@ pub(super) async fn heed_alerts(
     }
 }
 
-/// Keeps a read lease while files are being read, and revokes their pages whenever it is about to run
+/// Keeps a read lease while files that are being read have pages, and revokes those whenever it is about to run
 /// out, since alerts may then no longer arrive. A running program's own file is left alone: that is not
 /// changed in place, and its program can use no other bytes.
 pub(super) async fn watch_read_lease(cache: &'static KernelCache, files: &'static OpenFiles) {
     let filesystem = &cache.filesystem;
     loop {
         let being_read = files.being_read();
-        if !being_read.is_empty() {
+        if being_read.iter().any(|ino| cache.nodes.may_have_pages(*ino)) {
             filesystem.keep_read_lease();
         }
         let mut renewal = pin!(filesystem.next_renewal());

@@ -41,6 +41,10 @@ impl Nodes {
         });
     }
 
+    pub(crate) fn may_have_pages(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.has_had_pages)
+    }
+
     pub(crate) fn is_stale(&self, ino: Ino) -> bool {
         self.staleness(ino).since.is_some()
     }

@@ -1,7 +1,4 @@
-"""An idle volume makes a PUT every 0.6 s, and not every six seconds, while a program has a file open for reading.
-
-The file's cached pages may last no longer than the read lease, so its mount keeps one, and each renewal swaps the head.
-"""
+"""An idle volume makes a PUT only every six seconds, even while a program has a file open for reading."""
 import time
 
 IDLE = 9

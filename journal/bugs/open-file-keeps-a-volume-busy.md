@@ -1,0 +1,14 @@
+# An open file made an idle volume swap its head ten times as often
+
+**How it showed.** An idle volume made a PUT every 0.6 s while a program had any file open for reading.
+
+**Cause.** [Pages last no longer than the read lease](stale-pages-after-stall.md), and a mount kept one for every such file. But `read` makes no pages, and most files never have any.
+
+**Fix.** A mount keeps a read lease only while a file that is open for reading has had pages. The others count as stale once the lease has run out, so their first page raises the size first, as after a cut.
+
+**Cost.** Another mount's close of such a file waits for an idle mount to get a read lease again, as it did before pages had a term. When an idle mount is next used, it checks each of its open files once.
+
+**What is left.** A mapped file still keeps the volume busy. The daemon cannot tell an idle mapping from a busy one, since a page that is mapped is read without entering the kernel. Without a lease it would have to take
+the pages of a program that only computes every few seconds, or let them go out of date in a cut. Freshness wins over the count of requests.
+
+**Test.** `open-file-keeps-a-volume-busy`, and `first-sendfile-after-a-stall` for the size. `mapped-file-keeps-a-volume-busy` is expected to fail.
