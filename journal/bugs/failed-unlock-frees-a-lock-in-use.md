@@ -8,6 +8,6 @@
 
 **Not chosen.** Failing and keeping the lock. Many programs ignore the error, and an idle one would block all others for as long as it lived. Nor can it succeed before its file's writes are stored.
 
-**Cost.** An explicit unlock can take longer than 40 s, and cannot be killed meanwhile. One with nothing to store could succeed at its deadline instead, which has not been done.
+**Cost.** An explicit unlock can take longer than 40 s, unless [its program is killed](waiting-unlock-cannot-be-killed.md).
 
 **Test.** `failed-unlock-frees-a-lock-in-use`. `unlock-outwaits-deadline` shows the cost, and is expected to fail.

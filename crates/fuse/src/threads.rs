@@ -28,6 +28,7 @@ pub(crate) use self::shares::Shares;
 use crate::mount_table::MountEntry;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A caller goes to sleep within microseconds of sending its request, unless it loses its processor.
 const QUICK_LOOKS: usize = 8;
 
@@ -103,6 +104,16 @@ impl Thread {
     pub(crate) fn is_being_killed(self) -> bool {
         let pending = || u64::from_str_radix(field(&self.read("status")?, "SigPnd:")?, 16).ok();
         pending().is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
+    }
+
+    /// Returns if it is seen to be killed. The kernel's INTERRUPT is no sign of that, since it comes for any signal.
+    pub(crate) async fn killed(self) {
+        loop {
+            sleep(KILL_LOOK_INTERVAL).await;
+            if self.is_being_killed() || self.is_gone() {
+                return;
+            }
+        }
     }
 
     /// Whether it has surely dealt with an answer that was sent before this look. On the way it may
@@ -440,9 +451,12 @@ impl SystemCall {
         }
     }
 
-    /// Whether it hands a file's pages on, and so reports a failure to read them as its own.
-    pub(crate) fn splices(&self) -> bool {
-        [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
+    /// Whether it hands pages on, a file's or its buffer's, and so reports a failure to read them as its own.
+    pub(crate) fn sends_pages(&self) -> bool {
+        use libc::*;
+        let splices = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
+        let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2];
+        [&splices[..], &writes, &[SYS_sendto, SYS_sendmsg]].concat().contains(&self.number)
     }
 
     /// Whether the thread is doing what a program has queued, with io_uring or Linux's AIO.

@@ -61,7 +61,7 @@ impl Locks {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
         if let Locking::Unlock = locking {
-            self.unlock_without_deadline(&file, request, proof).await?;
+            self.unlock_without_deadline(&file, request, thread).await?;
             self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
@@ -282,19 +282,26 @@ impl Locks {
     }
 
     /// An unlock that a program has asked for must not fail for an outage. Some programs would go on as
-    /// if they had the lock and others as if they had not, so it could be neither freed nor kept.
+    /// if they had the lock and others as if they had not, so it could be neither freed nor kept. One that
+    /// is being killed does not go on, and the kernel puts its end off until we reply.
     async fn unlock_without_deadline(
         &'static self,
         file: &Arc<OpenFile>,
         request: LockRequest,
-        proof: Proof,
+        thread: Thread,
     ) -> Result<()> {
         self.lock_owners.note_unlock(file.ino, request);
-        match self.try_unlock(file, request, proof).await {
-            Some(outcome) => outcome,
-            // A task of its own is not part of the call, whose time has run out.
-            None => (tokio::spawn(self.unlock_after_outage(file.clone(), request)).await)
-                .unwrap_or(Err(Errno(libc::EIO))),
+        if let Some(outcome) = self.try_unlock(file, request, Proof::Thread(thread)).await {
+            return outcome;
+        }
+        // A task of its own is not part of the call, whose time has run out.
+        let mut unlock = tokio::spawn(self.unlock_after_outage(file.clone(), request));
+        tokio::select! {
+            outcome = &mut unlock => outcome.unwrap_or(Err(Errno(libc::EIO))),
+            () = thread.killed() => {
+                file.note_unfinished(unlock);
+                Err(Errno(libc::EINTR))
+            }
         }
     }
 
@@ -308,10 +315,7 @@ impl Locks {
     ) -> Result<()> {
         self.lock_owners.note_unlock(file.ino, request);
         self.try_unlock(file, request, proof).await.unwrap_or_else(|| {
-            let unlock = tokio::spawn(self.unlock_after_outage(file.clone(), request));
-            let mut unfinished = file.unfinished_unlocks.lock();
-            unfinished.retain(|unlock| !unlock.is_finished());
-            unfinished.push(unlock);
+            file.note_unfinished(tokio::spawn(self.unlock_after_outage(file.clone(), request)));
             Err(Errno(libc::EIO))
         })
     }

@@ -38,6 +38,14 @@ pub(super) struct OpenFile {
     pub(super) bypass: Arc<Bypass>,
 }
 
+impl OpenFile {
+    pub(super) fn note_unfinished(&self, unlock: JoinHandle<Result<()>>) {
+        let mut unfinished = self.unfinished_unlocks.lock();
+        unfinished.retain(|unlock| !unlock.is_finished());
+        unfinished.push(unlock);
+    }
+}
+
 pub(super) struct OpenFiles {
     own_calls: &'static OwnCalls,
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,

@@ -98,7 +98,7 @@ impl Reads {
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.
             if matches!(Began::current(), Some(Began::Since(_)))
-                && !thread.waiting_call().await.is_some_and(|call| call.splices())
+                && !thread.waiting_call().await.is_some_and(|call| call.sends_pages())
             {
                 self.filesystem.begin_waiting().make_current();
             }

@@ -5,7 +5,6 @@
 
 use std::future::pending;
 use std::ops::Range;
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -26,7 +25,6 @@ pub(crate) const REVOCATION_TIME: Duration = Duration::from_millis(200);
 const RAISING_PATIENCE: Duration = Duration::from_millis(250);
 /// A request that waits for the store can hold a page for longer, and must not hold up the saving of changes.
 const WITHDRAWAL_PATIENCE: Duration = Timing::READ_LEASE;
-const KILL_LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const END: u64 = i64::MAX as u64;
 
 /// The dropping of some files' pages, which goes on whether or not anybody waits for it.
@@ -106,7 +104,7 @@ impl KernelCache {
             tokio::select! {
                 biased;
                 outcome = self.outlast_silence_for(caller) => outcome,
-                true = async { caller.waiting_call().await.is_some_and(|call| call.splices()) } => Ok(()),
+                true = async { caller.waiting_call().await.is_some_and(|call| call.sends_pages()) } => Ok(()),
             }
         })
         .await
@@ -130,13 +128,7 @@ impl KernelCache {
     /// The same, but fails if `caller` is being killed, which the kernel puts off until we reply. Its
     /// INTERRUPT comes for any signal, and an error after one that is handled could bring `SIGBUS`.
     pub(crate) async fn outlast_silence_for(&self, caller: Thread) -> Result<()> {
-        let mut silence = pin!(self.outlast_silence());
-        while timeout(KILL_LOOK_INTERVAL, &mut silence).await.is_err() {
-            if caller.is_being_killed() || caller.is_gone() {
-                return Err(Errno(libc::EINTR));
-            }
-        }
-        Ok(())
+        tokio::select! { biased; () = self.outlast_silence() => Ok(()), () = caller.killed() => Err(Errno(libc::EINTR)) }
     }
 
     /// Ends those waits, since writing a file's pages back needs the ones that they hold.

@@ -1,7 +1,6 @@
-"""An explicit unlock waits for the whole of an outage, and its program cannot be killed meanwhile.
+"""An explicit unlock waits for the whole of an outage.
 
-It used to fail after 40 s, and the lock was freed later. But SQLite takes a failed unlock to mean that it still has the lock
-(`failed-unlock-frees-a-lock-in-use`). An unlock with nothing to store could succeed at its deadline, and be finished later.
+It can neither fail safely nor succeed before its writes are stored, so `unlock-goes-on-after-outage` demands that it waits (journal/bugs/waiting-unlock-cannot-be-killed.md).
 """
 import fcntl
 import os

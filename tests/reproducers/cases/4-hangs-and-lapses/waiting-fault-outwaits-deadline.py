@@ -1,8 +1,4 @@
-"""While the store is down, a fault on a mapped page waits for the whole outage, and so do other calls on that file. README.md says that a call fails after 40 s.
-
-Cause: pages are revoked as the read lease ends, and a fault then waits without limit, to spare its program SIGBUS (journal/bugs/stale-pages-after-stall.md).
-It holds the page's lock meanwhile, which the other calls need.
-"""
+"""While the store is down, a write from a mapping fails after about 40 s, and so do other calls on the mapped file."""
 import contextlib
 import mmap
 import os
