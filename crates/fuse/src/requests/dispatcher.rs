@@ -148,11 +148,10 @@ impl Dispatcher {
     ) -> Result<Option<Reply>> {
         use Operation::*;
         let stopwatch = self.meter.start(operation);
-        let filesystem = &self.adapter.cache.filesystem;
+        let KernelCache { filesystem, nodes, .. } = self.adapter.cache;
+        let arrival = filesystem.begin_waiting();
         let mut work = Box::pin(match heading.is_part_of_call {
-            true => {
-                self.queues.start_of(heading, filesystem.begin_waiting()).run(work).left_future()
-            }
+            true => self.queues.start_of(heading, arrival, nodes).run(work).left_future(),
             // A write-back that fails loses its stores, so it is not hurried.
             false => work.right_future(),
         });
@@ -165,7 +164,7 @@ impl Dispatcher {
             let outcome = work.await.map(T::into);
             drop((stopwatch, call));
             if matches!(outcome, Err(Errno(libc::EIO))) && filesystem.is_in_outage() {
-                self.queues.note_failure(heading);
+                self.queues.note_failure(heading, arrival);
             }
             self.answer_late(Answer(heading.id, outcome));
         });

@@ -6,9 +6,12 @@
 //! own, the tenth would wait ten times as long. So a request that arrives just after such a failure, and
 //! could have been held up by it, shares its deadline. But no call is older than its thread, or than that
 //! thread's last failure. Otherwise a script's commands would each fail the next, for the rest of the outage.
+//!
+//! A call with a path asks for a directory's attributes before it waits for any lock. So a thread that asks for
+//! some, and has sent nothing since the outage began, is only just beginning its call.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use fuse_abi::linux::fuse_opcode::*;
@@ -16,13 +19,18 @@ use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
 
 use super::request::Heading;
+use crate::nodes::Nodes;
 use crate::threads::Thread;
 
 /// Long enough for the kernel to wake the next in line, on a busy machine.
 const SUCCESSION: Duration = Duration::from_millis(500);
+/// How long before the first request that failed another call may have joined the queue for its lock.
+const HEAD_START: Duration = Duration::from_secs(5);
+const SLOTS: usize = 4096;
 
-#[derive(Default)]
 pub(super) struct Queues {
+    /// When each thread last sent a request, in seconds. Threads whose ids share a slot count as one.
+    last_heard: Box<[AtomicU32]>,
     failures: Mutex<Failures>,
     /// Whether any failure is fresh. It spares every other request the lock.
     has_failures: AtomicBool,
@@ -34,12 +42,26 @@ struct Failures {
     /// Those that have only just failed, oldest first.
     fresh: VecDeque<(Instant, Heading)>,
     last_of: HashMap<Thread, Instant>,
+    /// When the earliest of them arrived.
+    first_arrival: Duration,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        let (failures, has_failures) = Default::default();
+        Self { last_heard: (0..SLOTS).map(|_| AtomicU32::new(0)).collect(), failures, has_failures }
+    }
 }
 
 impl Queues {
     /// Call this before the reply is sent.
-    pub(super) fn note_failure(&self, request: Heading) {
+    pub(super) fn note_failure(&self, request: Heading, arrival: Began) {
         let (mut failures, now) = (self.failures.lock(), Instant::now());
+        let is_first =
+            failures.last_of.values().all(|at| now - *at > 2 * Timing::OPERATION_DEADLINE);
+        if is_first || arrival.moment().0 < failures.first_arrival {
+            failures.first_arrival = arrival.moment().0;
+        }
         failures.fresh.push_back((now, request));
         failures.last_of.retain(|_, at| now - *at < Timing::OPERATION_DEADLINE);
         failures.last_of.insert(request.thread, now);
@@ -47,7 +69,9 @@ impl Queues {
     }
 
     /// When the call that has sent `request` began, given its `arrival`.
-    pub(super) fn start_of(&self, request: Heading, arrival: Began) -> Began {
+    pub(super) fn start_of(&self, request: Heading, arrival: Began, nodes: &Nodes) -> Began {
+        let slot = &self.last_heard[request.thread.0 as usize % SLOTS];
+        let last_heard = slot.swap(arrival.moment().0.as_secs() as u32, Ordering::Relaxed);
         if !self.has_failures.load(Ordering::Relaxed) {
             return arrival;
         }
@@ -58,6 +82,18 @@ impl Queues {
             return Began::LONG_AGO;
         }
         if !failures.fresh.iter().any(|(_, failed)| may_have_awaited(request, *failed)) {
+            return arrival;
+        }
+        let has_been_quiet =
+            Duration::from_secs(last_heard.into()) + HEAD_START < failures.first_arrival;
+        // If a queue is older than it seems, only one of its calls may get a second deadline.
+        let is_first_round =
+            arrival.moment().0 < failures.first_arrival + 2 * Timing::OPERATION_DEADLINE;
+        if has_been_quiet
+            && is_first_round
+            && request.kind == Ok(FUSE_GETATTR)
+            && nodes.is_directory(request.node)
+        {
             return arrival;
         }
         let since_failure = failures.last_of.get(&request.thread).map(Instant::elapsed);
