@@ -12,6 +12,6 @@ replies with a larger size until it has taken this one, and a smaller size of it
 
 **Why no fix is possible** for the rest. `filemap_splice_read` takes its pages, and then reads the size without locking them. A caller that is held up in between still has the old
 last page, padded with zeros, after it has been dropped. So that page would have to be filled before the size rises, but `fuse_notify_store` raises the size first, and nothing tells when the
-caller has let go. Later kernels splice from a direct handle without pages, which ends it.
+caller has let go. Later kernels splice from a direct handle without pages, which ends it. In Linux 7.3, `fuse_splice_read` still calls `filemap_splice_read` for every handle that is not passed through to another file.
 
 **Test.** `chmod-zeros-the-last-page` shows it every time. `kernel_cache/pages.rs` allows no zeros to a reader that cannot have the padded page. `sendfile-zeros-in-last-page` is expected to fail, rarely.

@@ -19,6 +19,7 @@ a mount that is cut off cannot know, so every value is wrong for some call. We k
 *A removed file:* the others reclaim it once this mount has been cut off for 30 s, and a fault then gives `SIGBUS`, where the old pages used to serve. Another mount may have written to it first,
 and nothing is left to say so. So the only other answer would be bytes that may be old. Nor can such a file keep its pages: a mount is not told whether others have it open for writing.
 Revoking stays, since old bytes went unnoticed on any file after 2 s, while this needs a removed file and 30 s, and is noticed.
+A mount that is cut off just after the removal does not even know of it, so only keeping every file's pages would do, and `stale-pages-after-stall` forbids that.
 
 **Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `old-end-on-a-cut-off-mount`,
 `stale-pages-without-a-steward` and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.

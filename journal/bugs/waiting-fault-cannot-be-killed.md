@@ -9,7 +9,8 @@
 **Cost.** Four looks at `/proc` a second, for each fault that is waiting.
 
 **What is left.** A daemon that cannot see its callers has only the kernel's INTERRUPT, which is the same for every signal (`request_wait_answer`). `filemap_fault` turns an error
-in its second attempt into `SIGBUS`, so heeding that could kill a program for a signal that it handles.
+in its second attempt into `SIGBUS`, so heeding that could kill a program for a signal that it handles. An error in the first attempt would be safe, but both send the same READ (`fuse_do_readfolio`),
+and a fault that has waited for another's page sends its first READ in its second attempt. Only the time between requests could tell them apart, and a starved program would die of a wrong guess.
 
 **Test.** `waiting-fault-cannot-be-killed`. `unseen-waiting-fault-cannot-be-killed` is expected to fail.
 

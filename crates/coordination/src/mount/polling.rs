@@ -168,6 +168,8 @@ fn show(shared: &Shared, state: &mut State, head: &Head, tails: &Tails) {
     let watermarks: Vec<_> = head.members.iter().map(Watermark::checkpointed).collect();
     state.view.reset(&head.manifest, &watermarks);
     tails.batches().for_each(|durable| state.view.apply_durable(durable));
+    // No steward has said which files have changed.
+    state.alert(None, Vec::new());
     for (writer, sequence) in &state.view.applied {
         tracing::trace!(writer = writer.0, sequence, "showing a writer's batches");
     }
