@@ -53,6 +53,7 @@ impl InodeAttributes {
         handle: Option<Handle>,
     ) -> Result<Stat> {
         if self.own_calls.node_of(thread).is_some() {
+            self.namespace.refuse_restart(thread)?;
             let mark = self.nodes.mark();
             let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             self.nodes.tell_since(node, &stat, mark);
@@ -151,6 +152,7 @@ impl InodeAttributes {
             let holding = self.notifier.holding(node);
             Box::pin(set()).await?;
             drop(holding);
+            check.end_reservation();
             Box::pin(self.filesystem.commits.await_alerts(ino)).await;
         }
         let holding = self.notifier.holding(node);
