@@ -204,6 +204,7 @@ impl Handles {
             lock_owners,
             unfinished_unlocks: Default::default(),
             first_reader,
+            is_database: Default::default(),
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
@@ -215,6 +216,10 @@ impl Handles {
         self.files.insert(handle, file)?;
         if access.writes {
             self.filesystem.batches.note_open(handle, || batch_tag(open.caller.thread));
+        }
+        if open.can_call_read() {
+            self.cache.sentinel.guard(handle, ino);
+            self.cache.sentinel.follow_read_lease(self.filesystem);
         }
         self.cache.drop_old_pages(&stat).await;
         // The files that were open when the read lease ended have lost their pages already.
