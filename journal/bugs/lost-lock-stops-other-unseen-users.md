@@ -1,16 +1,17 @@
-# One lost lock kept a container's whole mount from writing
+# Under a daemon in a container, a lost lock either stops everybody or lets its holder's child write
 
-**How it showed.** Under a daemon in a container, with `--rejoin`, one user's idle program had a lock from before a lapse. Every change by every user then gave `EIO`, for as long as that program lived.
+**How it showed.** With `--rejoin`, one idle program had a lock from before a lapse. Every change by every user then gave `EIO`, for as long as that program lived.
+A first fix let a caller pass if its user id differed from the holder's and neither was root. A child of the holder that had taken another id, as in a rootless container, then overwrote the next holder's work.
 
-**Cause.** Whoever [may be relying on a lost lock](rejoined-program-writes-under-a-lost-lock.md) is refused, and that included every caller that the daemon cannot inspect.
+**Cause.** Whoever [may be relying on a lost lock](rejoined-program-writes-under-a-lost-lock.md) must be refused, and a user id does not show who that is.
 
-**Fix.** Such a caller is judged by its user id, which every request has. It is refused only if the locked file is open by the same user, or if one of the two is root (`fuse/src/lost_locks.rs`).
+**Fix.** The first fix is undone. Every caller that cannot be inspected is refused until the lock has been given up, and the log names the inode (`fuse/src/lost_locks.rs`).
 
-**Cost.** An unseen child of the lock's holder can write if neither is root and their user ids differ, as after `sudo -u`, or in a rootless container.
+**Cost.** Availability. Under such a daemon, a mount that has lost a lock is as good as lapsed until the holder has let go, which is still sooner than without `--rejoin`. `hostPID` avoids that.
 
-**Why no fix is possible** for the same user's other programs. The kernel gives the process id 0 to every caller outside the daemon's pid namespace (`pid_nr_ns`), and a request to open, make or remove
-a name carries no lock owner. So their requests are the same as the holder's, and to let them pass would let it overwrite the next holder's work. `hostPID` avoids this.
+**Why no fix is possible** for the others. `fuse_get_req` in `fs/fuse/dev.c` gives a request its caller's user id, group id and `pid_nr_ns` of the daemon's namespace, which is 0 for everybody outside it.
+A request to open, make or remove a name carries no lock owner, and `fork` and `setuid` send nothing. A child that has inherited the descriptor first shows itself by the FLUSH at its end, when the harm is done.
+So `lost-lock-stops-other-unseen-users` and `unseen-child-writes-under-a-lost-lock` send the same requests up to their `mkdir`, which one wants made and the other refused. The same goes for
+`lost-lock-stops-its-users-unseen-programs` and the holder itself. The case that guards data wins.
 
-**Test.** `lost-lock-stops-other-unseen-users`. `lost-lock-stops-its-users-unseen-programs` is expected to fail.
-
-**Attacked.** The holder's user can write again once the holder has ended. A child with another user id does write under the lost lock (`unseen-child-writes-under-a-lost-lock`, open).
+**Test.** `unseen-child-writes-under-a-lost-lock`. The other two are expected to fail.

@@ -21,10 +21,8 @@ mod sqlite;
 mod write;
 mod xattrs;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tarn_format::Ino;
 use tarn_fs::{Filesystem, Handle};
 
 use self::alerts::{heed_alerts, watch_read_lease};
@@ -113,11 +111,6 @@ impl Adapter {
         {
             self.cache.nodes.copy(file.ino, |copy| copy.note_handle_used(&reply));
         }
-    }
-
-    /// See [`OpenFiles::openers`].
-    pub(crate) fn openers(&self, inodes: &BTreeSet<Ino>) -> BTreeSet<u32> {
-        self.files.openers(inodes)
     }
 
     /// Does the work that no request asks for. The future never ends.

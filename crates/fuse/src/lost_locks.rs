@@ -2,12 +2,14 @@
 //!
 //! A lock may guard any other file, and its holder may leave the work to a child. The kernel does not say
 //! which processes share a locked descriptor. So a process is refused if it, or an ancestor, has the
-//! locked file open at all. If that cannot be seen, its user id must stand in for it.
+//! locked file open at all. So is one that cannot be seen: a child may have any user id, so no request shows that
+//! its caller is a stranger.
 
 use std::collections::BTreeSet;
 use std::iter::successors;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 use tarn_host::blocking;
@@ -24,27 +26,33 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The threads that may be looking at once.
 static LOOKS: Semaphore = Semaphore::const_new(4);
 
-/// Fails if `caller` may be relying on a lock on one of the files `lost`, which are on `mount`, and which
-/// the users `openers` have open.
+/// Fails if `caller` may be relying on a lock on one of the files `lost`, which are on `mount`.
 pub(crate) async fn require_none_held(
     caller: Caller,
     lost: BTreeSet<Ino>,
-    openers: BTreeSet<u32>,
     mount: &'static MountEntry,
 ) -> Result<()> {
     let look = async {
-        let permit = LOOKS.acquire().await;
+        let (permit, lost) = (LOOKS.acquire().await, lost.clone());
         let look = move || (is_clear(caller.thread, &lost, mount), permit).0;
         blocking::Thread::wait_for_one().await.run(look).await
     };
-    let seen = timeout(PATIENCE, look).await.ok().flatten();
-    let is_clear = seen.unwrap_or_else(|| openers.iter().all(|it| are_strangers(*it, caller.user)));
-    if is_clear { Ok(()) } else { Err(Errno(libc::EIO)) }
+    let is_clear = timeout(PATIENCE, look).await.ok().flatten();
+    if is_clear.is_none() {
+        name_once(lost);
+    }
+    if is_clear == Some(true) { Ok(()) } else { Err(Errno(libc::EIO)) }
 }
 
-/// A child has its parent's user id, unless one of the two is root.
-fn are_strangers(one: u32, other: u32) -> bool {
-    one != other && one != 0 && other != 0
+/// Tells the operator which files stand in the way, since the programs that are refused may have nothing to do with them.
+fn name_once(lost: BTreeSet<Ino>) {
+    static NAMED: Mutex<BTreeSet<Ino>> = Mutex::new(BTreeSet::new());
+    let named = std::mem::replace(&mut *NAMED.lock(), lost.clone());
+    for ino in lost.difference(&named) {
+        tracing::warn!(
+            "callers that cannot be inspected can change nothing until the lost lock on inode {ino} is given up"
+        );
+    }
 }
 
 /// `None` if `caller` cannot be inspected. A daemon without root cannot look at ancestors such as `sshd`,

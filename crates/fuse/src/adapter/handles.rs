@@ -200,7 +200,6 @@ impl Handles {
         let (lock_owners, first_reader, is_commit_due, created_by) = Default::default();
         let file = OpenFile {
             ino,
-            opener: open.caller.user,
             lock_owners,
             unfinished_unlocks: Default::default(),
             first_reader,

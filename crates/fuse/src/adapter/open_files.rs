@@ -18,8 +18,6 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
-    /// The user who opened it.
-    pub(super) opener: u32,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.
@@ -99,12 +97,6 @@ impl OpenFiles {
 
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
-    }
-
-    /// The users who have opened any of `inodes`, and not closed it.
-    pub(super) fn openers(&self, inodes: &BTreeSet<Ino>) -> BTreeSet<u32> {
-        let files = self.files.lock();
-        files.values().filter(|file| inodes.contains(&file.ino)).map(|file| file.opener).collect()
     }
 
     /// The files that are open for reading, other than to be run.

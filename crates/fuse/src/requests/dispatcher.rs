@@ -100,8 +100,7 @@ impl Dispatcher {
         }
         let (id, bytes, call) = (request.id(), request.to_bytes(), filesystem.locks.begin_call());
         self.runtime.spawn(async move {
-            let openers = self.adapter.openers(&lost);
-            let vetted = lost_locks::require_none_held(caller, lost, openers, &self.mount).await;
+            let vetted = lost_locks::require_none_held(caller, lost, &self.mount).await;
             let request = Request::parse(&bytes).expect("it has been parsed before");
             if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
             {

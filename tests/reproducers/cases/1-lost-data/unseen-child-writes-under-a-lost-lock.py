@@ -1,7 +1,4 @@
-"""Under a daemon in a container, after a rejoin, a child of a program that has lost a lock can write if it has taken another user id.
-
-The daemon knows such a caller only by that id, and cannot tell it from a stranger, who must be able to write (journal/bugs/lost-lock-stops-other-unseen-users.md).
-"""
+"""Under a daemon in a container, after a rejoin, a child of a program that has lost a lock cannot write, even if it has taken another user id."""
 import fcntl
 import os
 import subprocess

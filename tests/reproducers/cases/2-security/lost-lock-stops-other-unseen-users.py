@@ -1,6 +1,7 @@
-"""Under a daemon in a container, one user's idle program that has lost a lock does not keep other users from writing after a rejoin.
+"""Under a daemon in a container, one user's idle program that has lost a lock keeps other users from writing after a rejoin, until it gives the lock up.
 
-That user's own programs are refused, and so are root's, since the daemon cannot tell them from the program's children.
+Cause: their requests are the same as those of that program's children, which may have any user id. So this case contradicts
+`unseen-child-writes-under-a-lost-lock`, which guards data and wins (journal/bugs/lost-lock-stops-other-unseen-users.md).
 """
 import fcntl
 import os

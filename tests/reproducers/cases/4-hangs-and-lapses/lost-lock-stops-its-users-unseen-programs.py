@@ -1,6 +1,6 @@
 """Under a daemon in a container, an idle program that has lost a lock keeps all its user's other programs from writing after a rejoin.
 
-If either is root's, that goes for every user. They get EIO until the program gives the lock up or ends. With `hostPID` it does not happen.
+They get EIO until the program gives the lock up or ends. With `hostPID` it does not happen.
 Cause: a request from outside the container has only a user id, so the daemon cannot tell those programs from the lock's holder and its children
 (crates/fuse/src/lost_locks.rs). To let them write would bring back `rejoined-program-writes-under-a-lost-lock`, which loses data.
 """
