@@ -13,6 +13,8 @@ because a compaction has deleted its chunks, the piece [shows the latest commit]
 **Why no fix is possible for the rest.** `fuse_direct_io` takes no lock for a read, and marks no piece. If the thread cannot be inspected, one call of 2 MiB sends the same
 requests as two of 1 MiB. The second of those must show a commit that had returned before it, and the one call must not. An io_uring entry
 [cannot be trusted for a length](killed-aio-or-32-bit-write-is-torn.md). Reads through Linux's AIO and by 32-bit programs could be inspected, and are not yet.
+The `IN_ACCESS` that ends each call would tell the two apart for a program with one thread. But it names no caller, and comes only when that caller next runs. So another thread's new call at the next
+offset could be given the old layout, and miss a commit that had returned, which is worse.
 
 **Cost.** A look in `/proc` for each read of 256 bytes or more that does not meet the end of its file. That took a cached read of 4 KiB from 14 to 24 µs, and one of 32 MiB from 39
 to 50 ms, in a debug build against a release build. Layouts take up to 64 MiB for a mount.

@@ -10,7 +10,8 @@ short too. A program that ignores the count lost the rest.
 Where the buffer cannot be read, the call is saved up to there and returns that count.
 
 **Why no fix is possible for the rest.** If the caller cannot be inspected, nothing shows whether a piece is its call's last. It must then be synced before it is answered, and to let
-the call go on after that would tear it.
+the call go on after that would tear it. The event that ends a call cannot hold the call up. A handle that goes through the page cache would get an FSYNC, but its reads would go that way too,
+and a `read` of any size could then show pages of two commits.
 
 **Cost.** Such a call's bytes are copied twice. If another thread unmaps the buffer during the call, the file can have more of it than the call returns.
 

@@ -8,7 +8,10 @@
 
 **Cost.** None. A caller that cannot be told from the writer still gets `EIO`: if the daemon cannot see it, or if the last write came from a mapping or from a thread that has ended.
 
-**Test.** `lost-writes-refuse-attributes-after-a-rejoin`.
+**Why no fix is possible** for a caller outside the daemon's pid namespace. Its pid is 0 (`fuse_get_req` in `fs/fuse/dev.c`), and `fuse_do_setattr` in `fs/fuse/dir.c` adds a lock owner only to a change of size.
+So the writer's call and that of its user's other programs send the same SETATTR. To allow the writer's would have `make` take the old bytes for new, so both fail.
+
+**Test.** `lost-writes-refuse-attributes-after-a-rejoin`. `unseen-lost-writes-refuse-times` shows what is left.
 
 **Attacked.** The lost writes were a rewrite with `O_TRUNC`, by a thread that had ended. Another program's `chmod`, `chown`, `utime`, `setxattr` and `removexattr` all worked, and the
 old bytes stayed. Under a daemon in another pid namespace its `chmod` does get `EIO`, [unless it only takes permissions away](writers-chmod-publishes-half-a-rewrite.md).

@@ -17,4 +17,7 @@ The first fix took a capability over one user for a capability over all. No such
 from a call on a descriptor that meets another mount's change of the owner. So it can if it has no processor for those 300 ms, or if a directory changes hands twice during one call that changes a name in it.
 No format or protocol changed.
 
+**What is left.** `unseen-root-loses-races-on-a-descriptor`. The first fix had cured only part of that, since a file that root has just made is checked as root's own. Such a call could be ordered before the `chown`,
+which is still waiting for this mount. But that would have to undo whatever the `chown` would have undone, and a batch does not say which ids it named.
+
 **Test.** `unseen-root-loses-races`, `unseen-root-cannot-take-a-contested-file`, `unseen-root-without-power-wins-no-race` and `unseen-partial-root-changes-a-strangers-file`.
