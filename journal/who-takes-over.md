@@ -8,7 +8,7 @@ everybody's.
 firewall that rejects looks the same, and then the one mount that is cut off would depose the
 steward and seal the other 24. For a running mount the haste buys little anyway, as writes must wait
 out the old validity. So only a *newly starting* mount trusts a refusal, which is what lets a crashed
-volume give its first byte in 0.4 s. The risk that remains is a newcomer behind such a firewall.
+volume give its first byte in 0.4 s. A newcomer behind such a firewall did the same harm, so it [now trusts only its own machine](bugs/mount-behind-a-firewall-lapses-healthy-mounts.md).
 
 **A still head is not proof either**, since an idle steward renews only every six seconds. So idle
 mounts still send a heartbeat each second, and a steward that misses one renews briskly. A listed

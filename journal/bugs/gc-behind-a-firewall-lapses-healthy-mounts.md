@@ -9,7 +9,7 @@ that refused it, since those were in the way of its collection.
 steward lets it. It also watches the head for a read lease itself, since the head's age may be that of an outage which has just ended.
 If the steward renews, the command fails, as it does when the packets are dropped.
 
-`tarn mount` [still trusts a refusal](../who-takes-over.md): `mount-behind-a-firewall-lapses-healthy-mounts`.
+`tarn mount` [has since followed](mount-behind-a-firewall-lapses-healthy-mounts.md).
 
 **Cost.** After a crash of every mount, these commands start 1.6 to 8 s later.
 

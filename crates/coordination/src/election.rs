@@ -207,7 +207,7 @@ pub(crate) struct Claim {
 pub(crate) enum Succession {
     /// The last steward stepped down.
     Vacancy,
-    /// A newcomer found its port closed, so other closed ports are taken for dead mounts too.
+    /// A newcomer on the same machine found its port closed, so other closed ports are taken for dead mounts too.
     Crash,
     /// The last steward, which was this writer, stopped renewing the head.
     Silence(WriterId),
@@ -365,10 +365,11 @@ impl Election {
             return self.next_read_at = self.read_at + TRIP;
         }
         self.next_read_at = self.next_read_at.min(self.read_at + EXCHANGE);
-        // The refusal may come from a firewall, so only a newcomer that programs are waiting for takes
-        // it for a crash. For a running mount haste would gain little, since writes must wait out the
-        // old read leases anyway.
+        // Another machine's refusal may come from a firewall. One from this machine's own address is
+        // taken for a crash, by a newcomer that programs are waiting for. For a running mount haste
+        // would gain little, since writes must wait out the old read leases anyway.
         if let Phase::Watching(watch) = &self.phase
+            && machine_of(&ended.steward.address) == machine_of(&self.address)
             && facts.is_mounting
             && !facts.is_errand
             && self.may_store
@@ -470,6 +471,11 @@ impl Election {
         self.next_read_at = now + RENEWAL;
         self.actions.push_back(Action::Fail(error));
     }
+}
+
+/// An address without its port.
+fn machine_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(machine, _)| machine)
 }
 
 /// What to do if `head` shows that the lane of the writer with `identity` has ended.

@@ -88,13 +88,14 @@ impl World {
         Store::new(process.clone(), main).reaching_logs(Box::new(move |_| Ok(log.clone())))
     }
 
-    /// Starts a process, at a new address unless one is given.
+    /// Starts a process, at a new address unless one is given. The new ones differ only in their ports, so
+    /// that a newcomer takes a refusal for a crash, which is the riskier way to take over.
     pub(crate) fn add_node(&self, role: Role, address: Option<String>) -> Arc<Node> {
         let mut nodes = self.nodes.lock();
         let id = nodes.len() + 1;
         let node = Arc::new(Node {
             process: Process::new(id, &self.dice, self.plan.hardware),
-            address: address.unwrap_or(format!("node{id}")),
+            address: address.unwrap_or(format!("machine:{id}")),
             role,
             client: Mutex::default(),
             stop: CancellationToken::new(),

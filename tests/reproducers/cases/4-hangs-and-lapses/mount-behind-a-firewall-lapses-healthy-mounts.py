@@ -1,7 +1,4 @@
-"""`tarn mount` and then `tarn umount`, on a machine whose firewall rejects the other mounts' ports, lapse a healthy mount that is writing.
-
-Cause: crates/coordination/src/election.rs lets a starting mount take a closed port for a crash, which is how a crashed volume resumes at once.
-Fix: wait for the head to stand still, as `tarn gc` does. Every resume after a crash would then take up to 8 s.
+"""`tarn mount` and then `tarn umount`, on a machine whose firewall rejects the other mounts' ports, do no harm to a healthy mount that is writing.
 """
 import subprocess
 

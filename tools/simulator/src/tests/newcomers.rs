@@ -34,6 +34,29 @@ fn a_steward_that_has_stopped_renewing_is_replaced_though_it_was_seen_alive() {
     assert_eq!(outcome.lines_of(2, "this mount is now the steward"), 1);
 }
 
+/// Either way the steward's port refuses the newcomer.
+#[test]
+fn a_newcomer_on_another_machine_replaces_a_steward_that_has_died_but_not_one_behind_a_firewall() {
+    for (has_died, idles) in [true, false].into_iter().flat_map(|it| (0..14).map(move |s| (it, s)))
+    {
+        let outcome = simulate(&Plan::calm(), idles, async |world| {
+            let steward = mount(world).await;
+            make_file(&steward, "file").await;
+            sleep(Duration::from_secs(idles)).await;
+            let node = world.add_node(Role::Writer, Some("elsewhere:1".into()));
+            match has_died {
+                true => world.kill(&world.node(steward.process.id).unwrap()),
+                false => {
+                    chronicle::record(node.process.id, Fact::Harmed);
+                    world.switch.cut(Cut { process: node.process.id, kind: CutKind::Refusing });
+                }
+            }
+            assert_eq!(world.mount(&node).await.unwrap().is_ok(), has_died);
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// The steward never gets to list the id, so its successor hands that out again.
 #[test]
 fn no_seal_is_made_under_an_id_that_the_head_does_not_list() {
