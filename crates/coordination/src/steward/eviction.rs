@@ -73,9 +73,13 @@ impl Steward {
             // The mount has just joined again, so neither the network nor the steward is at fault.
             return self.seal(writer, "it joined again, and still did not give back a lease");
         }
+        // With fewer, the quorum check asks nobody, and so would not show that this steward is cut off.
+        let has_witness = || self.peers.rivals(self.succession).count() >= 2;
         let grace = match (&self.recovery, self.succession) {
             (Some(recovery), Succession::Silence(silent))
-                if !peer.accounted_for && !peer.is_coming =>
+                if !peer.accounted_for
+                    && !peer.is_coming
+                    && (writer == silent || has_witness()) =>
             {
                 recovery.grace(writer == silent)
             }

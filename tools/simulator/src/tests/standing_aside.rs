@@ -129,10 +129,9 @@ fn a_successor_that_has_heard_from_nobody_gives_the_full_grace() {
     }
 }
 
-/// A read-only mount has answered, so the only other writer gets the shorter grace. But the silence is
-/// the new steward's own, and began a moment after the swap that still entitles it to blame others.
+/// A read-only mount has answered, which must not earn the only other writer the shorter grace. The silence
+/// is the new steward's own, and began a moment after the swap that still entitles it to blame others.
 #[test]
-#[should_panic(expected = "an unharmed mount was sealed")]
 fn a_new_steward_that_is_briefly_cut_off_suspends_no_healthy_mount() {
     for seed in 0..SEEDS {
         let outcome = simulate(&Plan::calm(), seed, async |world| {

@@ -1,0 +1,12 @@
+# A new steward that was cut off for a second suspended a healthy mount
+
+**How it showed.** In the simulator, with seed 911005227. A read-only mount had joined the successor, and the only other writer was a moment behind.
+
+**Cause.** A successor gives a silent mount a shorter grace once another has answered, and relies on its quorum check to notice if it has been cut off since.
+With one other writer that check asks nobody, and a read-only mount does not count in it.
+
+**Fix.** The shorter grace needs at least two other writers. The predecessor's own mount, whose silence is known, is treated as before.
+
+**Cost.** If the steward and one of the two other writers stop together, a read-only mount no longer shortens the survivor's wait, which is 0.9 s longer.
+
+**Test.** `a_new_steward_that_is_briefly_cut_off_suspends_no_healthy_mount`.
