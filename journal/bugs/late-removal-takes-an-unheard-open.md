@@ -10,7 +10,7 @@ the file has lost its last name, the open fails with `ESTALE`, and the kernel wa
 
 **Cost.** A round trip to the steward for each such open, during an absence, which lasts for 30 s after a crash. If the steward has failed, the open waits for the next. No change of protocol.
 
-**Still open.** The steward's own mount is answered at once, [even if it is cut off](redo-misses-what-an-earlier-steward-knew.md). And if the late change only moves the file, or takes
+**Still open.** The steward's own mount is answered at once, so [the redo waits for it instead](late-removal-takes-a-stewards-open.md). If the late change only moves the file, or takes
 one of several names, the open succeeds on the file in its new place.
 
 **Test.** `late-removal-takes-an-unheard-open`, and `an_open_for_writing_that_the_steward_never_heard_of_does_not_outlive_a_late_removal`.

@@ -11,8 +11,7 @@ open files go with it. Locks leave traces until the head has dropped the writer 
 
 **Cost.** After a change of steward, a mount with a lost move of a directory waits for up to 30 s for any other that is stalled, or whose machine has vanished. The roster has one more field.
 
-**Still open.** A lost removal, replacement or swap of a link does not wait. So a steward that is cut off just as it opens a file can still have it taken
-([other mounts cannot](late-removal-takes-an-unheard-open.md)). The same wait would cure that, but editors lose such changes in every stall, and would stand still for 30 s whenever a steward was away too.
+Removals, replacements and swaps of links [have since been made to wait too](late-removal-takes-a-stewards-open.md).
 
 **Test.** `tools/simulator/src/tests/witnesses.rs`. Its random chains of stewards showed the first in 3 of 1,500 seeds, and nothing in 10,000 afterwards.
 

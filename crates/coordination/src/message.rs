@@ -37,7 +37,7 @@ use crate::missed::Missed;
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
-const PROTOCOL_VERSION: u32 = 13;
+const PROTOCOL_VERSION: u32 = 14;
 
 /// The first message on a link, from whoever dialled.
 #[derive(Debug, Serialize, Deserialize)]

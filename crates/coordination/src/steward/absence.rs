@@ -85,15 +85,13 @@ impl Peers {
             let peer = self.get(*writer).filter(|peer| !peer.is_gone);
             peer.is_some_and(|peer| peer.is_out_of_touch() && !peer.backlog.has_lapsed)
         };
+        let Inheritance { unheard, .. } = absent.backlog.inheritance.as_ref()?;
         // An open for writing shows in no lane, so whoever has yet to join this steward may have one to report.
         let mut unjoined = self.iter().filter(|it| it.last_join == 0).map(|it| it.record.writer);
-        match &absent.backlog.inheritance.as_ref()?.unheard {
-            Some(unheard) if unheard.is_empty() => unjoined
-                .any(|writer| writer != absent.record.writer && may_return(&writer))
-                .then_some(Gap::Awaited),
-            Some(unheard) if unheard.iter().all(may_return) => Some(Gap::Awaited),
-            _ => Some(Gap::Lost),
+        if unjoined.any(|writer| writer != absent.record.writer && may_return(&writer)) {
+            return Some(Gap::Awaited);
         }
+        unheard.as_ref().is_none_or(|unheard| !unheard.is_empty()).then_some(Gap::Lost)
     }
 }
 

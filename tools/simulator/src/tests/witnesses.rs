@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, RenameMode};
+use tarn_fs::{Errno, RenameMode, Timing};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
@@ -100,10 +100,20 @@ fn a_move_waits_for_a_stalled_steward_that_may_have_opened_a_file_below_it() {
     }
 }
 
-/// A steward hears of its own opens at once, and only a move of a directory waits for it to tell its successor.
+/// A steward hears of its own opens at once, so the removal must wait for it to tell its successor.
+#[test]
+fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
+    assert!(!removes_file_that_steward_opened(CutKind::Both), "the file was removed");
+}
+
+/// A steward whose port refuses connections is taken for dead, and the dead have no files open.
 #[test]
 #[should_panic(expected = "the file was removed")]
-fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
+fn a_removal_spares_a_file_that_a_steward_opened_as_a_firewall_began_to_reject_it() {
+    assert!(!removes_file_that_steward_opened(CutKind::Refusing), "the file was removed");
+}
+
+fn removes_file_that_steward_opened(kind: CutKind) -> bool {
     let mut synced = Ok(());
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (steward, victim, other) = (mount(world).await, mount(world).await, mount(world).await);
@@ -113,7 +123,7 @@ fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
         victim.process.pause();
         steward.call(Call::Lookup(root("file"))).await.unwrap();
         sleep(Duration::from_secs(1)).await;
-        let cut = Cut { process: steward.process.id, kind: CutKind::Both };
+        let cut = Cut { process: steward.process.id, kind };
         world.switch.cut(cut);
         let _file = steward.open(ino, true).await.unwrap();
         steward.process.pause();
@@ -128,7 +138,49 @@ fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
         sleep(Duration::from_secs(2)).await;
     });
     assert_sound(&outcome);
-    synced.expect_err("the file was removed");
+    synced.is_ok()
+}
+
+/// A mount is cut off with an unsaved removal, and late in that time the steward's machine vanishes.
+/// Gives the outcome of an fsync that began with the cut, how long that took, and the outcome of the next.
+fn syncs_beside_vanished_steward(cut_seconds: u64) -> (bool, Duration, bool) {
+    let mut found = Default::default();
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, other) = (mount(world).await, mount(world).await, mount(world).await);
+        let _spare = mount(world).await;
+        make_file(&victim, "file").await;
+        victim.call(Call::Unlink(root("file"))).await.unwrap();
+        [&steward, &victim].into_iter().for_each(harm);
+        let cut = Cut { process: victim.process.id, kind: CutKind::Both };
+        world.switch.cut(cut);
+        world.bucket.outages.lock().push((Some(victim.process.id), Outage::Silent));
+        let began = Instant::now();
+        let sync = async { (workload::sync(&victim).await.is_ok(), began.elapsed()) };
+        let mishaps = async {
+            other.call(Call::Lookup(root("file"))).await.unwrap();
+            sleep(Duration::from_secs(cut_seconds) - began.elapsed()).await;
+            world.switch.cut(Cut { process: steward.process.id, kind: CutKind::Both });
+            world.kill(&world.node(steward.process.id).unwrap());
+            other.call(Call::Make(root("unrelated"), Kind::File)).await.unwrap();
+            world.bucket.outages.lock().clear();
+            world.switch.mend(cut);
+        };
+        let (first, took) = futures::join!(sync, mishaps).0;
+        found = (first, took, workload::sync(&victim).await.is_ok());
+        other.call(Call::Lookup(root("file"))).await.unwrap_err();
+    });
+    assert_sound(&outcome);
+    found
+}
+
+/// The redo's wait counts towards the call's deadline, and loses nothing if that passes.
+#[test]
+fn a_removal_outwaits_a_steward_that_never_comes_back_and_no_call_outwaits_its_deadline() {
+    for cut_seconds in [3, 20] {
+        let (first, took, second) = syncs_beside_vanished_steward(cut_seconds);
+        assert!(took <= Timing::OPERATION_DEADLINE + Duration::from_secs(1), "{took:?}");
+        assert!((first || cut_seconds == 20) && second);
+    }
 }
 
 /// Word of the open is lost on its way, so the open must not succeed if the file is removed after all.

@@ -52,6 +52,15 @@ impl Meanwhile {
         })
     }
 
+    /// Whether `change` takes a path through which others may have opened or locked a file.
+    pub(super) fn needs_all_opens(&self, change: &Change) -> bool {
+        let mut old = change.names().filter_map(|(_, old, _)| old);
+        // A directory that is removed is empty.
+        old.any(|it| {
+            (it.kind != Kind::Directory || change.moves(it)) && !self.remade.contains(&it.ino)
+        })
+    }
+
     pub(super) fn was_written(&self, ino: Ino) -> bool {
         self.uses.contains(&(ino, Use::Write))
     }

@@ -110,11 +110,14 @@ impl Redo {
                     return Err(CHANGED);
                 }
                 early.map_or(Ok(()), Err)?;
-                let gap = transaction.roster.gaps.get(&transaction.writer());
-                match gap.filter(|_| self.meanwhile.needs_all_writes(change)) {
-                    Some(Gap::Awaited) => return Err(Setback::Early { is_maker_free: false }),
-                    Some(Gap::Lost) => return Err(WRITES_UNKNOWN),
-                    None => {}
+                match transaction.roster.gaps.get(&transaction.writer()) {
+                    Some(Gap::Awaited) if self.meanwhile.needs_all_opens(change) => {
+                        return Err(Setback::Early { is_maker_free: false });
+                    }
+                    Some(Gap::Lost) if self.meanwhile.needs_all_writes(change) => {
+                        return Err(WRITES_UNKNOWN);
+                    }
+                    _ => {}
                 }
             }
         }

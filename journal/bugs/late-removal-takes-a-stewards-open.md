@@ -1,0 +1,18 @@
+# A late removal took a file that the steward had opened as it was cut off
+
+**How it showed.** In the simulator. A mount removed a file and stalled. The steward's own mount opened it for writing just as its network failed. Under the next steward
+the first mount removed the file again, and whatever the second then wrote went to a file with no name.
+
+**Cause.** An open [waits until the steward has heard of it](late-removal-takes-an-unheard-open.md), but a steward can take that word with it. Only a lost move of a
+directory waited for the mounts that had yet to join the successor.
+
+**Fix.** Every lost change waits for them if it takes a path from a file or a link that others can have seen (`Meanwhile::needs_all_opens`). That covers their locks, the links that they followed, and a mount that was cut off
+together with the steward. Having the open wait for a second mount to hear of it would not do: a steward suspends its only peer, and then has nobody to tell.
+
+**Cost.** If the steward changes while a mount is already suspended with such a change, and another mount is stalled or its machine has vanished, the first waits for up to 30 s more.
+That counts towards a call's 40 s, so after a cut of over 10 s a call can fail, though nothing is lost. A mount that is suspended by the new steward itself does not wait. Protocol version 14.
+
+**Still open.** A mount whose port refuses connections is taken for dead, and is not waited for. So the file can still go if a firewall begins to reject the steward at that moment.
+Waiting for it too would add 30 s to every such stall beside a crash, and giving it up would lapse it though nothing conflicts.
+
+**Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the two that follow it in `tools/simulator/src/tests/witnesses.rs`.
