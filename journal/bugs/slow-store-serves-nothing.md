@@ -1,24 +1,17 @@
 # A store that took 1.7 s over every request served no call
 
-**How it showed.** Even `stat` on a lone mount failed with `EIO` after 40 s.
+**How it showed.** Even `stat` on a lone mount failed with `EIO` after 40 s. So did `sendfile`, and nobody replaced a steward that had died.
 
-**Cause.** A read lease ends 1.6 s after its swap was sent, so it had run out when the swap returned.
+**Cause.** A read lease ended 1.6 s after its swap was sent, so it had run out when the swap returned. And a read of the head was given up after 1.5 s.
 
-**Fix.** An operation may run without a read lease once a swap that was sent after it began has won, and the steward has then answered its mount.
-Nobody had taken over or suspended the mount when it began, so it misses nothing that had ended by then. The answer to a heartbeat already says how old the last swap is.
+**Tried, and replaced.** At first a call could run without a read lease, once a swap that was sent after it began had won. That served no pages. And a steward that was deposed while
+such a swap returned answered as of the call's start, seconds earlier, which the simulator's judge rejected in 15 of 600 runs that aimed at it.
 
-This is done only just after the second of two slow swaps in a row. At first it was done after any swap, and a steward that woke from a pause then answered
-its old calls as of when they began. No promise forbids that, but the simulator wants an answer to be true when it is given.
+**Fix.** No call runs without a read lease. After two swaps in a row that took over 1.1 s, the head allows read leases of three times as long as the quicker took, up to 10 s
+(`steward/long_read_leases.rs`). A successor waits out what the head says, and each head covers what is left of the earlier ones. A silent mount's grace grows by as much.
+A mount whose read of the head was slow or timed out gives the next 5 s, and allows the steward two more such times before it takes over. One that finds the store quick replaces a slow steward as before.
 
-That makes one answer fresh, and no cache. So pages still need a read lease, and a file that is opened without one loses those that it had.
+**Cost.** None on a usual store. The head has format 8, which earlier builds refuse, from the third slow swap until the last long read lease has ended. In that time a mount that fails holds up
+the others' writes for up to 10 s, even if the store has recovered. So does a crash of every mount, once. Beyond 5 s a request, a dead steward is still not replaced, and beyond 10 s nothing is served.
 
-**Left.** Pages, and replacing a dead mount, need read leases that grow with the store's latency. Every successor would have to learn their length from the head, and the
-times of an election would have to follow it. That was not tried: `slow-store-serves-no-pages`, `slow-store-replaces-no-steward`.
-
-**Cost.** None on a usual store. On such a store each operation waits for up to two swaps.
-
-**Test.** `slow-store-serves-nothing`.
-
-**Attacked.** With two mounts on a store that took 1.7 s. One saw the rewrite and the rename that the other had made, also through a descriptor that it had open. A write and close took 46 s.
-In 600 simulated runs in which a slow steward was deposed under readers, 1,783 of 140,065 answers came without a read lease, and none missed a change that was synced before its call began.
-But 15 runs failed the judge, which wants an answer to be true when it is given. In those that were looked at, a `stat` missed changes that were made while it waited. Random plans can meet that too, though none of 6,000 did.
+**Test.** `slow-store-serves-nothing`, `slow-store-serves-no-pages`, `slow-store-replaces-no-steward`, and `tools/simulator/src/tests/slow_stores.rs`, whose first test the first attempt fails.

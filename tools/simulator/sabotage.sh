@@ -104,7 +104,7 @@ without "authority counts from the swap" authority_counts_from \
 without "a read lease stays within authority" authority_counts_from \
     coordination 's/renewed_at + term - arrived).min(term)/renewed_at + term - arrived).max(term)/'
 without "silence counts only while the store answers" cut_off_while_mounts_are_joining \
-    coordination 's/self.now < self.renewal.renewed_at() + timing::GRACE && //;s/since.max(self.steady_since)/since/'
+    coordination 's/self.renewal.is_recent(self.now) && //;s/since.max(self.steady_since)/since/'
 without "an fsync needs a read lease" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \

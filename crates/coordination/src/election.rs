@@ -32,8 +32,8 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::message::Whereabouts;
 use crate::timing::{
-    DRIFT, EXCHANGE, HEARTBEAT, LEASE, LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX, RENEWAL, TRIP,
-    WELCOME_DEADLINE,
+    COMPLAINT, EXCHANGE, GRACE, HEARTBEAT, LEASE, LINGER, PATIENCE, READ_LEASE, READ_LEASE_MAX,
+    RENEWAL, SLOW_REQUEST, TRIP, WELCOME_DEADLINE, drift_over,
 };
 
 /// One mount's part in choosing a steward.
@@ -47,6 +47,9 @@ pub(crate) struct Election {
     /// The link to a steward that this mount has, or is opening.
     link: Option<Link>,
     is_reading: bool,
+    asked_at: Moment,
+    /// How long the last read of the head took, or was waited for.
+    read_took: Duration,
     read_at: Moment,
     next_read_at: Moment,
     /// A mount that has been steward no longer takes a closed port for a crash. Otherwise two
@@ -108,6 +111,7 @@ pub(crate) struct Facts {
     pub(crate) heard_at: Option<Moment>,
     /// When the last heartbeat that any steward answered had been sent.
     pub(crate) answered_at: Moment,
+    pub(crate) read_lease_end: Moment,
 }
 
 /// A writer, between one suspension or resumption and the next.
@@ -160,7 +164,9 @@ pub(crate) enum Answer {
 pub(crate) enum Action {
     /// `ReadHead` and `Claim` are answered with [`Event::Answered`]. Each replaces any such request
     /// that is on its way.
-    ReadHead,
+    ReadHead {
+        patience: Duration,
+    },
     Claim {
         claim: Claim,
         current: Box<Versioned>,
@@ -227,6 +233,8 @@ impl Election {
             phase: Phase::Following,
             link: None,
             is_reading: false,
+            asked_at: now,
+            read_took: Duration::ZERO,
             read_at: now,
             next_read_at: now,
             has_held_office: false,
@@ -258,8 +266,10 @@ impl Election {
         }
         match event {
             Event::Tick if self.next_timeout().is_some_and(|at| at <= facts.now) => {
-                self.is_reading = true;
-                self.actions.push_back(Action::ReadHead);
+                (self.is_reading, self.asked_at) = (true, facts.now);
+                // A read that times out shows an outage. But the store may merely be slow.
+                let patience = if self.read_took < SLOW_REQUEST { GRACE } else { COMPLAINT };
+                self.actions.push_back(Action::ReadHead { patience });
             }
             Event::Tick => {}
             Event::Answered { answer, pause } => self.handle_answer(facts, answer, pause),
@@ -296,6 +306,9 @@ impl Election {
 
     fn handle_answer(&mut self, facts: &Facts, answer: Answer, pause: Duration) {
         let now = facts.now;
+        if self.is_reading && !matches!(self.phase, Phase::Claiming(_)) {
+            self.read_took = now - self.asked_at;
+        }
         self.end_claim();
         (self.is_reading, self.read_at, self.next_read_at) = (false, now, now + pause);
         match (answer, &mut self.phase) {
@@ -331,7 +344,9 @@ impl Election {
         let is_reluctant =
             now < self.reluctant_until || self.silent_links >= 2 || facts.is_log_swamped;
         let reluctance = if is_reluctant { READ_LEASE } else { Duration::ZERO };
-        let grounds = watch.grounds(facts, &self.address, reluctance);
+        // The steward's swaps may be as slow as this mount's reads.
+        let slowness = if self.read_took < SLOW_REQUEST { Duration::ZERO } else { self.read_took };
+        let grounds = watch.grounds(facts, &self.address, reluctance + 2 * slowness);
         let steward = (head.steward.as_ref())
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
         let is_unattended = steward.is_none()
@@ -395,6 +410,8 @@ impl Election {
         });
         let told = facts.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch);
         let read_lease = told.map_or(READ_LEASE_MAX, |(_, longest)| longest);
+        // The new head says the same, in case this mount is replaced before those read leases end.
+        let read_lease = read_lease.max(head.long_read_lease());
         let replaces_itself = head.steward.as_ref().is_some_and(|it| Some(it.writer) == writer);
         let undoes_handover = facts.is_leaving && replaces_itself;
         head.epoch.0 += 1;
@@ -403,7 +420,7 @@ impl Election {
         let claim = Claim {
             succession: why,
             // If the swap wins, no renewal has followed the one that was seen.
-            inherited_read_lease: seen + read_lease + DRIFT,
+            inherited_read_lease: seen + read_lease + drift_over(read_lease),
             silent_since: watch.began().min(facts.answered_at + HEARTBEAT),
             failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),

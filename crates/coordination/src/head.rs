@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::select_all;
 use tarn_format::Head;
 use tarn_host::Moment;
 use tarn_store::{Condition, Copies, Object, RequestError, Version};
@@ -47,10 +48,11 @@ pub(crate) enum Precedence {
     Last,
 }
 
-/// Reads the head and its age, or fails within seconds.
+/// Reads the head and its age, or fails when its `patience` is up.
 pub(crate) async fn read(
     setup: &Setup,
     precedence: Precedence,
+    patience: Duration,
 ) -> Result<(Versioned, Option<Duration>), MountError> {
     let get = async || setup.store.direct().get(Head::KEY, None).await;
     // A failed read restarts the wait for a silent steward, so one stray error must not count as a
@@ -70,24 +72,30 @@ pub(crate) async fn read(
             answered => return answered,
         }
     };
-    let spare = async {
+    let spare = async || {
         sleep(RESEND_AFTER).await;
         if setup.store.is_strained() {
             sleep(RESEND_AFTER).await;
         }
         insist().await
     };
-    let hedged = async {
+    let hedged = async |pause: Duration| {
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
         tokio::select! {
             biased;
             first = insist() => first,
-            second = spare => second,
+            second = spare() => second,
         }
     };
     // A command must see the head stand still before it can start, even on a very slow store.
     let patience =
-        if setup.is_errand && precedence == Precedence::Last { COMPLAINT } else { GRACE };
-    interpret(timeout(patience, hedged).await.unwrap_or_else(|_| Err(timed_out())))
+        if setup.is_errand && precedence == Precedence::Last { COMPLAINT } else { patience };
+    // Requests may have vanished in an outage, whose end more patience must not hide.
+    let pauses = (0..).map(|round| GRACE * round).take_while(|pause| *pause < patience);
+    let first = select_all(pauses.map(|pause| Box::pin(hedged(pause))));
+    interpret(timeout(patience, first).await.map_or_else(|_| Err(timed_out()), |(read, ..)| read))
 }
 
 /// Reads the head for a command that has just started. It keeps trying for as long as the store

@@ -348,7 +348,7 @@ pub(crate) struct Welcome {
     #[serde(deserialize_with = "or_default")]
     pub(crate) missed: Option<Vec<Key>>,
     /// The longest that any read lease outlasts one of this steward's swaps of the head, which is how
-    /// long its successor must wait. `None` from earlier builds, whose read leases are longer.
+    /// long its successor must wait, unless the head says longer. `None` from earlier builds, whose read leases are longer.
     #[serde(deserialize_with = "or_default")]
     pub(crate) read_lease_max: Option<Duration>,
 }

@@ -42,11 +42,15 @@ pub(crate) const RESPITE: Duration = scaled(HICCUP, 2, 1);
 
 // Read leases and heartbeats.
 
-/// The longest read lease that any build gives. It is waited out for a steward that has not said how
-/// long its own are.
+/// The longest read lease that any build gives without saying so in the head. It is waited out for a
+/// steward that has not said how long its own are.
 pub(crate) const READ_LEASE_MAX: Duration = scaled(READ_LEASE, 5, 4);
 /// Added to every wait for another machine's clock, which may run slower than ours.
 pub(crate) const DRIFT: Duration = scaled(READ_LEASE, 1, 32);
+/// A request for the head that takes this long leaves next to nothing of the usual read lease.
+pub(crate) const SLOW_REQUEST: Duration = PATIENCE;
+/// The most that a steward lengthens its read leases to on a slow store (`steward/long_read_leases.rs`).
+pub(crate) const LONG_READ_LEASE_MAX: Duration = scaled(LEASE, 1, 3);
 /// How often a steward swaps the head while any mount needs a read lease, or has gone silent.
 pub(crate) const RENEWAL: Duration = scaled(READ_LEASE, 3, 8);
 /// How often a steward swaps the head at other times, only to show that the volume is not
@@ -157,6 +161,11 @@ pub(crate) const LEAVE_DEADLINE: Duration = scaled(LEASE, 1, 3);
 /// How long a steward tries to leave in good order. It may have to checkpoint and compact the
 /// volume first.
 pub(crate) const CLOSE_DEADLINE: Duration = scaled(LEASE, 2, 1);
+
+/// Like [`DRIFT`], for a read lease of any length. It is the same for all that the head need not tell of.
+pub(crate) fn drift_over(read_lease: Duration) -> Duration {
+    if read_lease > READ_LEASE_MAX { read_lease / 32 } else { DRIFT }
+}
 
 const fn scaled(unit: Duration, times: u64, parts: u64) -> Duration {
     Duration::from_nanos(unit.as_nanos() as u64 * times / parts)

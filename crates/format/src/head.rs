@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::{
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = TESTIMONY_VERSION;
+pub const FORMAT_VERSION: u32 = LONG_READ_LEASE_VERSION;
 /// Each format after this one, except [`GENERATIONS_VERSION`], adds an optional field to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
@@ -22,7 +23,8 @@ const UNEMPTIED_LOG_VERSION: u32 = 5;
 /// Adds keys to the index, and nothing to the head.
 const GENERATIONS_VERSION: u32 = 6;
 const TESTIMONY_VERSION: u32 = 7;
-/// How postcard writes `None`, an empty set, or `false`.
+const LONG_READ_LEASE_VERSION: u32 = 8;
+/// How postcard writes `None`, an empty set, zero, or `false`.
 const NONE: u8 = 0;
 
 const MAGIC: &[u8; 4] = b"TARN";
@@ -66,6 +68,9 @@ pub struct Head {
     /// What a steward that has closed the volume knew about the writers that it left suspended, as a
     /// message to its successor. One that cannot read it does without. Format 6 ends before this field.
     pub testimony: Vec<u8>,
+    /// For how many milliseconds after this head was sent a read lease may last, or 0 if no longer than
+    /// usual. Format 7 ends before this field.
+    pub long_read_lease_ms: u32,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -155,6 +160,7 @@ impl Head {
             stranded: BTreeSet::new(),
             has_unemptied_log: false,
             testimony: Vec::new(),
+            long_read_lease_ms: 0,
         }
     }
 
@@ -166,6 +172,11 @@ impl Head {
     /// The members whose lanes have not ended.
     pub fn live_members(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.end.is_none())
+    }
+
+    /// The same as [`Self::long_read_lease_ms`].
+    pub fn long_read_lease(&self) -> Duration {
+        Duration::from_millis(self.long_read_lease_ms.into())
     }
 
     /// Whether the volume can be read without its lanes.
@@ -205,6 +216,7 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if self.long_read_lease_ms > 0 => LONG_READ_LEASE_VERSION,
             _ if !self.testimony.is_empty() => TESTIMONY_VERSION,
             _ if self.manifest.runs.iter().any(Run::marks_generations) => GENERATIONS_VERSION,
             _ if self.has_unemptied_log => UNEMPTIED_LOG_VERSION,

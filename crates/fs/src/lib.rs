@@ -202,14 +202,9 @@ impl Filesystem {
         self.context.mount.read_lease_left()
     }
 
-    /// Whether calls may be running without a read lease, so that nothing may stay cached.
+    /// Whether the read lease has run out, so that nothing may stay cached.
     pub fn is_between_read_leases(&self) -> bool {
         self.context.mount.is_between_read_leases()
-    }
-
-    /// Runs `work`, whose answers are going to be cached, and so need a read lease.
-    pub fn for_cache<F: Future>(&self, work: F) -> impl Future<Output = F::Output> {
-        self.context.mount.for_cache(work)
     }
 
     /// Has the read lease renewed for the next few seconds, as an operation does.

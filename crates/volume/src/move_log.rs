@@ -63,6 +63,7 @@ pub async fn move_log(
         steward: None,
         members: Vec::new(),
         stray_read_lease: false,
+        long_read_lease_ms: 0,
         log,
         stranded: BTreeSet::new(),
         ..old.clone()

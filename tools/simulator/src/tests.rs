@@ -13,6 +13,7 @@ mod orphans;
 mod polling;
 mod read_appends;
 mod seals;
+mod slow_stores;
 mod stalls;
 mod standing_aside;
 mod witnesses;

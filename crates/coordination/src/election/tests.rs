@@ -4,6 +4,7 @@ use tarn_format::{Manifest, VolumeId};
 use tarn_store::Version;
 
 use super::*;
+use crate::timing::DRIFT;
 
 const ME: WriterId = WriterId(2);
 
@@ -39,7 +40,7 @@ impl Rig {
             self.election.handle(&self.facts, Event::Tick);
             while let Some(action) = self.election.poll_action() {
                 match action {
-                    Action::ReadHead => self.read(),
+                    Action::ReadHead { .. } => self.read(),
                     Action::Dial(_) => {}
                     action => return Some(action),
                 }

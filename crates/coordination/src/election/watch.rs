@@ -194,14 +194,17 @@ impl Watch {
     /// changes that it made under that lease.
     pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
         let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
-        self.sighting.as_ref().is_some_and(|seen| stood(seen) > READ_LEASE + FLUSH)
+        let read_lease = |seen: &Sighting| seen.current.head.long_read_lease().max(READ_LEASE);
+        self.sighting.as_ref().is_some_and(|seen| stood(seen) > read_lease(seen) + FLUSH)
     }
 
     /// For a read-only mount: whether the steward answers heartbeats, but has for a long time
     /// swapped the head too slowly to have any read lease left to give.
     pub(super) fn steward_gives_no_read_lease(&self, facts: &Facts) -> bool {
         let is_answering = facts.heard_at.is_some() && facts.now - facts.answered_at < RESPITE;
-        is_answering && facts.now - self.began > 2 * (READ_LEASE + FLUSH)
+        let has_long_one = facts.now < facts.read_lease_end
+            && self.current().is_some_and(|current| current.head.long_read_lease_ms > 0);
+        is_answering && !has_long_one && facts.now - self.began > 2 * (READ_LEASE + FLUSH)
     }
 
     fn has_reached_successor(&self, facts: &Facts) -> bool {

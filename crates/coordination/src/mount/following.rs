@@ -67,7 +67,6 @@ impl Shared {
                     tracing::debug!("a read lease ran out on its way here");
                 }
                 session.valid_until = session.valid_until.max(sent + read_lease);
-                session.slow_swaps.note(now, sent, lease, revision);
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
                 state.reporting.note_answer(sent);

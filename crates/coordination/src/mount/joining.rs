@@ -156,7 +156,6 @@ impl Shared {
             grants_seen: 0,
             releasing: Vec::new(),
             valid_until: Moment::default(),
-            slow_swaps: Default::default(),
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);

@@ -38,6 +38,7 @@ struct Contact {
     /// The last heartbeat that was sent.
     heartbeat: Heartbeat,
     grants_settled: u64,
+    /// When the read lease would end if it had the usual length.
     valid_until: Moment,
     /// When the last heartbeat that was answered had been sent.
     answered_for: Moment,
@@ -128,7 +129,9 @@ impl Liveness {
     /// The steward has answered the heartbeat that was `sent`.
     pub(super) fn note_answer(&mut self, sent: Moment, read_lease: Duration, lease: Duration) {
         if let Some(contact) = &mut self.contact {
-            contact.valid_until = contact.valid_until.max(sent + read_lease);
+            // A long read lease is no reason to keep a steward that alone finds the store slow.
+            let usual = read_lease.min((lease + READ_LEASE).saturating_sub(LEASE));
+            contact.valid_until = contact.valid_until.max(sent + usual);
             (contact.answered_for, self.answered_at) = (sent, sent);
         }
         if !read_lease.is_zero() {
@@ -259,6 +262,7 @@ impl Liveness {
             in_use_since: self.is_in_use(now).then_some(self.in_use_since),
             heard_at: self.contact.as_ref().map(|contact| contact.heard_at),
             answered_at: self.answered_at,
+            read_lease_end: self.read_lease_end,
             ..Facts::default()
         }
     }

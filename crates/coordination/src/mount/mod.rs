@@ -38,7 +38,6 @@ mod segments;
 mod session;
 mod shared;
 mod shown;
-mod slow_swaps;
 mod state;
 mod supervisor;
 mod ticker;

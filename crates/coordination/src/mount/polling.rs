@@ -23,7 +23,7 @@ use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::lease::{Lease, Mode};
 use crate::message::{Roster, Watermark};
-use crate::timing::{EXCHANGE, LOOKOUT, RESPITE};
+use crate::timing::{COMPLAINT, EXCHANGE, LOOKOUT, RESPITE};
 
 impl State {
     /// The first look that will begin from now on.
@@ -141,7 +141,7 @@ async fn take_look(shared: &Shared, head: &Head, tails: &mut Tails) -> Result<bo
     let is_replaced = async {
         loop {
             sleep(2 * RESPITE).await;
-            let read = head::read(&shared.setup, Precedence::First).await;
+            let read = head::read(&shared.setup, Precedence::First, COMPLAINT).await;
             if read.is_ok_and(|(later, _)| later.head != *head) {
                 break;
             }
@@ -155,7 +155,7 @@ async fn take_look(shared: &Shared, head: &Head, tails: &mut Tails) -> Result<bo
     for (object, body) in std::mem::take(&mut tails.segments) {
         shared.reader.remember(object, body);
     }
-    let read = head::read(&shared.setup, Precedence::First).await;
+    let read = head::read(&shared.setup, Precedence::First, COMPLAINT).await;
     let (later, _) = read.map_err(|error| error.to_string())?;
     match tails.flaws().next() {
         Some(flaw) if later.head == *head => Err(flaw.to_string()),

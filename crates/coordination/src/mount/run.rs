@@ -28,10 +28,6 @@ use crate::timing::{CHECKPOINTING, COMPLAINT, PIN};
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
 const PINS_MAX: usize = 3;
 
-tokio::task_local! {
-    static IS_CACHED: ();
-}
-
 /// What an attempt needs before the next one.
 enum Lack {
     ReadLease,
@@ -67,22 +63,10 @@ impl Mount {
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let may_do_without_lease =
-            self.shared.setup.may_store && IS_CACHED.try_with(|()| ()).is_err();
-        let began = may_do_without_lease.then(|| self.shared.setup.host.now());
-        let is_ready = move |state: &State| {
-            state.is_valid() || began.is_some_and(|began| state.is_confirmed_since(began))
-        };
-        self.shared.run(is_ready, operation).await
+        self.shared.run(State::is_valid, operation).await
     }
 
-    /// Runs `work`, whose answers are going to be cached. Its operations therefore need a read lease, and
-    /// not just to be fresh when they begin.
-    pub fn for_cache<F: Future>(&self, work: F) -> impl Future<Output = F::Output> {
-        IS_CACHED.scope((), work)
-    }
-
-    /// Whether operations may be running without a read lease, so that nothing may stay cached.
+    /// Whether the read lease has run out, so that nothing may stay cached.
     pub fn is_between_read_leases(&self) -> bool {
         self.shared.setup.may_store && self.read_lease_left().is_zero()
     }

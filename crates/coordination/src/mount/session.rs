@@ -6,7 +6,6 @@ use tarn_host::Moment;
 use tokio::sync::oneshot;
 
 use super::holdings::Holdings;
-use super::slow_swaps::SlowSwaps;
 use crate::lease::Claim;
 use crate::message::Sender;
 
@@ -26,7 +25,6 @@ pub(super) struct Session {
     pub(super) releasing: Vec<u64>,
 
     pub(super) valid_until: Moment,
-    pub(super) slow_swaps: SlowSwaps,
 }
 
 /// A request for leases, from when it is sent until its operation has run.

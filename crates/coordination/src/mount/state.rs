@@ -154,13 +154,6 @@ impl State {
         self.has_read_lease() && !self.must_redo()
     }
 
-    /// Whether an operation that `began` then may run without a read lease.
-    pub(super) fn is_confirmed_since(&self, began: Moment) -> bool {
-        self.session.as_ref().is_some_and(|session| session.slow_swaps.vouch_for(self.now, began))
-            && !self.must_redo()
-            && self.is_in_touch()
-    }
-
     pub(super) fn has_read_lease(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
     }

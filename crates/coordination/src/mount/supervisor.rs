@@ -123,9 +123,9 @@ impl Supervisor {
             Err(error) => Answer::Unreadable(error),
         };
         match action {
-            Action::ReadHead => {
-                self.request =
-                    Some(async move { found(head::read(&setup, precedence).await) }.boxed())
+            Action::ReadHead { patience } => {
+                let read = async move { found(head::read(&setup, precedence, patience).await) };
+                self.request = Some(read.boxed());
             }
             Action::Claim { claim, current } => {
                 let swap = async move {

@@ -154,9 +154,11 @@ impl Steward {
             knows_reads: self.peers[writer].backlog.inheritance.is_none(),
             next_report,
             missed,
-            read_lease_max: Some(
-                timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
-            ),
+            read_lease_max: Some(match head.long_read_lease_ms {
+                0 => timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
+                // The head tells of the long ones, and only for as long as they last.
+                _ => timing::READ_LEASE_MAX,
+            }),
         };
         self.broadcast_roster();
         self.peers[writer].standing = Standing::Present;

@@ -40,6 +40,7 @@ impl Steward {
             garbage: self.chores.garbage.all(),
             stranded: self.chores.stranded.clone(),
             testimony: Vec::new(),
+            long_read_lease_ms: self.renewal.long_read_lease_ms(self.now),
             ..self.renewal.head().clone()
         };
         if let Some(steward) = &mut head.steward {
@@ -77,8 +78,7 @@ impl Steward {
     /// Whether the steward may suspend a silent mount. It may only if its own last renewal is
     /// recent, and it is not itself the one that is cut off.
     pub(super) fn may_blame(&mut self) -> bool {
-        // A mount that has been silent for its grace was so already when the last swap was sent.
-        self.now < self.renewal.renewed_at() + timing::GRACE && self.has_quorum()
+        self.renewal.is_recent(self.now) && self.has_quorum()
     }
 
     pub(super) fn advance_quorum_check(&mut self) {

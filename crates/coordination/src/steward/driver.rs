@@ -156,7 +156,7 @@ impl Driver {
                 Event::Swapped(swap)
             }
             Job::Look => {
-                let read = head::read(setup, Precedence::First).await;
+                let read = head::read(setup, Precedence::First, timing::GRACE).await;
                 Event::Looked(read.ok().map(|(current, _)| current.head.epoch))
             }
             Job::Checkpoint { manifest, tail, watermarks, frozen_runs } => {

@@ -84,7 +84,7 @@ impl Steward {
                 recovery.grace(writer == silent)
             }
             _ => timing::GRACE,
-        };
+        } + self.renewal.slowness();
         let waited = |since| self.renewal.waited(self.now, since);
         let overdue = peer.demands.iter().find(|(_, since)| waited(**since) > grace);
         let reason = match overdue {

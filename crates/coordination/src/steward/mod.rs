@@ -8,7 +8,7 @@
 //!
 //! | Concern | The parts |
 //! | --- | --- |
-//! | The term | [`renewal`] of the head, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
+//! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over |
 //! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
@@ -28,6 +28,7 @@ mod eviction;
 mod handover;
 mod job;
 mod ledger;
+mod long_read_leases;
 mod membership;
 mod offers;
 mod outgoing;

@@ -1,8 +1,8 @@
 //! Swapping the head, and the read lease that each swap lets the steward give out.
 //!
 //! A swap that wins proves that the steward had not been replaced when it sent that swap. No read lease
-//! runs for longer than [`timing::READ_LEASE`] from then. So a successor, which has seen the last
-//! swap, knows when all its predecessor's read leases end without having to ask anybody.
+//! runs for longer than [`timing::READ_LEASE`] from then, unless the head says so. So a successor, which has
+//! seen the last swap, knows when all its predecessor's read leases end without having to ask anybody.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tarn_format::Head;
 use tarn_host::Moment;
 
 use super::job::{Actions, Job, Running};
+use super::long_read_leases::LongReadLeases;
 use super::peer::{Peer, Standing};
 use crate::head::Versioned;
 use crate::message::ToMount;
@@ -20,6 +21,7 @@ pub(super) struct Renewal {
     committed: Versioned,
     /// When the last successful swap was sent. The steward's authority runs from then.
     renewed_at: Moment,
+    long_read_leases: LongReadLeases,
     /// A moving average of how long a swap takes.
     latency: Duration,
     /// Since when this process has been running without a pause.
@@ -36,6 +38,7 @@ pub(super) struct Renewal {
 impl Renewal {
     pub(super) fn new(committed: Versioned, renewed_at: Moment, now: Moment) -> Self {
         Self {
+            long_read_leases: LongReadLeases::new(&committed.head, renewed_at, now),
             committed,
             renewed_at,
             latency: (now - renewed_at).min(timing::TRIP),
@@ -61,6 +64,21 @@ impl Renewal {
 
     pub(super) fn latency(&self) -> Duration {
         self.latency
+    }
+
+    /// How much longer than usual the read leases are that the last swap gives. Every wait for a silent
+    /// mount is that much longer too.
+    pub(super) fn slowness(&self) -> Duration {
+        self.long_read_leases.current() - timing::READ_LEASE
+    }
+
+    /// Whether a mount that has been silent for its grace was so already when the last swap was sent.
+    pub(super) fn is_recent(&self, now: Moment) -> bool {
+        now < self.renewed_at + timing::GRACE + self.slowness()
+    }
+
+    pub(super) fn long_read_lease_ms(&self, now: Moment) -> u32 {
+        self.long_read_leases.for_head(now)
     }
 
     pub(super) fn is_in_flight(&self) -> bool {
@@ -104,10 +122,11 @@ impl Renewal {
         // and is allowed longer ones, or no mount could ever be suspended on it.
         let is_slow = now - sent >= timing::RENEWAL;
         let gap_max = if is_slow { timing::GRACE + timing::HICCUP } else { timing::GRACE };
-        if now - self.renewed_at >= gap_max && (is_slow || !stood_aside) {
+        if now - self.renewed_at >= gap_max + self.slowness() && (is_slow || !stood_aside) {
             self.restart_graces(now);
         }
         self.latency = (self.latency * 3 + (now - sent).min(timing::TRIP)) / 4;
+        self.long_read_leases.note_swap(&current.head, sent, now);
         self.committed = current;
         self.in_flight = None;
         self.renewed_at = sent;
@@ -131,7 +150,7 @@ impl Renewal {
 
     /// Whether the steward can give read leases, and has been able to for the last `time`.
     pub(super) fn has_served_for(&self, now: Moment, time: Duration) -> bool {
-        now < self.renewed_at + timing::READ_LEASE && now - self.steady_since >= time
+        now < self.renewed_at + self.long_read_leases.current() && now - self.steady_since >= time
     }
 
     /// For how much of the time `since` this process has been running, with or without authority.
@@ -157,12 +176,13 @@ impl Renewal {
             tracing::debug!(%writer, "withholding a read lease until a recall is answered");
         }
         let read_lease = if heartbeat.in_use && !is_stalling && may_read {
-            left_of(timing::READ_LEASE)
+            left_of(self.long_read_leases.current())
         } else {
             Duration::ZERO
         };
         if !read_lease.is_zero() {
-            peer.valid_until = peer.valid_until.max(arrived + read_lease + timing::DRIFT);
+            let end = arrived + read_lease + timing::drift_over(read_lease);
+            peer.valid_until = peer.valid_until.max(end);
         }
         peer.send(&ToMount::Renewed {
             sent: heartbeat.sent,

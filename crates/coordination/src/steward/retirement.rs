@@ -199,7 +199,8 @@ impl Steward {
             }
             self.retirement().is_closing = true;
             let testimony = self.last_testimony();
-            let closed = Head { steward: None, members, testimony, ..self.next_head() };
+            let next = self.next_head();
+            let closed = Head { steward: None, members, testimony, long_read_lease_ms: 0, ..next };
             self.renewal.swap(closed, &mut self.actions);
         }
         Ok(())

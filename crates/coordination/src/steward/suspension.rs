@@ -56,7 +56,7 @@ impl Steward {
         // A mount cannot ask to resume while the store is down, which only a swap's absence shows.
         let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
         let is_overdue = self.renewal.waited(self.now, peer.heard_at) > lease_left + timing::GRACE
-            && self.now < self.renewal.renewed_at() + timing::GRACE;
+            && self.renewal.is_recent(self.now);
         if is_overdue || (peer.is_gone && is_in_the_way) {
             tracing::debug!(%writer, "a suspended mount has not come back");
             let peer = &mut self.peers[writer];

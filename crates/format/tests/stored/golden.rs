@@ -98,6 +98,15 @@ fn only_a_volume_that_was_closed_with_a_suspended_writer_needs_format_7() {
 }
 
 #[test]
+fn only_a_volume_with_long_read_leases_needs_format_8() {
+    let head = Head { long_read_lease_ms: 5100, ..samples::head() };
+    for stored in golden("head-with-long-read-lease", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x08\0\0\0"));
+    }
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };

@@ -111,7 +111,7 @@ impl Reads {
             if self.cache.is_stopping() {
                 Began::LONG_AGO.make_current();
             }
-            self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await
+            self.fill_pages(handle, ino, read).await
         };
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
     }

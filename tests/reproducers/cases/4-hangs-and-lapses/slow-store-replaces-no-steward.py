@@ -1,7 +1,4 @@
-"""On a store that takes 1.7 s over every request, nobody replaces a steward that has died, and calls fail with EIO after 40 s.
-
-Cause: crates/coordination/src/head.rs gives a read of the head up after 1.5 s, and an election counts on renewals that come every 0.6 s.
-Fix: let the head say how long read leases last, and derive those times from that.
+"""On a store that takes 1.7 s over every request, a steward that has died is replaced before any call fails.
 """
 import time
 

@@ -1,7 +1,4 @@
-"""On a store that takes 1.7 s over every request, `sendfile` fails with EIO after 40 s, though `read` and `write` work.
-
-Cause: the kernel may keep pages only under a read lease, and that has run out when its swap returns.
-Fix: let the head say how long read leases last, and have the steward lengthen them on such a store.
+"""On a store that takes 1.7 s over every request, `sendfile` works, as `read` and `write` do.
 """
 import os
 import time

@@ -1,0 +1,59 @@
+//! Lengthening read leases on a store so slow that the usual ones would run out before their swap returns.
+//!
+//! A successor must know how long to wait, and so a swap gives only as long a read lease as its own head
+//! allows. Each head also covers what is left of the read leases that earlier ones gave.
+
+use std::time::Duration;
+
+use tarn_format::Head;
+use tarn_host::Moment;
+
+use crate::timing::{LONG_READ_LEASE_MAX, READ_LEASE, SLOW_REQUEST, drift_over};
+
+/// A read lease must last through its own swap and the next, with time to spare.
+const SWAPS_PER_READ_LEASE: u32 = 3;
+
+pub(super) struct LongReadLeases {
+    /// How long the last two swaps took. One slow swap is more likely a pause or an outage.
+    took: [Duration; 2],
+    /// How long a read lease the last swap gives.
+    current: Duration,
+    /// When the last of the long ones ends, whichever steward gave it.
+    end: Moment,
+}
+
+impl LongReadLeases {
+    /// Begins with the swap that was `sent` to take office, whose `head` says what the last steward's did.
+    pub(super) fn new(head: &Head, sent: Moment, now: Moment) -> Self {
+        let inherited = head.long_read_lease();
+        let end = sent + inherited + drift_over(inherited);
+        let mut leases = Self { took: [inherited; 2], current: READ_LEASE, end };
+        leases.note_swap(head, sent, now);
+        leases
+    }
+
+    pub(super) fn note_swap(&mut self, head: &Head, sent: Moment, now: Moment) {
+        self.took = [self.took[1], now - sent];
+        self.current = self.needed().min(head.long_read_lease()).max(READ_LEASE);
+        if self.current > READ_LEASE {
+            self.end = self.end.max(sent + self.current + drift_over(self.current));
+        }
+    }
+
+    pub(super) fn current(&self) -> Duration {
+        self.current
+    }
+
+    /// The value of [`Head::long_read_lease_ms`] for a head that is sent `now` or later.
+    pub(super) fn for_head(&self, now: Moment) -> u32 {
+        let longest = self.needed().max(self.end - now);
+        if longest > READ_LEASE { longest.as_millis() as u32 + 1 } else { 0 }
+    }
+
+    fn needed(&self) -> Duration {
+        match self.took[0].min(self.took[1]) {
+            took if took < SLOW_REQUEST => READ_LEASE,
+            took => (took * SWAPS_PER_READ_LEASE).min(LONG_READ_LEASE_MAX),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A store that takes longer over a swap of the head than the usual read lease lasts.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tarn_format::Ino;
+use tarn_fs::Timing;
+use tokio::time::{Instant, sleep};
+
+use super::{assert_sound, make_file, mount};
+use crate::client::Client;
+use crate::history::{Call, Fact};
+use crate::machine::network::{Cut, CutKind};
+use crate::machine::store::Outage;
+use crate::run::simulate;
+use crate::workload::Role;
+use crate::world::World;
+use crate::{Plan, chronicle, workload};
+
+/// Has every request take from 1 to 4 s.
+fn slow_down(world: &World, clients: &[&Client]) {
+    clients.iter().for_each(|client| chronicle::record(client.process.id, Fact::Harmed));
+    world.bucket.service.lock().delay_max_ms = 2000;
+}
+
+fn speed_up(world: &World) {
+    *world.bucket.service.lock() = world.plan.service;
+}
+
+/// Returns whether every call succeeded.
+async fn keep_looking(client: &Client, ino: Ino, time: Duration) -> bool {
+    let (began, mut is_served) = (Instant::now(), true);
+    while began.elapsed() < time {
+        is_served &= client.call(Call::Stat(ino)).await.is_ok();
+        sleep(Duration::from_millis(50)).await;
+    }
+    is_served
+}
+
+/// The store becomes quick again for all but the steward, whose last swap has won and is on its way back.
+/// Its successor may be replaced in turn, by a newcomer that knows only what the head says.
+#[test]
+fn a_slow_steward_that_has_been_replaced_gives_no_stale_answer() {
+    for seed in 0..200 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, mut other) = (mount(world).await, mount(world).await);
+            let ino = make_file(&other, "file").await;
+            slow_down(world, &[&steward, &other]);
+            let takeover = async {
+                sleep(Duration::from_millis(15_000 + seed * 17)).await;
+                world.switch.cut(Cut { process: steward.process.id, kind: CutKind::Both });
+                world.bucket.outages.lock().push((Some(steward.process.id), Outage::Swamped));
+                speed_up(world);
+                if seed % 2 == 1 {
+                    other.call(Call::Stat(ino)).await.unwrap();
+                    world.kill(&world.node(other.process.id).unwrap());
+                    let address = world.head().await.steward.unwrap().address;
+                    let node = world.add_node(Role::Writer, Some(address));
+                    chronicle::record(node.process.id, Fact::Harmed);
+                    other = world.mount(&node).await.unwrap().unwrap();
+                }
+                for mode in 0o600..0o640 {
+                    let _ = other.call(Call::SetMode(ino, mode)).await;
+                    let _ = workload::sync(&other).await;
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let readers = (0..3).map(|_| keep_looking(&steward, ino, Duration::from_secs(30)));
+            join(join_all(readers), takeover).await;
+        });
+        assert!(outcome.violations.is_empty(), "seed {seed}: {:#?}", outcome.violations);
+    }
+}
+
+/// Each mount has a lease that the survivor needs.
+#[test]
+fn the_others_are_served_and_go_on_when_one_mount_fails() {
+    for seed in 0..60 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = [mount(world).await, mount(world).await, mount(world).await];
+            let node = world.add_node(Role::ReadOnlyMount, None);
+            let reader = world.mount(&node).await.unwrap().unwrap();
+            let (victim, survivor) = (&clients[seed as usize % 2], &clients[2]);
+            let ino = make_file(victim, "file").await;
+            slow_down(world, &[&clients[0], &clients[1], survivor, &reader]);
+            let looks = [victim, survivor, &reader]
+                .map(|client| keep_looking(client, ino, Duration::from_secs(30)));
+            assert_eq!(join_all(looks).await, [true; 3], "seed {seed}");
+            victim.call(Call::SetMode(ino, 0o600)).await.unwrap();
+            workload::sync(victim).await.unwrap();
+            match seed % 4 < 2 {
+                true => world.kill(&world.node(victim.process.id).unwrap()),
+                false => victim.process.pause(),
+            }
+            let mut changed = survivor.call(Call::SetMode(ino, 0o640)).await;
+            if changed.is_err() {
+                changed = survivor.call(Call::SetMode(ino, 0o640)).await;
+            }
+            assert!(changed.is_ok(), "seed {seed}");
+            workload::sync(survivor).await.unwrap();
+            assert!(!survivor.has_lapsed(), "seed {seed}");
+            sleep(Duration::from_secs(10)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The next steward was welcomed while they lasted.
+#[test]
+fn long_read_leases_end_with_the_slow_spell() {
+    for seed in 0..20 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let first = mount(world).await;
+            let ino = make_file(&first, "file").await;
+            slow_down(world, &[&first]);
+            assert!(keep_looking(&first, ino, Duration::from_secs(20)).await);
+            assert!(world.head().await.long_read_lease_ms > 0);
+            speed_up(world);
+            world.kill(&world.node(first.process.id).unwrap());
+            let (second, third) = (mount(world).await, mount(world).await);
+            assert!(keep_looking(&third, ino, Duration::from_secs(12)).await);
+            assert_eq!(world.head().await.long_read_lease_ms, 0);
+
+            world.kill(&world.node(second.process.id).unwrap());
+            let began = Instant::now();
+            third.call(Call::SetMode(ino, 0o600)).await.unwrap();
+            assert!(began.elapsed() < 2 * Timing::READ_LEASE, "seed {seed}");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
