@@ -378,6 +378,8 @@ pub(crate) struct Roster {
     pub(crate) gaps: BTreeMap<WriterId, Gap>,
     /// Whether the head still lists a writer that has been given up, which a successor would take back.
     pub(crate) has_revivable: bool,
+    /// The suspended writers whose processes are thought to have ended.
+    pub(crate) crashed: Vec<WriterId>,
 }
 
 impl Testimony {

@@ -29,7 +29,7 @@ const UNDURABLE_BYTES_MAX: usize = 24 << 20;
 const PINS_MAX: usize = 3;
 
 /// What an attempt needs before the next one.
-enum Lack {
+pub(super) enum Lack {
     ReadLease,
     Room,
     Checkpoint,
@@ -51,7 +51,7 @@ enum Lack {
 pub(super) struct Waiting<'a>(&'a Shared);
 
 /// Keeps a grant from being recalled before the operation that asked for it has run.
-struct Pin<'a> {
+pub(super) struct Pin<'a> {
     shared: &'a Arc<Shared>,
     request: u64,
 }
@@ -362,6 +362,15 @@ impl Shared {
         self.await_patiently(pin!(value)).await
     }
 
+    pub(super) fn unpin(self: &Arc<Self>, request: u64) {
+        self.with_state(|state| {
+            if let Some(session) = &mut state.session {
+                session.requests.remove(&request);
+                self.answer_recalls(state);
+            }
+        });
+    }
+
     pub(super) fn waiting(&self) -> Waiting<'_> {
         self.note_use(self.setup.host.now());
         self.liveness.lock().begin_waiting();
@@ -400,7 +409,7 @@ impl State {
     /// name changes often, it would refer to another inode by the operation's next turn. So in that
     /// case the operation keeps its `pins` and asks only for the rest. Pins expire, which ends any
     /// deadlock that this causes.
-    fn ask_for(&mut self, mut leases: Vec<Lease>, pins: &[Pin<'_>]) -> Lack {
+    pub(super) fn ask_for(&mut self, mut leases: Vec<Lease>, pins: &[Pin<'_>]) -> Lack {
         let (Some(writer), Some(session)) = (&self.writer, &mut self.session) else {
             return Lack::ReadLease;
         };
@@ -457,11 +466,6 @@ impl Drop for Waiting<'_> {
 
 impl Drop for Pin<'_> {
     fn drop(&mut self) {
-        self.shared.with_state(|state| {
-            if let Some(session) = &mut state.session {
-                session.requests.remove(&self.request);
-                self.shared.answer_recalls(state);
-            }
-        });
+        self.shared.unpin(self.request);
     }
 }
