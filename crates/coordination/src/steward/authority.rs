@@ -82,6 +82,9 @@ impl Steward {
     }
 
     pub(super) fn advance_quorum_check(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.has_been_in_doubt |= self.quorum_check.is_answer_late(self.now);
+        }
         let situation = self.situation();
         self.quorum_check.advance(situation, &mut self.peers, &mut self.renewal, &mut self.actions);
     }

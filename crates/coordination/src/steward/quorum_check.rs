@@ -46,6 +46,10 @@ impl QuorumCheck {
         self.called_at.is_some()
     }
 
+    pub(super) fn is_answer_late(&self, now: Moment) -> bool {
+        self.called_at.is_some_and(|at| now - at > timing::MOMENT)
+    }
+
     /// Whether the steward may renew the head or suspend a mount now. If it has not heard from
     /// enough mounts lately, this sends a roll call, and may be true in a moment.
     pub(super) fn has_quorum(&mut self, situation: Situation, peers: &mut Peers) -> bool {

@@ -23,6 +23,8 @@ pub(super) struct Recovery {
     pub(super) is_first_successor: bool,
     /// When another mount last joined, or answered its summons.
     pub(super) last_answered_at: Option<Moment>,
+    /// Whether a roll call has gone unanswered, so that this steward may have been the one cut off.
+    pub(super) has_been_in_doubt: bool,
     pub(super) durable: Vec<DurableBatch>,
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
     pub(super) offers: Vec<(WriterId, Vec<LooseBatch>)>,
@@ -39,6 +41,7 @@ impl Recovery {
             silent_since,
             is_first_successor,
             last_answered_at: None,
+            has_been_in_doubt: false,
             durable,
             offers,
             testimonies,
@@ -58,8 +61,10 @@ impl Recovery {
         let others_took = self.last_answered_at.map(|at| at - self.began);
         let least = match (is_predecessor, others_took) {
             (true, took) => 2 * timing::MOMENT + took.unwrap_or_default(),
-            (false, Some(took)) => timing::HICCUP + timing::MOMENT + 2 * took,
-            (false, None) => timing::GRACE,
+            (false, Some(took)) if !self.has_been_in_doubt => {
+                timing::HICCUP + timing::MOMENT + 2 * took
+            }
+            (false, _) => timing::GRACE,
         };
         (self.silent_since + timing::GRACE - self.began).max(least).min(timing::GRACE)
     }

@@ -159,3 +159,30 @@ fn a_new_steward_that_is_briefly_cut_off_suspends_no_healthy_mount() {
         assert_sound(&outcome);
     }
 }
+
+/// When the cut heals, those who had joined before it are heard a moment before the one that had not.
+#[test]
+fn a_new_steward_whose_roll_call_was_answered_late_gives_the_full_grace() {
+    for seed in 0..2 * SEEDS {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let clients = settle_in(world, seed).await;
+            chronicle::record(STEWARD, Fact::Harmed);
+            clients[0].process.pause();
+            let strike = async {
+                let process = chronicle::next_mention("is now the steward").await.unwrap();
+                let slow = clients[1..].iter().find(|it| it.process.id != process).unwrap();
+                slow.process.pause();
+                sleep(Duration::from_millis(30)).await;
+                chronicle::record(process, Fact::Harmed);
+                let cut = Cut { process, kind: CutKind::Both };
+                world.switch.cut(cut);
+                slow.process.resume();
+                sleep(Duration::from_millis(700 + seed * 10)).await;
+                world.switch.mend(cut);
+            };
+            let lists = clients[1..].iter().map(|it| it.call(Call::List(Ino::ROOT)));
+            join(join_all(lists), strike).await;
+        });
+        assert_sound(&outcome);
+    }
+}
