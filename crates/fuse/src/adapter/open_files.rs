@@ -18,14 +18,14 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
-    /// The user who opened it.
-    pub(super) opener: u32,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.
     pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<Result<()>>>>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
+    /// Whether SQLite has locked the file through this handle.
+    pub(super) is_database: AtomicBool,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
@@ -36,6 +36,14 @@ pub(super) struct OpenFile {
     pub(super) created_by: Mutex<Option<Sending>>,
     pub(super) write_calls: Arc<WriteCalls>,
     pub(super) bypass: Arc<Bypass>,
+}
+
+impl OpenFile {
+    pub(super) fn note_unfinished(&self, unlock: JoinHandle<Result<()>>) {
+        let mut unfinished = self.unfinished_unlocks.lock();
+        unfinished.retain(|unlock| !unlock.is_finished());
+        unfinished.push(unlock);
+    }
 }
 
 pub(super) struct OpenFiles {
@@ -89,12 +97,6 @@ impl OpenFiles {
 
     pub(super) fn inodes(&self) -> BTreeSet<Ino> {
         self.files.lock().values().map(|file| file.ino).collect()
-    }
-
-    /// The users who have opened any of `inodes`, and not closed it.
-    pub(super) fn openers(&self, inodes: &BTreeSet<Ino>) -> BTreeSet<u32> {
-        let files = self.files.lock();
-        files.values().filter(|file| inodes.contains(&file.ino)).map(|file| file.opener).collect()
     }
 
     /// The files that are open for reading, other than to be run.

@@ -18,7 +18,8 @@ def run(rig):
     held = []
     for number in range(3):
         (b / str(number)).write_bytes(bytes(SIZE))
-        held.append(os.open(a / str(number), os.O_WRONLY | os.O_TRUNC))
+        held.append(os.open(a / str(number), os.O_WRONLY))
+        os.ftruncate(held[-1], 0)
         os.fsync(held[-1])
         time.sleep(1.5)
     for descriptor in held:
