@@ -10,7 +10,7 @@ rewrites on one mount against new files on another got further over the quota wi
 
 **Fix.** Room is either free or promised, and the call says which (`fs/src/quota.rs`).
 
-- `O_TRUNC` keeps the room for the file, until that descriptor is closed or [synced with room to spare](synced-truncation-leaves-a-file-empty.md).
+- `O_TRUNC` keeps the room for the file, until that descriptor is closed. [An `fsync` changes nothing](synced-rewrite-finds-its-room-taken.md).
   Removing the file or some of its new bytes ends the promise, as does `truncate` from elsewhere on that mount (`promised-room-cannot-be-freed`).
   The reservation that tells the other mounts is stored by the transaction that commits the truncation.
 - `ftruncate` and holes free it at once. The file may grow back by the old rule of the level and the leeway (`fs/src/quota/regrowth.rs`).

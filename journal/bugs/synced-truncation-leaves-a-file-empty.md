@@ -18,3 +18,5 @@ refused room on an empty volume, which stopped `quota-evaded-by-ratcheting-rewri
 
 **Attacked.** By somebody else. The rule left out other mounts' reservations, because those outlasted their commits for a moment. So it cut a rewrite short on a volume that
 only uncommitted writes put over its limit. A commit now lowers its mount's reservation in the same transaction, and the rule counts them all.
+
+**Since then** the rule about `fsync` [has been removed](synced-rewrite-finds-its-room-taken.md), and with it that cost.

@@ -244,7 +244,6 @@ impl Handles {
             }
             return Err(errno);
         }
-        self.quotas.note_sync(&open.file, handle).await;
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.mount.flush().await?;

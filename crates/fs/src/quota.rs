@@ -277,24 +277,6 @@ impl Quotas {
         Box::pin(self.charge_again(file)).await;
     }
 
-    /// Notes an fsync. A truncation that is saved with nothing written has freed its room for good, provided
-    /// that an ordinary write could take all of it back. Beyond the limit, only a rewrite can.
-    pub(crate) async fn note_sync(&self, file: &OpenFile, handle: Handle) {
-        if !file.account.lock().has_yet_to_rewrite(handle) {
-            return;
-        }
-        let count = self.context.mount.glimpse(|transaction| self.count_in(transaction)).await;
-        let Ok(Some(count)) = count else { return };
-        if count.quota.allows_bytes(count.expected()) {
-            {
-                let account = &mut *file.account.lock();
-                let regrowth = self.regrowths.begin(account.regrowth, account.promised_bytes(), 0);
-                account.regrowth = Some(regrowth);
-            }
-            self.end_rewrite(file, handle).await;
-        }
-    }
-
     /// Works out the charge of `file` anew, after a change that was not its own staged edit.
     pub(crate) async fn charge_again(&self, file: &OpenFile) {
         if !file.account.lock().is_in_use() {

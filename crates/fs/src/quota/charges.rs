@@ -142,17 +142,8 @@ impl Account {
         (self.promised_bytes, self.former_bytes) = (0, 0);
     }
 
-    pub(super) fn promised_bytes(&self) -> u64 {
-        self.promised_bytes
-    }
-
     pub(super) fn is_rewriter(&self, handle: Handle) -> bool {
         self.rewriters.contains(&handle)
-    }
-
-    /// Whether the file has been truncated through `handle`, and not written since.
-    pub(super) fn has_yet_to_rewrite(&self, handle: Handle) -> bool {
-        self.is_rewriter(handle) && self.last_write == 0
     }
 
     /// Returns whether that was the last handle that could fill the file again.

@@ -1,7 +1,4 @@
-"""A program that truncates a file and syncs it gets EDQUOT for a rewrite of the same size, if another has taken the room meanwhile.
-
-A synced truncation frees its room for good, as quota-evaded-by-ratcheting-rewrites requires (journal/bugs/synced-truncation-leaves-a-file-empty.md).
-"""
+"""A program that opens a file with `O_TRUNC` and syncs it can write as much as the file held, even if another tries to take the room meanwhile."""
 import contextlib
 import os
 
