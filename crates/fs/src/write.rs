@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use tarn_format::Ino;
 
+use self::survey::Spares;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
@@ -170,11 +171,11 @@ impl Writes {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
-        // In a file that has been emptied, an append has a fixed offset like any other write.
-        let is_in_doubt = intent == Intent::InDoubt && file.staged.lock().cut != Some(0);
+        let spares =
+            if intent == Intent::InDoubt { Spares::in_doubt(open) } else { Spares::Nothing };
         let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
         let surveyed = match self.admit_edit(file, edit.replaces()).await {
-            Ok(()) => self.survey(open, edit, is_in_doubt).await,
+            Ok(()) => self.survey(open, edit, spares).await,
             Err(errno) => Err(errno),
         };
         let edit = match (surveyed, cut) {
@@ -183,7 +184,7 @@ impl Writes {
             }
             (surveyed, _) => surveyed?,
         };
-        if is_in_doubt {
+        if spares == Spares::Everything {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))

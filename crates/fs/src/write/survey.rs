@@ -13,10 +13,45 @@ use tokio::time::timeout;
 use super::Writes;
 use crate::baseline::{Baseline, find_all};
 use crate::errno::require;
+use crate::extents::Located;
 use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
+use crate::origin::Origin;
 use crate::staged::{Edit, Staged};
 use crate::{Result, inode};
+
+/// Which of the committed bytes that it finds in its way an edit fails for, because it may be an append.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Spares {
+    Nothing,
+    /// Those that are or may be appends.
+    Appends,
+    Everything,
+}
+
+impl Spares {
+    /// For a write in doubt through `open`.
+    pub(super) fn in_doubt(open: &OpenHandle) -> Self {
+        let cut = open.file.staged.lock().cut;
+        // A shell commits its truncation before it writes, and a new file needs none.
+        let is_rewriting =
+            open.is_rewriter.load(Ordering::Relaxed) && open.file.rewriter.lock().is_some();
+        match cut {
+            // In a file that has been emptied, an append has a fixed offset like any other write.
+            Some(0) => Self::Nothing,
+            None if is_rewriting => Self::Appends,
+            _ => Self::Everything,
+        }
+    }
+
+    fn covers(self, located: &Located) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Appends => Origin::of(located.extent.chunk) != Origin::Write,
+            Self::Everything => true,
+        }
+    }
+}
 
 /// What an edit finds.
 struct Survey {
@@ -40,10 +75,10 @@ impl Writes {
         &self,
         open: &OpenHandle,
         edit: Edit<'a>,
-        is_in_doubt: bool,
+        spares: Spares,
     ) -> Result<Edit<'a>> {
         let file = &open.file;
-        let mut survey = self.look(file, &edit, is_in_doubt).await?;
+        let mut survey = self.look(file, &edit, spares).await?;
         if let Some(Survey { merge, .. }) = &survey
             && !matches!(edit, Edit::Truncate(0))
             && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
@@ -54,7 +89,7 @@ impl Writes {
             } else {
                 Box::pin(self.commits.commit_in_turn(file)).await?;
             }
-            survey = self.look(file, &edit, is_in_doubt).await?;
+            survey = self.look(file, &edit, spares).await?;
         }
         let staged = &mut *file.staged.lock();
         let Some(Survey { committed, hearing, merge, mut chunks, is_misplaced }) = survey else {
@@ -89,10 +124,10 @@ impl Writes {
         &self,
         file: &OpenFile,
         edit: &Edit<'_>,
-        is_in_doubt: bool,
+        spares: Spares,
     ) -> Result<Option<Survey>> {
         let survey =
-            |transaction: &mut Transaction<'_>| Survey::take(transaction, file, edit, is_in_doubt);
+            |transaction: &mut Transaction<'_>| Survey::take(transaction, file, edit, spares);
         let (must_look, is_out_of_touch) = {
             let staged = file.staged.lock();
             (depends_on_end(edit, &staged), staged.is_out_of_touch)
@@ -119,7 +154,7 @@ impl Survey {
         transaction: &mut Transaction<'_>,
         file: &OpenFile,
         edit: &Edit<'_>,
-        is_in_doubt: bool,
+        spares: Spares,
     ) -> Result<Self> {
         let (ino, range) = (file.ino, edit.replaces());
         let committed = inode::load(transaction, ino)?;
@@ -133,7 +168,8 @@ impl Survey {
         };
         let found = find_all(transaction, ino, range.start..range.end.min(end))?;
         let chunks = found.iter().map(|it| it.extent.chunk).collect();
-        let is_misplaced = is_in_doubt && merge.has_bytes_in(transaction, ino, staged, range)?;
+        let is_misplaced = found.iter().chain(&merge.spared).any(|it| spares.covers(it))
+            && merge.has_bytes_in(transaction, ino, staged, range)?;
         Ok(Self { committed, hearing: transaction.hearing(), merge, chunks, is_misplaced })
     }
 }

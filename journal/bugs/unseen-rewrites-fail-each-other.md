@@ -1,0 +1,15 @@
+# Under daemons in containers, two mounts' rewrites of one file failed each other
+
+**How it showed.** Two mounts ran `echo $$ > pid`, or `cc -c` with one output, at the same moment. One got `EINTR` from its write, which a shell does not repeat, or `EIO` from its close.
+ae38934 let the later commit win.
+
+**Cause.** A write at the end of a file is [in doubt](rwf-append-overwrites.md), unless a truncation to nothing is staged with it. A shell commits its truncation first, by closing a duplicate,
+and an open that makes the file has none. So the commonest rewrites were all taken for possible appends.
+
+**Fix.** What a descriptor with `O_TRUNC` writes before its bytes are first committed is a rewrite here too, as it already was for a rival's commit. It is stored as a plain write,
+and fails only for bytes that are or may be appends (`Spares`, in `fs/src/write/survey.rs`).
+
+**Cost.** If those first bytes do have `RWF_APPEND`, unseen, they can replace or be replaced by another mount's plain write or rewrite of the same range, as with a staged truncation.
+Other [plain writes at the end](unseen-writes-at-the-end-fail.md) still fail, such as a `>` that races with a `>>`, or the `cp` that makes a file.
+
+**Test.** `unseen-rewrites-fail-each-other`.
