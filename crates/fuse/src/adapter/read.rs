@@ -117,7 +117,7 @@ impl Reads {
             if self.cache.is_withdrawn() && !access.executes() {
                 return Err(Errno(libc::ENOTCONN));
             }
-            let bytes = self.filesystem.for_cache(self.fill_pages(handle, ino, read)).await?;
+            let bytes = self.fill_pages(handle, ino, read).await?;
             self.cache.sentinel.follow_read_lease(self.filesystem);
             Ok(bytes)
         };
