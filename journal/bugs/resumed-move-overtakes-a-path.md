@@ -13,9 +13,10 @@ Reporting the walk itself as a write would have needed no restart, but a `mkdir 
 
 **Cost.** For 40 s after an absence each such request reads the directories above it, and each thread's first below a moved directory is sent twice.
 
-**Test.** `resumed-move-overtakes-a-path`, `resumed-swap-overtakes-a-path`.
+**Attacked.** Callers outside the daemon's pid namespace count as one thread, so two of three such callers' files still landed in the moved directory. They are now told apart by the last name
+in their paths, and each name is sent twice. Of two that use the same name, only the first is protected.
 
-**Not covered.** `bind`, which the kernel never starts again. Callers outside the daemon's pid namespace, which count as one thread, so that only the first is
-protected.
+**Test.** `resumed-move-overtakes-a-path`, `resumed-swap-overtakes-a-path`, `resumed-move-overtakes-an-unseen-path`.
 
-**Attacked.** Both gaps are real: a socket, and two of three unseen callers' files, landed in the moved directory (`resumed-move-overtakes-a-bind-or-unseen-path`, which is expected to fail).
+**Not covered.** `bind` (`resumed-move-overtakes-a-bind`, which is expected to fail). `unix_bind_bsd` in `net/unix/af_unix.c` hands `ESTALE` to its program and does not walk again. The request
+looks the same as one from a program that works inside the moved directory, which must not fail.

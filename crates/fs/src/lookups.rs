@@ -35,6 +35,17 @@ impl CallerId {
     const ANONYMOUS: Self = Self(0);
 }
 
+/// Whoever is walking a path. An anonymous caller is known by the last name in its path, which it will give
+/// again wherever that path then leads.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Walker(CallerId, Option<Vec<u8>>);
+
+impl Walker {
+    fn new(caller: CallerId, name: &[u8]) -> Self {
+        Self(caller, (caller == CallerId::ANONYMOUS).then(|| name.to_vec()))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Lookups {
     /// Spares every other lookup and open the lock.
@@ -49,9 +60,8 @@ struct Table {
     /// The names whose open has had to start again during this absence. The kernel does that only once,
     /// and would give a second ESTALE to the program.
     restarted: BTreeSet<Key>,
-    /// For the same reason, the callers whose last request has had to start again. An anonymous one is
-    /// known by the last name in its path, which it will give again wherever that path then leads.
-    restarting: BTreeSet<(CallerId, Option<Vec<u8>>)>,
+    /// For the same reason, those whose last request has had to start again.
+    restarting: BTreeSet<Walker>,
     passages: Passages,
     /// The last links that each caller has followed since it last wrote.
     followed: BTreeMap<CallerId, VecDeque<Ino>>,
@@ -141,16 +151,16 @@ impl Lookups {
         let lookup = self.take(context, file);
         let found_at = lookup.as_ref().map(|it| it.name.clone()).or(found_at);
         let directory = found_at.as_ref().map(Key::ino);
-        let is_moved = Box::pin(self.has_lost_path(context, caller, directory.as_slice())).await?;
+        let walker = match found_at.as_ref().and_then(Key::part) {
+            Some(Part::Entry(name)) => Walker::new(caller, name),
+            _ => Walker::new(caller, &[]),
+        };
+        let is_moved = Box::pin(self.has_lost_path(context, &walker, directory.as_slice())).await?;
         let is_taken = match lookup {
             Some(lookup) => Box::pin(self.has_lost_name(context, file, lookup)).await?,
             None => false,
         };
-        let name = match found_at.as_ref().and_then(Key::part) {
-            Some(Part::Entry(name)) => name,
-            _ => &[],
-        };
-        self.restart_if(is_moved || is_taken, caller, name)
+        self.restart_if(is_moved || is_taken, walker)
     }
 
     /// See [`crate::Names::confirm_paths`].
@@ -164,28 +174,28 @@ impl Lookups {
         if !self.is_active() {
             return Ok(());
         }
-        let is_moved = Box::pin(self.has_lost_path(context, caller, directories)).await?;
-        self.restart_if(is_moved, caller, name)
+        let walker = Walker::new(caller, name);
+        let is_moved = Box::pin(self.has_lost_path(context, &walker, directories)).await?;
+        self.restart_if(is_moved, walker)
     }
 
-    fn restart_if(&self, is_overtaken: bool, caller: CallerId, name: &[u8]) -> Result<()> {
-        let call = (caller, (caller == CallerId::ANONYMOUS).then(|| name.to_vec()));
+    fn restart_if(&self, is_overtaken: bool, walker: Walker) -> Result<()> {
         let restarting = &mut self.table.lock().restarting;
-        if restarting.remove(&call) || !is_overtaken {
+        if restarting.remove(&walker) || !is_overtaken {
             return Ok(());
         }
-        restarting.insert(call);
+        restarting.insert(walker);
         Err(Errno(libc::ESTALE))
     }
 
-    /// Whether `caller` may have come to one of `directories` by a name that a redo has since taken.
+    /// Whether `walker` may have come to one of `directories` by a name that a redo has since taken.
     async fn has_lost_path(
         &self,
         context: &Context,
-        caller: CallerId,
+        walker: &Walker,
         directories: &[Ino],
     ) -> Result<bool> {
-        let links = self.table.lock().followed.remove(&caller).unwrap_or_default();
+        let links = self.table.lock().followed.remove(&walker.0).unwrap_or_default();
         let lost = context.inspect(|transaction| {
             let (mut above, mut lost) = (Vec::new(), Vec::new());
             for &directory in directories {
@@ -196,7 +206,7 @@ impl Lookups {
             }
             for &passed in above.iter().chain(&links) {
                 let is_back = |writer| transaction.is_live(writer);
-                let names = self.table.lock().passages.in_doubt(passed, caller, is_back);
+                let names = self.table.lock().passages.in_doubt(passed, walker, is_back);
                 for name in names {
                     if transaction.get::<Entry>(&name)?.is_none_or(|it| it.ino != passed) {
                         lost.push((passed, name));
@@ -211,7 +221,7 @@ impl Lookups {
         });
         let lost = lost.await?;
         let passages = &mut self.table.lock().passages;
-        lost.iter().for_each(|(passed, name)| passages.note_warned(*passed, name, caller));
+        lost.iter().for_each(|(passed, name)| passages.note_warned(*passed, name, walker));
         Ok(!lost.is_empty())
     }
 

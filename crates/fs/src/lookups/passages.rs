@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tarn_format::{Ino, Key, WriterId};
 
-use super::{CallerId, LOOKUPS_MIN};
+use super::{LOOKUPS_MIN, Walker};
 
 #[derive(Default)]
 pub(super) struct Passages {
@@ -21,7 +21,7 @@ struct Passage {
     name: Key,
     absent: BTreeSet<WriterId>,
     /// Those who have started again since the name stopped leading to the inode.
-    warned: BTreeSet<CallerId>,
+    warned: BTreeSet<Walker>,
 }
 
 impl Passages {
@@ -41,21 +41,21 @@ impl Passages {
         }
     }
 
-    /// The names of `ino` that `caller` may have used, and that a writer which `is_back` may have taken.
+    /// The names of `ino` that `walker` may have used, and that a writer which `is_back` may have taken.
     pub(super) fn in_doubt(
         &mut self,
         ino: Ino,
-        caller: CallerId,
+        walker: &Walker,
         is_back: impl Fn(WriterId) -> bool,
     ) -> Vec<Key> {
-        let unwarned = self.to(ino).filter(|it| !it.warned.contains(&caller));
+        let unwarned = self.to(ino).filter(|it| !it.warned.contains(walker));
         let doubted = unwarned.filter(|it| it.absent.iter().copied().any(&is_back));
         doubted.map(|it| it.name.clone()).collect()
     }
 
-    pub(super) fn note_warned(&mut self, ino: Ino, name: &Key, caller: CallerId) {
+    pub(super) fn note_warned(&mut self, ino: Ino, name: &Key, walker: &Walker) {
         if let Some(passage) = self.to(ino).find(|it| it.name == *name) {
-            passage.warned.insert(caller);
+            passage.warned.insert(walker.clone());
         }
     }
 
