@@ -16,4 +16,4 @@ A truncation that both removes and keeps over 262,144 fragments still gives `EFB
 
 **Attacked.** With crashes before and after the commit, a steward killed during the wait, a redo (alone, after a compaction, and against a rival), other mounts' staged writes, appends and mappings,
 a read-only mount, a nameless file, a second generation, and snapshots and forks from before and after, each checked by `tarn fsck --data` and `tarn export` or read back. No byte was wrong, and earlier builds refused the
-volume. What still fails has cases: `fragmented-file-refuses-changes`, and `wholesale-truncation-fails-beside-an-append`, which a `truncate` by name can also meet beside a busy appender.
+volume. What still failed, and is now [fixed in part](wholesale-truncation-fails-beside-an-append.md), has cases: `fragmented-file-refuses-changes`, and `wholesale-truncation-fails-beside-an-append`, which a `truncate` by name can also meet beside a busy appender.

@@ -4,12 +4,15 @@
 //! file, and those among them that have rewritten it. So two versions show whether either came between.
 //!
 //! Those counts wrap. A rewrite has no other sign of a rival, so the count of rewrites carries over into the
-//! device number, which a regular file does not otherwise use.
+//! device number, which a regular file does not otherwise use. The rest of that counts the *edits*: the commits
+//! that did more than add to the file's end.
 
 use tarn_format::Attributes;
 
 const REWRITES: u64 = 0xffff_0000_0000_0000;
 const TRUNCATIONS: u64 = 0x0000_ffff_0000_0000;
+/// The part of the device number that the count of rewrites carries into.
+const CARRIES: u32 = 0xff;
 
 pub(crate) fn of(version: u64) -> u32 {
     (version >> TRUNCATIONS.trailing_zeros()) as u32
@@ -17,7 +20,17 @@ pub(crate) fn of(version: u64) -> u32 {
 
 /// A number that changes with each rewrite of `file`.
 pub(crate) fn rewrites(file: &Attributes) -> u64 {
-    u64::from(file.device) << REWRITES.count_ones() | file.version >> REWRITES.trailing_zeros()
+    u64::from(file.device & CARRIES) << REWRITES.count_ones()
+        | file.version >> REWRITES.trailing_zeros()
+}
+
+/// A number that changes with each edit of `file`.
+pub(crate) fn edits(file: &Attributes) -> u32 {
+    file.device & !CARRIES
+}
+
+pub(crate) fn count_edit(file: &mut Attributes) {
+    file.device = file.device.wrapping_add(CARRIES + 1);
 }
 
 pub(crate) fn is_truncated(then: u64, now: u64) -> bool {
@@ -31,7 +44,7 @@ pub(crate) fn advance(file: &mut Attributes, random: u64, truncates: bool, rewri
         old.wrapping_add(u64::from(rises) << field.trailing_zeros()) & field
     };
     let carries = rewrites && old & REWRITES == REWRITES;
-    file.device = file.device.wrapping_add(carries.into());
+    file.device = edits(file) | file.device.wrapping_add(carries.into()) & CARRIES;
     file.version = count(REWRITES, rewrites)
         | count(TRUNCATIONS, truncates)
         | random & !(REWRITES | TRUNCATIONS);

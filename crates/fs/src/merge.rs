@@ -50,14 +50,18 @@ impl Merge {
             size: staged.size(committed.size),
             is_conflict: false,
         };
-        if let Some(version) = staged.wholesale {
-            return Ok(Self { is_conflict: version != committed.version, ..merge });
+        if staged.wholesale.is_some_and(|then| then != lineage::edits(committed)) {
+            return Ok(Self { is_conflict: true, ..merge });
         }
         let Some(baseline) = staged.baseline.as_mut().filter(|it| !it.is_current(committed)) else {
             return Ok(merge);
         };
-        let from = baseline.size.min(staged.cut.unwrap_or(u64::MAX));
-        let written = staged.positioned.overlapping(0..u64::MAX);
+        // A wholesale removal has not noted the chunks in its way. With no edit since, none has arrived among them.
+        let (from, written) = match staged.wholesale {
+            Some(_) => (baseline.size, 0..0),
+            None => (baseline.size.min(staged.cut.unwrap_or(u64::MAX)), 0..u64::MAX),
+        };
+        let written = staged.positioned.overlapping(written);
         let written = written.map(|(start, piece)| start..start + piece.length());
         let reach = Reach { from, written, minds_writes: staged.has_failed };
         let arrivals = baseline.arrivals(transaction, (ino, committed), reach)?;

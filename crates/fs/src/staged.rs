@@ -31,8 +31,8 @@ pub(crate) struct Staged {
     pub(crate) life: Life,
     /// The committed bytes from here on are cut off.
     pub(crate) cut: Option<u64>,
-    /// If that cuts off too many fragments to list, the version of the file that it applies to.
-    pub(crate) wholesale: Option<u64>,
+    /// If that or a hole removes too many fragments to list, the file's count of edits at the time.
+    pub(crate) wholesale: Option<u32>,
     /// The committed file as they found it. Appends alone need none.
     pub(crate) baseline: Option<Baseline>,
     /// The last of them could not find out what other mounts had committed.
@@ -113,6 +113,15 @@ pub(crate) enum Edit<'a> {
 }
 
 impl Edit<'_> {
+    /// A copy of it, if it is a truncation or a hole.
+    pub(crate) fn as_removal(&self) -> Option<Edit<'static>> {
+        match self {
+            Self::Truncate(size) => Some(Edit::Truncate(*size)),
+            Self::Punch(range) => Some(Edit::Punch(range.clone())),
+            Self::Write(..) | Self::Grow(_) => None,
+        }
+    }
+
     /// The part of the file whose old bytes it does away with.
     pub(crate) fn replaces(&self) -> Range<u64> {
         match self {

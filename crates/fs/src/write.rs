@@ -173,14 +173,14 @@ impl Writes {
         }
         let spares =
             if intent == Intent::InDoubt { Spares::in_doubt(open) } else { Spares::Nothing };
-        let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
+        let removal = edit.as_removal();
         let surveyed = match self.admit_edit(file, edit.replaces()).await {
             Ok(()) => self.survey(open, edit, spares).await,
             Err(errno) => Err(errno),
         };
-        let edit = match (surveyed, cut) {
-            (Err(Errno(libc::EFBIG)), Some(size)) => {
-                Box::pin(self.survey_wholesale(file, size)).await?
+        let edit = match (surveyed, removal) {
+            (Err(Errno(libc::EFBIG)), Some(removal)) => {
+                Box::pin(self.survey_wholesale(file, removal)).await?
             }
             (surveyed, _) => surveyed?,
         };

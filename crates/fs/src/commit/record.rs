@@ -97,6 +97,9 @@ pub(super) fn write_record(
         staged.date_in(&mut attributes, now);
     }
     (attributes.size, attributes.allocated) = (merge.size, allocated);
+    if replaced.overlaps(&(0..committed_size)) {
+        lineage::count_edit(&mut attributes);
+    }
     lineage::advance(
         &mut attributes,
         random,

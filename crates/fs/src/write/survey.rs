@@ -18,7 +18,7 @@ use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::origin::Origin;
 use crate::staged::{Edit, Staged};
-use crate::{Result, inode};
+use crate::{Result, inode, lineage};
 
 /// Which of the committed bytes that it finds in its way an edit fails for, because it may be an append.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,8 +98,8 @@ impl Writes {
             return Ok(edit);
         };
         require(!is_misplaced, libc::EIO)?;
-        if let (Edit::Truncate(0), Some(version)) = (&edit, &mut staged.wholesale) {
-            *version = committed.version;
+        if let (Edit::Truncate(0), Some(edits)) = (&edit, &mut staged.wholesale) {
+            *edits = lineage::edits(&committed);
         }
         let supersedes = staged.is_superseded_by(&edit);
         let baseline = staged.baseline.get_or_insert_default();

@@ -169,6 +169,37 @@ fn a_file_in_very_many_fragments_is_truncated_in_one_commit() {
 }
 
 #[test]
+fn a_removal_of_very_many_fragments_keeps_what_another_mount_adds() {
+    const FRAGMENTS: u64 = 270_000;
+    const SIZE: u64 = 2 * FRAGMENTS;
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let names = ["cut", "punched"];
+    let [cut, punched] = names.map(|name| open(here.join(name)));
+    [&cut, &punched].into_iter().for_each(|file| fragment(file, FRAGMENTS));
+
+    cut.set_len(4).unwrap();
+    cut.write_all_at(b"own", 3).unwrap();
+    fallocate(&punched, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 2, SIZE - 4)
+        .unwrap();
+    punched.write_all_at(b"own", 3).unwrap();
+    for name in names {
+        for line in [b"one", b"two"] {
+            File::options().append(true).open(there.join(name)).unwrap().write_all(line).unwrap();
+        }
+    }
+    let hole = vec![0; SIZE as usize - 8];
+    let expected = [b"\0x\0ownonetwo".to_vec(), [b"\0x\0own", &hole[..], b"\0xonetwo"].concat()];
+    for (file, expected) in [cut, punched].into_iter().zip(&expected) {
+        assert!(content(&file) == *expected, "before the commit");
+        file.sync_all().unwrap();
+    }
+    testbed.collect_garbage();
+    let cold = testbed.start_cold([here, there]);
+    assert!(names.map(|name| fs::read(cold.join(name)).unwrap()) == expected);
+}
+
+#[test]
 fn an_unlinked_file_is_read_and_searched_across_pages_of_fragments() {
     const FRAGMENTS: u64 = 10_000;
     let testbed = testbed();

@@ -1,7 +1,4 @@
-"""A hole or a write over more than 262,144 fragments gives EFBIG, and so does a truncation that both keeps and removes that many.
-
-One commit must list either what it removes or what it keeps, and only a truncation can do the second (crates/fs/src/write/wholesale.rs).
-"""
+"""A hole over more than 262,144 fragments succeeds if it leaves fewer than that, and so does a write in its place."""
 import ctypes
 import os
 

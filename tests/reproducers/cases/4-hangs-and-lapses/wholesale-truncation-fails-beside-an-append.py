@@ -1,7 +1,4 @@
-"""A truncation of over 262,144 fragments gives EIO at close, and loses the writes staged with it, if another mount commits to the file first.
-
-It cannot note all that it found, and so cannot tell the other mount's bytes from the old ones (crates/fs/src/write/wholesale.rs).
-"""
+"""A truncation of over 262,144 fragments is committed even if another mount appends to the file first, and keeps what was appended."""
 import os
 
 
