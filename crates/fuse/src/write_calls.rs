@@ -50,7 +50,7 @@ pub(crate) struct WriteCalls {
     /// Held by the one request that is trying for the kernel's lock on the file. That takes a
     /// thread, and there is no limit to the number of requests that may want it.
     locking: Mutex<()>,
-    /// Set up for the first piece whose call cannot be seen, if that is synchronous or the lock cannot be had.
+    /// Set up for the first piece whose call cannot be seen, if that is synchronous or may be cut.
     returns: OnceLock<Returns>,
     saved: parking_lot::Mutex<Option<Saved>>,
 }
@@ -202,16 +202,20 @@ impl WriteCalls {
         }
     }
 
-    /// Has the kernel say when the call of `piece` has returned, if no thread would be left to find that out
-    /// by the file's lock. A cut then spares the next call. The caller must still be waiting for our reply.
-    pub(crate) async fn watch_if_crowded(
+    /// Has the kernel say when the call of `piece` has returned, if a commit may have to do without the file's
+    /// lock. A cut then spares the next call. The caller must still be waiting for our reply.
+    ///
+    /// That is so if no thread is left to take the lock. It is also so for a piece that `appends`, since filling
+    /// its page commits it (see [`Proof::InTheWay`]).
+    pub(crate) async fn watch_if_cuttable(
         &self,
-        piece: Piece,
+        (piece, appends): (Piece, bool),
         own_calls: &'static OwnCalls,
         node: NodeId,
     ) {
         if matches!(piece.sequel, Sequel::Unknown)
-            && (self.returns.get().is_some() || Errand::Lock.is_crowded())
+            && !piece.is_surely_last()
+            && (appends || self.returns.get().is_some() || Errand::Lock.is_crowded())
             && Box::pin(self.expect_return(own_calls, node, piece.writer.thread)).await
             && let Progress::After(last) | Progress::CutAfter(last) =
                 &mut *self.progress.lock().await

@@ -167,7 +167,8 @@ impl Writes {
                     .await;
             }
         } else if piece.may_have_sequel() {
-            file.write_calls.watch_if_crowded(piece, &self.cache.own_calls, ino.into()).await;
+            let own_calls = &self.cache.own_calls;
+            file.write_calls.watch_if_cuttable((piece, appends), own_calls, ino.into()).await;
             // This comes last, since an address can go bad while the piece waits to be staged.
             Box::pin(file.write_calls.look_ahead(piece)).await;
         }
