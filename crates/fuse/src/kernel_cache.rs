@@ -129,6 +129,23 @@ impl KernelCache {
         self.correct_size(ino, caller).await;
     }
 
+    /// Does the same for a truncation whose caller is waiting for our reply.
+    ///
+    /// Until that reply, our own kernel takes no size for the file and writes none of its pages back. So this
+    /// gives up if that kernel must be told of another mount's commit, whose round may be ahead of ours.
+    pub(crate) async fn show_truncation(&self, ino: Ino) {
+        let is_in_the_way = async {
+            while !self.nodes.is_stale(ino) && !self.nodes.copy(ino, |copy| copy.is_awaited()) {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.filesystem.commits.await_alerts(ino) => {}
+            () = is_in_the_way => {}
+        }
+    }
+
     /// Corrects the kernel's size after this mount's appends have been committed. The kernel has
     /// counted each from the end that it knew, which another mount may have moved.
     ///

@@ -147,18 +147,23 @@ impl InodeAttributes {
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
+        // No close follows a truncation by name, which must therefore wait by itself.
         let is_chown = changes.uid.or(changes.gid).is_some();
-        if is_chown {
+        let is_announced = is_chown || is_truncation && handle.is_none();
+        if is_announced {
             let holding = self.notifier.holding(node);
             Box::pin(set()).await?;
             drop(holding);
             check.end_reservation();
-            Box::pin(self.filesystem.commits.await_alerts(ino)).await;
+            match is_truncation {
+                true => Box::pin(self.cache.show_truncation(ino)).await,
+                false => Box::pin(self.filesystem.commits.await_alerts(ino)).await,
+            }
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let mark = self.nodes.mark();
-        let stat = match is_own || is_chown || is_truncation && changes.size.is_none() {
+        let stat = match is_own || is_announced || is_truncation && changes.size.is_none() {
             true => self.filesystem.inodes.stat(ino).await?,
             false => set().await?,
         };
