@@ -14,9 +14,6 @@
 
 **Test.** `handover-fails-a-write-beside-appends`, and `read_appends.rs` in the simulator, which also reads the record at many moments of single and double faults.
 
-**What is left** (`crash-fails-a-write-beside-appends`). A mount that dies or is cut off with a lease on the file may have read it and told nobody, and after a steward's crash nobody knows who held what.
-The first could be cured only by making such a read wait for the steward, which would stop a mount that is briefly cut off from reading what it holds. The second needs that word in the store.
-
-For a file whose appender still holds its exclusive lease, the store is not needed: that mount could vouch that nobody has read its appends. This was worked out but not built. It needs new messages and state, and any `stat` from another mount would end it.
+**What was left.** A mount that dies or is cut off with a lease on the file may have read it and told nobody, and after a steward's crash nobody knows who held what. [The guard](crash-fails-a-write-beside-appends.md) answers for that.
 
 **Attacked.** On real mounts, 30 of 60 logs were read during a handover while their writer was paused: no line that was read moved, and all the others did. `appends_that_are_read_during_a_handover_stay` has the writer miss the last reports, also while the reader unmounts, and a unit test overflows the kept reports. Nothing broke.

@@ -290,6 +290,9 @@ pub(crate) enum ToMount {
     Unheard {
         writer: WriterId,
         keys: Vec<KeyRange>,
+        /// It may have polled the store, and so read without the lease on a file's guard.
+        #[serde(deserialize_with = "or_default")]
+        may_have_polled: bool,
     },
     /// The steward has named a successor, whose reports go on from the last that came before this.
     HandingOver,

@@ -238,6 +238,11 @@ impl Reads {
         if staged.is_empty() {
             blank::note_shown(transaction, ino, &attributes);
         }
+        // Whoever begins to read a log can read on to its end, even if the mount is then briefly cut off.
+        if !transaction.is_ready_to_show(ino) && ends_in_append(transaction, ino, attributes.size)?
+        {
+            transaction.prepare_to_show(ino);
+        }
         if transaction.has_lapsed_since(open.life) {
             // Whoever wrote here, or holds a lock, would not be reading what they think.
             let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
@@ -377,6 +382,11 @@ impl Fill {
             }
         }
     }
+}
+
+fn ends_in_append(transaction: &mut Transaction<'_>, ino: Ino, size: u64) -> Result<bool> {
+    let last = extents::find(transaction, ino, size.saturating_sub(1)..size, 1)?.pop();
+    Ok(last.is_some_and(|last| Origin::of(last.extent.chunk) == Origin::Append))
 }
 
 fn seek_data(transaction: &mut Transaction<'_>, ino: Ino, range: Range<u64>) -> Result<u64> {

@@ -9,7 +9,7 @@ mod savepoint;
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use tarn_coordination::{Life, Transaction};
+use tarn_coordination::{Guard, Life, Transaction};
 use tarn_format::{Attributes, Ino, Time};
 
 use self::savepoint::Savepoint;
@@ -35,6 +35,8 @@ pub(crate) struct Staged {
     pub(crate) wholesale: Option<u64>,
     /// The committed file as they found it. Appends alone need none.
     pub(crate) baseline: Option<Baseline>,
+    /// Present once they reach beyond the committed end, where another mount's appends would have to move.
+    pub(crate) guard: Option<Guard>,
     /// The last of them could not find out what other mounts had committed.
     pub(crate) is_out_of_touch: bool,
     /// A commit of them has failed.

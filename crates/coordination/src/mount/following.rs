@@ -9,6 +9,7 @@ use tarn_format::{DurableBatch, Ino, Manifest};
 use tarn_host::{Moment, Task};
 use tarn_store::Version;
 
+use super::holdings::Holdings;
 use super::joining::Joining;
 use super::shared::Shared;
 use super::state::State;
@@ -133,10 +134,12 @@ impl Shared {
                 state.reporting.count_report();
                 self.in_use.note_shown(shown);
             }
-            ToMount::Unheard { writer: reader, keys } => {
+            ToMount::Unheard { writer: reader, keys, may_have_polled } => {
                 state.reporting.count_report();
                 // This mount knows what it has read itself.
-                self.in_use.note_unheard(if reader == writer.id { &[] } else { &keys });
+                let keys = if reader == writer.id { &[] } else { &keys[..] };
+                let held = if may_have_polled { &Holdings::default() } else { &session.holdings };
+                self.in_use.note_unheard(keys, held);
             }
             ToMount::HandingOver => state.reporting.note_handover(),
             ToMount::GarbageCollected { succeeded } => {

@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, KeyRange};
 
 use super::doubts::{Doubts, Opening};
+use super::holdings::Holdings;
 use super::outbox::Outbox;
-use super::shown::Heard;
+use super::shown::{Guards, Heard};
 use super::view::View;
 use crate::message::Shown;
 
@@ -21,6 +22,7 @@ pub type FindHeld = Box<dyn Fn(Vec<Ino>) -> BoxFuture<'static, Vec<Ino>> + Send 
 pub(super) struct Registry {
     pub(super) find_held: OnceLock<FindHeld>,
     inodes: Arc<Mutex<Inodes>>,
+    pub(super) guards: Guards,
     /// The stakes of the present life. A lapse replaces this table, so that earlier stakes no
     /// longer count.
     stakes: Mutex<Arc<Mutex<Stakes>>>,
@@ -135,10 +137,10 @@ impl Registry {
         }
     }
 
-    /// Notes that word of reads may have been lost, for the inodes among `keys`.
-    pub(super) fn note_unheard(&self, keys: &[KeyRange]) {
+    /// Notes that word of reads may have been lost, for the inodes among `keys` whose guards are not `held`.
+    pub(super) fn note_unheard(&self, keys: &[KeyRange], held: &Holdings) {
         let Inodes { open, heard, .. } = &mut *self.inodes.lock();
-        heard.note_unheard(open.keys().copied(), keys);
+        heard.note_unheard(open.keys().copied(), keys, held);
     }
 
     pub(super) fn with_heard<T>(&self, action: impl FnOnce(&Heard) -> T) -> T {

@@ -111,8 +111,11 @@ impl Shared {
         state.taps.clear();
         state.uses.note_welcome(&welcome);
         state.alert(None, Vec::new());
-        let missed = state.reporting.resume(welcome.next_report).then(Key::everything);
-        self.in_use.note_unheard(missed.as_slice());
+        let last_holdings = state.reporting.take_last_holdings(welcome.next_report);
+        let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
+        let has_missed = state.reporting.resume(welcome.next_report, joining.hosts_steward);
+        let missed = has_missed.then(Key::everything);
+        self.in_use.note_unheard(missed.as_slice(), retained.unwrap_or(&last_holdings));
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),

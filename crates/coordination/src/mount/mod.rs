@@ -59,7 +59,7 @@ pub use self::lock_releases::FinishReleases;
 pub use self::patience::Began;
 pub use self::reservation::Reservation;
 pub use self::shared::Mount;
-pub use self::shown::Hearing;
+pub use self::shown::{Guard, Hearing};
 pub use self::transaction::{ChunkSource, Incomplete, Transaction};
 pub use self::view::Generation;
 pub use self::vitals::Vitals;

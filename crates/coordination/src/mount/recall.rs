@@ -56,6 +56,7 @@ impl Shared {
             session.holdings.volunteer(&mut claim);
             session.holdings.spare_recent(state.now, &mut claim);
             session.pinned(state.now).for_each(|pinned| claim.stop_at(&pinned.needed));
+            self.in_use.guards.spare(&mut claim);
             claim.stop_at(&writer.fresh_keys());
             let keep_shared = claim.mode == Mode::Shared;
             if keep_shared || !claim.wanted.is_empty() {
@@ -70,7 +71,9 @@ impl Shared {
         let Some(session) = state.session.as_mut().filter(|_| is_answered) else { return };
         let mut release = Release::default();
         for wanted in session.holdings.clutter(state.now) {
-            if !session.pinned(state.now).any(|pinned| overlap(&pinned.needed, &wanted)) {
+            if !session.pinned(state.now).any(|pinned| overlap(&pinned.needed, &wanted))
+                && !self.in_use.guards.includes(wanted.start.ino())
+            {
                 release.ranges.push(Surrender { range: wanted, keep_shared: false });
             }
         }

@@ -284,6 +284,13 @@ impl Shared {
     }
 
     fn conclude(self: &Arc<Self>, state: &mut State, effects: Effects, succeeded: bool) {
+        if let Some(shown) = effects.shown {
+            // A mount that polls has nobody to tell, and names the file when it joins.
+            self.in_use.note_shown(shown);
+            state.send(&ToSteward::Shown(shown));
+            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
+            state.reporting.note_said(shown.ino, self.setup.host.now());
+        }
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
         let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);
@@ -309,12 +316,6 @@ impl Shared {
                 self.rearm.notify_one();
                 self.progress.notify_waiters();
             }
-        }
-        if let Some(shown) = effects.shown {
-            self.in_use.note_shown(shown);
-            session.sender.send(&ToSteward::Shown(shown));
-            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
-            state.reporting.note_said(shown.ino, self.setup.host.now());
         }
         for lease in effects.leases {
             session.holdings.note_use(used_at, lease.range.start, lease.mode);

@@ -10,13 +10,21 @@
 //! - Of a mount that it seals, the steward reports every file that it held.
 //! - Reports are numbered, and a steward sends again those that a mount has missed. If it cannot, as
 //!   after its predecessor's crash, every file counts as read on that mount.
+//!
+//! None of that applies to a file whose *guard* this mount holds. That is an exclusive lease on a key with no
+//! value, which a mount takes before it writes where appends would go. Whoever is to say that it has shown the
+//! file needs a shared lease on that key, and appending needs none. So the holder has heard of every read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tarn_format::{Epoch, Ino, Key, KeyRange};
+use parking_lot::Mutex;
+use tarn_format::{Epoch, Ino, Key, KeyRange, Part};
 use tarn_host::Moment;
 
+use super::holdings::Holdings;
 use super::transaction::Transaction;
+use crate::lease::{Claim, Mode};
 use crate::message::{ReportId, Shown};
 
 /// A point in what a mount has heard of reads. It rises whenever word of some may have been lost.
@@ -36,12 +44,27 @@ pub(super) struct Heard {
     unheard: BTreeMap<Ino, Hearing>,
 }
 
+/// The files whose guards a mount gives up only to another that needs them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Guards(Arc<Mutex<BTreeSet<Ino>>>);
+
+/// Keeps a file among those until it is dropped.
+#[derive(Debug)]
+pub struct Guard {
+    ino: Ino,
+    guards: Guards,
+}
+
 /// A mount's place in the stream of reports, and what it has yet to see safely into that stream.
 #[derive(Default)]
 pub(super) struct Reporting {
     pub(super) next: Option<ReportId>,
     /// The steward has named a successor. What it reports now may not reach every mount.
     is_handing_over: bool,
+    /// The steward is in this process, and so gives none of this mount's leases to another.
+    is_host: bool,
+    /// The leases that such a mount held until a successor suspended it.
+    last_holdings: Holdings,
     /// When this mount last spoke of each inode, until it knows that the steward has passed that on.
     unconfirmed: BTreeMap<Ino, Moment>,
 }
@@ -57,11 +80,18 @@ impl Heard {
         }
     }
 
-    /// Begins a new hearing. Word may have been lost of those `open` inodes that are among the `keys`.
-    pub(super) fn note_unheard(&mut self, open: impl Iterator<Item = Ino>, keys: &[KeyRange]) {
+    /// Begins a new hearing. Word may have been lost of those `open` inodes that are among the `keys`,
+    /// unless their guards are `held`.
+    pub(super) fn note_unheard(
+        &mut self,
+        open: impl Iterator<Item = Ino>,
+        keys: &[KeyRange],
+        held: &Holdings,
+    ) {
         let is_among = |ino: &Ino| {
             let key = Key::first_of(*ino);
             keys.get(keys.partition_point(|it| it.end <= key)).is_some_and(|it| it.contains(&key))
+                && !held.covers(&guard_of(*ino), Mode::Exclusive)
         };
         self.hearing.0 += 1;
         self.current.clear();
@@ -75,11 +105,46 @@ impl Heard {
     }
 }
 
+impl Guards {
+    /// Narrows a recall so that it takes no guard which it does not need.
+    pub(super) fn spare(&self, claim: &mut Claim) {
+        let (files, start, end) = (self.0.lock(), claim.needed.start.ino(), claim.needed.end.ino());
+        // The guard of the inode at either end can lie on both sides of that end.
+        let nearest = files.range(..=start).rev().take(2).chain(files.range(end..).take(2));
+        nearest.for_each(|ino| claim.stop_at(&guard_of(*ino)));
+    }
+
+    pub(super) fn includes(&self, ino: Ino) -> bool {
+        self.0.lock().contains(&ino)
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.guards.0.lock().remove(&self.ino);
+    }
+}
+
 impl Reporting {
     /// Notes a welcome after which reports go on with `next`, and returns whether any has been missed.
-    pub(super) fn resume(&mut self, next: ReportId) -> bool {
-        self.is_handing_over = false;
+    pub(super) fn resume(&mut self, next: ReportId, is_host: bool) -> bool {
+        (self.is_handing_over, self.is_host) = (false, is_host);
         self.next.replace(next) != Some(next)
+    }
+
+    /// Notes that this mount has been suspended, and has lost these leases.
+    pub(super) fn note_suspension(&mut self, holdings: Holdings) {
+        if self.is_host {
+            self.last_holdings = holdings;
+        }
+    }
+
+    /// The guards among its lost leases that still count, if reports go on with `next`. They do if this mount had
+    /// them to the end of one term, and is now sent all the reports of the following one.
+    pub(super) fn take_last_holdings(&mut self, next: ReportId) -> Holdings {
+        let holdings = std::mem::take(&mut self.last_holdings);
+        let follows = self.next.map(ReportId::first_of_next_term) == Some(next);
+        if follows && !self.is_handing_over { holdings } else { Holdings::default() }
     }
 
     pub(super) fn count_report(&mut self) {
@@ -91,7 +156,7 @@ impl Reporting {
     /// Whatever any mount says from now on, it will name in its join. So the successor's reports lack nothing.
     pub(super) fn note_handover(&mut self) {
         if !std::mem::replace(&mut self.is_handing_over, true) {
-            self.next = self.next.map(|it| ReportId { epoch: Epoch(it.epoch.0 + 1), number: 0 });
+            self.next = self.next.map(ReportId::first_of_next_term);
         }
     }
 
@@ -111,11 +176,37 @@ impl Reporting {
     }
 }
 
+impl ReportId {
+    fn first_of_next_term(self) -> Self {
+        Self { epoch: Epoch(self.epoch.0 + 1), number: 0 }
+    }
+}
+
 impl Transaction<'_> {
+    /// Asks for the guard of `ino`, for which the caller has no [`Guard`] yet. It is given one if this attempt counts.
+    pub fn guard(&mut self, ino: Ino) -> Option<Guard> {
+        self.need(guard_of(ino), Mode::Exclusive);
+        self.confirm().ok()?;
+        let guards = self.in_use.guards.clone();
+        guards.0.lock().insert(ino);
+        Some(Guard { ino, guards })
+    }
+
+    /// Whether this mount has the lease that [`Self::note_shown`] needs.
+    pub fn is_ready_to_show(&self, ino: Ino) -> bool {
+        self.has_lease_on(&guard_of(ino))
+    }
+
+    /// Takes that lease, which ends any other mount's guard.
+    pub fn prepare_to_show(&mut self, ino: Ino) {
+        self.need(guard_of(ino), Mode::Shared);
+    }
+
     /// Notes that this read shows appended bytes of `ino`, which is open, up to `end`. Offsets can be
     /// compared only within one `lineage`.
     pub fn note_shown(&mut self, ino: Ino, lineage: u32, end: u64) {
         if end > self.in_use.with_heard(|heard| end_in(heard.current.get(&ino), lineage)) {
+            self.prepare_to_show(ino);
             self.effects.shown = Some(Shown { ino, lineage, end });
         }
     }
@@ -137,6 +228,11 @@ impl Transaction<'_> {
     pub fn hearing(&self) -> Hearing {
         self.in_use.with_heard(|heard| heard.hearing)
     }
+}
+
+/// A regular file has no target, and a link's is covered by the lease on its attributes.
+fn guard_of(file: Ino) -> KeyRange {
+    Key::new(file, Part::Target).alone()
 }
 
 fn end_in(shown: Option<&Shown>, lineage: u32) -> u64 {

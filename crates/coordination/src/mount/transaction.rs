@@ -378,7 +378,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn need(&mut self, range: KeyRange, mode: Mode) {
+    pub(super) fn need(&mut self, range: KeyRange, mode: Mode) {
         self.writer.outbox.note_seen(range.start.ino());
         let known = self.effects.leases.iter_mut().find(|lease| lease.range == range);
         if known.as_ref().is_some_and(|lease| lease.mode >= mode) {

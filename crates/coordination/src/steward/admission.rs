@@ -108,7 +108,8 @@ impl Steward {
         let seat = peer.record.seat;
         if !join.unheard.is_empty() {
             let keys = join.unheard.iter().map(|ino| Key::first_of(*ino).alone()).collect();
-            self.reports.send(&ToMount::Unheard { writer, keys }, &mut self.peers);
+            let report = ToMount::Unheard { writer, keys, may_have_polled: !join.may_store };
+            self.reports.send(&report, &mut self.peers);
         }
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.

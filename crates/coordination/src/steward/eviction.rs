@@ -119,7 +119,8 @@ impl Steward {
             true => self.table.keys_of(seat),
             false => vec![Key::everything()],
         };
-        self.reports.send(&ToMount::Unheard { writer, keys }, &mut self.peers);
+        let report = ToMount::Unheard { writer, keys, may_have_polled: false };
+        self.reports.send(&report, &mut self.peers);
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);
     }

@@ -38,11 +38,13 @@ impl Reports {
     }
 
     /// Where the reports go on for a mount that awaits `wanted`, and those from there. If that one is
-    /// not kept, they go on with the next to be sent.
+    /// of an earlier term, they go on with the first of this one. If it is not kept, with the next to be sent.
     pub(super) fn since(&self, wanted: Option<ReportId>) -> (ReportId, Vec<Bytes>) {
         let (ReportId { epoch, number: first }, count) = (self.first, self.kept.len() as u64);
         let is_kept =
             |it: &ReportId| it.epoch == epoch && (first..first + count).contains(&it.number);
+        let wanted =
+            wanted.map(|it| if it.epoch < epoch { ReportId { epoch, number: 0 } } else { it });
         let next = wanted.filter(is_kept).unwrap_or(ReportId { epoch, number: first + count });
         (next, self.kept.range((next.number - first) as usize..).cloned().collect())
     }
@@ -61,7 +63,7 @@ mod tests {
         // The longest is too long to be kept at all.
         for length in [1, 9_000, 9_000, 0, 9_000, 9_000, 100_000, 1, 1] {
             let keys = (0..length).map(|ino| Key::first_of(Ino(ino)).alone()).collect();
-            let report = ToMount::Unheard { writer: WriterId(1), keys };
+            let report = ToMount::Unheard { writer: WriterId(1), keys, may_have_polled: false };
             reports.send(&report, &mut Peers::new(None));
             sent.push(report.encode());
             assert!(reports.kept_bytes <= KEPT_BYTES_MAX);

@@ -134,8 +134,25 @@ impl Survey {
         let found = find_all(transaction, ino, range.start..range.end.min(end))?;
         let chunks = found.iter().map(|it| it.extent.chunk).collect();
         let is_misplaced = is_in_doubt && merge.has_bytes_in(transaction, ino, staged, range)?;
+        if wants_guard(edit, staged, committed.size) {
+            staged.guard = transaction.guard(ino);
+        }
         Ok(Self { committed, hearing: transaction.hearing(), merge, chunks, is_misplaced })
     }
+}
+
+/// Whether `edit` is the first that other mounts' appends can be in the way of, so that its commit must know
+/// whether they have been read. That does not matter to a truncation.
+fn wants_guard(edit: &Edit<'_>, staged: &Staged, committed_size: u64) -> bool {
+    let reach = match edit {
+        Edit::Write(..) | Edit::Punch(_) => edit.replaces().end,
+        Edit::Grow(size) => *size,
+        Edit::Truncate(_) => 0,
+    };
+    reach > committed_size
+        && staged.guard.is_none()
+        && staged.cut.is_none()
+        && !staged.is_out_of_touch
 }
 
 fn depends_on_end(edit: &Edit<'_>, staged: &Staged) -> bool {

@@ -1,7 +1,6 @@
-"""A close fails with EIO on a healthy mount, and its writes are lost, because the steward was killed while they were uncommitted.
+"""A close succeeds on a healthy mount though the steward was killed while its writes were uncommitted, and another mount had appended in their way.
 
-Another mount has appended in their way. Nobody has read that line, so it could move.
-Cause: the steward's own mount might have read it, and died before saying so (journal/bugs/handover-fails-a-write-beside-appends.md).
+Nobody has read that line, so it moves.
 """
 import os
 

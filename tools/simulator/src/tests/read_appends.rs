@@ -27,6 +27,16 @@ const READER: usize = 3;
 const APPENDER: usize = 4;
 const BYSTANDER: usize = 1;
 
+/// What the reader does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reading {
+    Nothing,
+    /// It reads the record, for which it must first recall the writer's guard.
+    Guarded,
+    /// It has taken that guard before the record was appended, by reading the empty file.
+    Unguarded,
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Leave(usize),
@@ -122,9 +132,9 @@ async fn read(client: &Client, ino: Ino) -> Option<Bytes> {
 }
 
 /// Stages a write, appends in its way, and commits it after the `faults`, during which the record is
-/// read if `is_read`. Returns whether a read showed the record, and whether the commit moved it.
-fn race(seed: u64, faults: &[Fault], is_read: bool) -> (bool, bool) {
-    let mut outcome = (false, false);
+/// read, if at all. Returns whether a read showed the record, and whether the commit moved it.
+fn race(seed: u64, faults: &[Fault], reading: Reading) -> (bool, bool) {
+    let (mut outcome, is_read) = ((false, false), reading != Reading::Nothing);
     simulate(&Plan::calm(), seed, async |world| {
         let mut mounts = Vec::new();
         for _ in 0..ROLES {
@@ -132,6 +142,9 @@ fn race(seed: u64, faults: &[Fault], is_read: bool) -> (bool, bool) {
         }
         let ino = make_file(&mounts[WRITER], "log").await;
         let written = stage(&mounts[WRITER], ino, Position::At(0), WRITTEN).await;
+        if reading == Reading::Unguarded {
+            read(&mounts[READER], ino).await.unwrap();
+        }
         let appended = stage(&mounts[APPENDER], ino, Position::End, RECORD).await;
         assert!(sync(&mounts[APPENDER], appended).await);
         // With the file's lease in hand, a read needs no answer from the steward.
@@ -161,6 +174,14 @@ fn race(seed: u64, faults: &[Fault], is_read: bool) -> (bool, bool) {
     outcome
 }
 
+fn assert_read_records_stay(faults: &[Fault], seeds: u64) {
+    for reading in [Reading::Guarded, Reading::Unguarded] {
+        let outcomes: Vec<_> = (0..seeds).map(|seed| race(seed, faults, reading)).collect();
+        assert!(outcomes.iter().any(|(was_shown, _)| *was_shown), "{faults:?} let nothing be read");
+        assert!(!outcomes.contains(&(true, true)), "moved, {reading:?}, {faults:?}: {outcomes:?}");
+    }
+}
+
 #[test]
 fn appends_that_nobody_has_read_still_move_after_a_fault() {
     use Fault::*;
@@ -172,9 +193,13 @@ fn appends_that_nobody_has_read_still_move_after_a_fault() {
         BreakLink(WRITER),
         BreakLink(APPENDER),
         Cut(WRITER, CutKind::Both),
+        Kill(STEWARD),
+        Cut(STEWARD, CutKind::Both),
+        Kill(READER),
     ] {
         for seed in 0..8 {
-            assert!(race(seed, &[fault], false).1, "refused after {fault:?}, with seed {seed}");
+            let (_, is_moved) = race(seed, &[fault], Reading::Nothing);
+            assert!(is_moved, "refused after {fault:?}, with seed {seed}");
         }
     }
 }
@@ -192,9 +217,7 @@ fn appends_that_have_been_read_stay_whatever_fails() {
     let alone = of_reader.iter().chain(&of_others).map(|fault| vec![*fault]);
     let paired = of_reader.iter().flat_map(|one| of_others.map(|other| vec![*one, other]));
     for faults in alone.chain(paired) {
-        let outcomes: Vec<_> = (0..20).map(|seed| race(seed, &faults, true)).collect();
-        assert!(outcomes.iter().any(|(was_shown, _)| *was_shown), "{faults:?} let nothing be read");
-        assert!(!outcomes.contains(&(true, true)), "moved after {faults:?}: {outcomes:?}");
+        assert_read_records_stay(&faults, 20);
     }
 }
 
@@ -203,8 +226,6 @@ fn appends_that_have_been_read_stay_whatever_fails() {
 fn appends_that_are_read_during_a_handover_stay() {
     use Fault::*;
     for faults in [&[MissLastReports][..], &[MissLastReports, LeaveDuringHandover]] {
-        let outcomes: Vec<_> = (0..28).map(|seed| race(seed, faults, true)).collect();
-        assert!(outcomes.iter().any(|(was_shown, _)| *was_shown), "{faults:?} let nothing be read");
-        assert!(!outcomes.contains(&(true, true)), "moved after {faults:?}: {outcomes:?}");
+        assert_read_records_stay(faults, 28);
     }
 }
