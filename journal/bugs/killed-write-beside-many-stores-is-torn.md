@@ -7,11 +7,11 @@
 **Fix.** It needs no copy. A store's range is taken out of what the call counts as having written, so a rollback leaves it alone. And filler that the call has
 displaced is no longer put back, where it would have passed for a write and replaced another mount's bytes.
 
-**What is left.** A rollback leaves each separate store as a fragment, and one commit can hold only so many. So the savepoint is still given up once the stores have
-cut the call into 16,384 stretches. To go further, the rollback would have to read the file and put filler between them.
+**What was left.** A rollback leaves each separate store as a fragment, and one commit can hold only so many. So the savepoint is still given up once the stores have
+cut the call into 16,384 stretches. To go further, the rollback would have to read the file and put filler between them. [That has since been mended](scattered-stores-outnumber-a-commit.md).
 
 **Cost.** None.
 
-**Test.** `killed-write-beside-many-stores-is-torn`, and `killed-write-puts-filler-back` for the filler. `killed-write-beside-scattered-stores-is-torn` shows what is left.
+**Test.** `killed-write-beside-many-stores-is-torn`, and `killed-write-puts-filler-back` for the filler.
 
 **Attacked.** A killed call over a page with filler kept both the store and another mount's later write. That is now the second case.

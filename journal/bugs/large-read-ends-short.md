@@ -11,6 +11,6 @@ a file in very many fragments, or of a compaction.
 
 **Cost.** None.
 
-**Test.** `large-read-ends-short`. `crowded-read-mixes-two-commits` shows what is left.
+**Test.** `large-read-ends-short`. [A later entry](crowded-read-mixes-two-commits.md) says how much of that is left.
 
 **Attacked.** Reads of 130 MiB were whole and right while two mounts rewrote and synced the same bytes, up to 80 MiB at a time.

@@ -12,4 +12,4 @@
 **Test.** `mapped-rewrite-overwrites-other-mounts-bytes`.
 
 **Attacked.** 1,200 random mixes of stores, writes, holes, truncations and syncs, with another mount's writes to other bytes, agreed with a model on both mounts and on a fresh one.
-The other mount's holes [did not](mapped-rewrite-fills-other-mounts-hole.md). And if a shortened file has filler and another mount rewrites it, a `read` can show zeros beyond the truncation where the commit keeps that rewrite's bytes (`mapped-truncation-shows-half-a-rewrite`).
+The other mount's holes [did not](mapped-rewrite-fills-other-mounts-hole.md). And if a shortened file has filler and another mount rewrites it, a `read` could show zeros beyond the truncation where the commit keeps that rewrite's bytes (`mapped-truncation-shows-half-a-rewrite`). [That has since been mended](scattered-stores-outnumber-a-commit.md).

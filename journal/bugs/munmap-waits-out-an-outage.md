@@ -7,11 +7,11 @@
 **Fix.** Filler only saves fragments. So stores that are few enough to be staged one by one wait 1.6 s to see their file, and once that has failed, the next do not wait. Nor do they wait,
 as a `write` does, to learn what came before them, since their pages were read from the file as this mount knows it.
 
-**What is left.** A file with over 16,384 unsaved stretches still waits, as do pages whose twins are only hashes. Without a look at the file, their stores could not be kept apart from other mounts' bytes.
+**What was left.** A file with over 16,384 unsaved stretches still waits, as do pages whose twins are only hashes. Without a look at the file, their stores could not be kept apart from other mounts' bytes. [The first has since been mended](scattered-stores-outnumber-a-commit.md).
 
 **Cost.** A file that is slow to read can be left in more fragments.
 
-**Test.** `munmap-waits-for-a-late-write-back`, since `munmap-waits-out-an-outage` holds without this fix now that pages are revoked. `munmap-of-many-stores-waits-out-an-outage` shows what is left.
+**Test.** `munmap-waits-for-a-late-write-back`, since `munmap-waits-out-an-outage` holds without this fix now that pages are revoked.
 
 **Attacked.** With 40,000 stores it did not wait, at the start of an outage or 4 s into it. With 8 million it waited, 4 s into it. With 1 MiB that came after the read lease
 had ended it waited too, [to count their fragments](outage-loses-revoked-stores.md), which is mended.

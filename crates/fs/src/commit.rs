@@ -1,12 +1,13 @@
 //! Turning a file's staged writes into one transaction.
 
 mod record;
+mod refill;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use rangemap::RangeSet;
 use tarn_coordination::{Life, Transaction};
 use tarn_format::{Identity, Ino, Time, frame};
 
@@ -18,6 +19,7 @@ use crate::merge::Merge;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
+use crate::read::Reads;
 use crate::spill::Spiller;
 use crate::staged::{Author, Staged};
 use crate::uses::ClockTimes;
@@ -25,6 +27,12 @@ use crate::{Errno, Handle, Result, inode};
 
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
+
+/// Each stretch of filler that is taken out leaves a fragment. So if there are more than this, they are refilled. After
+/// that as many are taken out as fit in the commit, since only a refill can be overtaken by another mount.
+const TAKEN_OUT_STRETCHES_MAX: usize = 1 << 13;
+/// A commit whose refills have been overtaken this often is refused.
+const REFILLS_MAX: usize = 32;
 
 /// A further change that is part of a commit, which is given the time to record.
 type Step<'a> = dyn Fn(&mut Transaction<'_>, Time) -> Result<()> + Sync + 'a;
@@ -37,7 +45,9 @@ enum Attempt {
     },
     /// This filler must first be taken out. The transaction cannot do that, since it may run again with
     /// the pieces that were prepared.
-    Superseded(RangeSet<u64>),
+    Superseded(Vec<Range<u64>>),
+    /// There is too much of that, so it must be refilled instead.
+    Stale,
     Conflict,
     /// The writes were meant for the file as their program saw it, and it has since lost a change.
     Unfounded,
@@ -48,14 +58,20 @@ pub struct Commits {
     context: Arc<Context>,
     quotas: Arc<Quotas>,
     spiller: Arc<Spiller>,
+    reads: Arc<Reads>,
     are_rewrites_abandoned: AtomicBool,
     pub(crate) clock_times: ClockTimes,
 }
 
 impl Commits {
-    pub(crate) fn new(context: Arc<Context>, quotas: Arc<Quotas>, spiller: Arc<Spiller>) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        quotas: Arc<Quotas>,
+        spiller: Arc<Spiller>,
+        reads: Arc<Reads>,
+    ) -> Self {
         let (are_rewrites_abandoned, clock_times) = Default::default();
-        Self { context, quotas, spiller, are_rewrites_abandoned, clock_times }
+        Self { context, quotas, spiller, reads, are_rewrites_abandoned, clock_times }
     }
 
     /// The first half of close: if `handle` wrote, turns all the file's staged writes into one
@@ -202,15 +218,21 @@ impl Commits {
             staged => staged.life,
         };
         self.context.require_writer(life)?;
+        let mut refills = 0;
         let committed = loop {
-            match self.try_commit(file, life, step).await? {
+            let stretches_max = if refills == 0 { TAKEN_OUT_STRETCHES_MAX } else { usize::MAX };
+            match self.try_commit(file, life, step, stretches_max).await? {
                 Attempt::Committed { .. } => break Ok(()),
                 Attempt::Unfounded => {
                     self.lose(file);
                     break Err(Errno(libc::EIO));
                 }
                 Attempt::Superseded(filler) => file.staged.lock().give_way(filler),
-                Attempt::Conflict => {
+                Attempt::Stale if refills < REFILLS_MAX => {
+                    Box::pin(self.refill(file)).await?;
+                    refills += 1;
+                }
+                Attempt::Stale | Attempt::Conflict => {
                     self.refuse(file);
                     break Err(Errno(libc::EIO));
                 }
@@ -220,7 +242,14 @@ impl Commits {
         committed
     }
 
-    async fn try_commit(&self, file: &OpenFile, life: Life, step: &Step<'_>) -> Result<Attempt> {
+    /// No more than `stretches_max` of filler are to be taken out.
+    async fn try_commit(
+        &self,
+        file: &OpenFile,
+        life: Life,
+        step: &Step<'_>,
+        stretches_max: usize,
+    ) -> Result<Attempt> {
         let prepared = self.prepare(file).await?;
         let committed = self.context.change(|transaction, now| {
             require(!transaction.has_lapsed_since(life), libc::EIO)?;
@@ -231,16 +260,16 @@ impl Commits {
             }
             let mut staged = file.staged.lock();
             let old = inode::load(transaction, file.ino)?;
-            let spared = match staged.cut {
-                Some(_) if !staged.filler.gaps().is_empty() => {
-                    Merge::of(transaction, file.ino, &old, &mut staged)?.spared
+            if !staged.filler.gaps().is_empty() {
+                staged.baseline.iter_mut().for_each(|baseline| baseline.be_thorough(&old));
+                let merge = Merge::of(transaction, file.ino, &old, &mut staged)?;
+                let (inode, room) =
+                    ((file.ino, &old), staged.room_to_give_way().min(stretches_max));
+                match staged.superseded_filler(transaction, inode, &merge, 0..u64::MAX, room + 1)? {
+                    superseded if superseded.len() > room => return Ok(Attempt::Stale),
+                    superseded if superseded.is_empty() => {}
+                    superseded => return Ok(Attempt::Superseded(superseded)),
                 }
-                _ => Vec::new(),
-            };
-            let superseded =
-                staged.superseded_filler(transaction, file.ino, 0..u64::MAX, &spared)?;
-            if !superseded.is_empty() {
-                return Ok(Attempt::Superseded(superseded));
             }
             let stamp = (self.context.host.random(), now);
             let Some(attributes) = write_record(transaction, file, &mut staged, &prepared, stamp)?

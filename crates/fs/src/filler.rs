@@ -2,54 +2,61 @@
 //!
 //! Staging just the stores would leave a mapped file in millions of fragments. So whole pages are
 //! staged, with the file's own bytes between the stores. Nobody has written that *filler*, and it
-//! gives way wherever another mount has committed since it was copied.
+//! gives way wherever another mount has committed since it was copied. A commit takes such filler
+//! out, or copies the file's bytes into it again if there is much of it (`commit/refill.rs`).
 
 mod bitmap;
 
 use std::ops::Range;
 
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeMap;
 use tarn_coordination::Transaction;
-use tarn_format::{ChunkId, Ino};
+use tarn_format::{Attributes, ChunkId, Ino};
 
-use self::bitmap::Bitmap;
+pub(crate) use self::bitmap::Bitmap;
 use crate::extents::{self, Located};
+use crate::merge::{Merge, within};
+use crate::staged::Staged;
 use crate::{Result, inode};
 
-/// A file with this many stretches is committed early, so that there is room for all of them to give way.
-const STRETCHES_CROWDED: usize = 1 << 13;
+/// A file whose filler takes this much memory is committed early. That serves for about 8,192 pages.
+const MEMORY_BYTES_CROWDED: usize = 5 << 20;
 /// That is looked into after no more separate stores than this.
 pub const STORES_AT_ONCE: usize = 1 << 12;
 /// A file has no room for more once they take this much memory, which serves for over 100 MiB of pages.
-const MEMORY_BYTES_MAX: usize = 16 << 20;
+pub(crate) const MEMORY_BYTES_MAX: usize = 16 << 20;
 /// Once all files together take this much, each is committed as soon as it has any. At twice as much,
 /// there is no room for more.
 const MOUNT_BYTES_HIGH: usize = 32 << 20;
 /// About what an entry of [`Filler::sources`] takes.
 const SOURCE_BYTES: usize = 96;
 
-/// Where committed bytes come from: a chunk, and where in the file that chunk would begin. `None`
-/// is a hole.
-type Source = Option<(ChunkId, i128)>;
+/// What filler is a copy of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    /// A chunk, and where in the file that chunk would begin.
+    Chunk(ChunkId, i128),
+    Hole,
+    /// Nothing that can be relied on, so it always gives way.
+    Unknown,
+}
 
 #[derive(Default)]
 pub(crate) struct Filler {
     gaps: Bitmap,
-    /// The committed file under `gaps`, when they were filled.
+    /// What showed of the committed file under `gaps`, when they were filled.
     sources: RangeMap<u64, Source>,
     /// The file's version then, if it was the same for all of them.
     version: Option<u64>,
-    /// Some beyond a staged truncation is not zero, since it was copied from bytes that this spared.
-    pub(crate) has_spared_bytes: bool,
     /// Set once the file could not be read, so that only one write-back waits out an outage.
     pub(crate) is_unreadable: bool,
     /// Set while it cannot be read promptly.
     pub(crate) is_slow: bool,
 }
 
-/// The committed file under some pages.
+/// What shows of the committed file under some pages.
 pub(crate) struct Beneath {
-    version: u64,
+    version: Option<u64>,
     sources: Vec<(Range<u64>, Source)>,
 }
 
@@ -57,10 +64,18 @@ impl Beneath {
     pub(crate) fn find(
         transaction: &mut Transaction<'_>,
         ino: Ino,
+        staged: &mut Staged,
         pages: Range<u64>,
     ) -> Result<Self> {
-        let version = inode::load(transaction, ino)?.version;
-        Ok(Self { version, sources: sources(transaction, ino, pages)? })
+        let committed = inode::load(transaction, ino)?;
+        let merge = Merge::of(transaction, ino, &committed, staged)?;
+        let sources = staged.sources(transaction, ino, &merge, pages)?;
+        Ok(Self { version: Some(committed.version), sources })
+    }
+
+    /// For filler in `range` that has not been copied from the file.
+    pub(crate) fn unknown(range: Range<u64>) -> Self {
+        Self { version: None, sources: vec![(range, Source::Unknown)] }
     }
 }
 
@@ -76,8 +91,7 @@ impl Filler {
 
     /// Whether its file should be committed to make room, if all files together take `total_bytes`.
     pub(crate) fn is_crowded(&self, total_bytes: usize) -> bool {
-        let stretches = self.gaps.stretches().max(self.sources.len());
-        stretches > if total_bytes < MOUNT_BYTES_HIGH { STRETCHES_CROWDED } else { 0 }
+        self.memory_bytes() > if total_bytes < MOUNT_BYTES_HIGH { MEMORY_BYTES_CROWDED } else { 0 }
     }
 
     pub(crate) fn gaps(&self) -> &Bitmap {
@@ -85,13 +99,17 @@ impl Filler {
     }
 
     /// Notes that `gaps` were filled no earlier than `beneath` was found.
-    pub(crate) fn add(&mut self, gaps: Vec<Range<u64>>, beneath: Beneath) {
-        if gaps.is_empty() {
-            return;
+    pub(crate) fn add(&mut self, gaps: Bitmap, beneath: Beneath) {
+        if !gaps.is_empty() {
+            self.note_refill(beneath);
+            self.gaps.absorb(gaps);
         }
-        let is_same = self.gaps.is_empty() || self.version == Some(beneath.version);
-        self.version = is_same.then_some(beneath.version);
-        gaps.into_iter().for_each(|gap| self.gaps.insert(gap));
+    }
+
+    /// Notes that all the gaps over `beneath` were filled no earlier than that was found.
+    pub(crate) fn note_refill(&mut self, beneath: Beneath) {
+        let is_same = self.gaps.is_empty() || self.version == beneath.version;
+        self.version = beneath.version.filter(|_| is_same);
         self.sources.extend(beneath.sources);
     }
 
@@ -102,47 +120,66 @@ impl Filler {
             self.sources.remove(range);
         }
     }
+}
 
-    /// The filler in `range` under which another mount has changed the file, up to `room` stretches.
-    pub(crate) fn superseded(
+impl Staged {
+    /// The first `limit` stretches of filler in `range` that are no copy of what now shows of the `committed` file.
+    pub(crate) fn superseded_filler(
         &self,
         transaction: &mut Transaction<'_>,
-        ino: Ino,
+        (ino, committed): (Ino, &Attributes),
+        merge: &Merge,
         range: Range<u64>,
-        room: usize,
-    ) -> Result<RangeSet<u64>> {
-        let mut superseded = RangeSet::new();
-        if self.gaps.is_empty() || self.version == Some(inode::load(transaction, ino)?.version) {
+        limit: usize,
+    ) -> Result<Vec<Range<u64>>> {
+        let (Filler { gaps, sources, version, .. }, mut superseded) = (&self.filler, Vec::new());
+        if gaps.is_empty() || *version == Some(committed.version) {
             return Ok(superseded);
         }
-        for (stretch, then) in self.sources.overlapping(&range) {
-            for (part, now) in sources(transaction, ino, common(stretch, &range))? {
-                if now != *then {
-                    superseded.extend(self.gaps.within(part).take(room - superseded.len()));
-                }
+        // A rival rewrite is replaced whole, so what it has done away with stays.
+        let has_rival = self.has_rival(committed);
+        let has_changed = |then, now| now != then && !(has_rival && now == Source::Hole);
+        for (stretch, then) in sources.overlapping(&range) {
+            let stretch = common(stretch, &range);
+            let changed = match then {
+                Source::Unknown => vec![stretch],
+                _ => (self.sources(transaction, ino, merge, stretch)?.into_iter())
+                    .filter_map(|(part, now)| has_changed(*then, now).then_some(part))
+                    .collect(),
+            };
+            let found = changed.into_iter().flat_map(|part| gaps.within(part));
+            superseded.extend(found.take(limit - superseded.len()));
+            if superseded.len() == limit {
+                break;
             }
         }
         Ok(superseded)
     }
-}
 
-/// Divides `range` by where its committed bytes come from.
-fn sources(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    range: Range<u64>,
-) -> Result<Vec<(Range<u64>, Source)>> {
-    let (mut sources, mut reached) = (Vec::new(), range.start);
-    for located in extents::find(transaction, ino, range.clone(), usize::MAX)? {
-        let Located { start, extent } = located;
-        let part = common(&located.range(), &range);
-        sources.push((reached..part.start, None));
-        reached = part.end;
-        sources.push((part, Some((extent.chunk, i128::from(start) - i128::from(extent.skip)))));
+    /// Divides `range` by what would show there if no piece were staged. Beyond a truncation, that is only what it spares.
+    fn sources(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        merge: &Merge,
+        range: Range<u64>,
+    ) -> Result<Vec<(Range<u64>, Source)>> {
+        let end = self.kept(merge.base_size).clamp(range.start, range.end);
+        let (kept, beyond) = (range.start..end, end..range.end);
+        let found = extents::find(transaction, ino, kept.clone(), usize::MAX)?;
+        let spared = within(&merge.spared, &beyond).iter().map(|it| it.clip(&beyond));
+        let (mut sources, mut reached) = (Vec::new(), range.start);
+        for located in found.iter().map(|it| it.clip(&kept)).chain(spared) {
+            let Located { start, extent } = located;
+            sources.push((reached..start, Source::Hole));
+            reached = located.range().end;
+            let begins_at = i128::from(start) - i128::from(extent.skip);
+            sources.push((located.range(), Source::Chunk(extent.chunk, begins_at)));
+        }
+        sources.push((reached..range.end, Source::Hole));
+        sources.retain(|(part, _)| !part.is_empty());
+        Ok(sources)
     }
-    sources.push((reached..range.end, None));
-    sources.retain(|(part, _)| !part.is_empty());
-    Ok(sources)
 }
 
 fn common(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {

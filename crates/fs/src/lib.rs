@@ -119,9 +119,11 @@ impl Filesystem {
         let context = Arc::new(Context { host, options, mount, open, references });
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
-        let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
-        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone()));
-        let reads = Arc::new(Reads::new(context.clone(), locks.clone()));
+        let held = Arc::new(locks::Held::default());
+        let reads = Arc::new(Reads::new(context.clone(), held.clone()));
+        let commits =
+            Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone(), reads.clone()));
+        let locks = Arc::new(FileLocks::new(context.clone(), commits.clone(), held));
         let writes = Arc::new(Writes::new(
             context.clone(),
             quotas.clone(),

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tarn_coordination::{Began, Call, FinishReleases, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
@@ -53,16 +53,31 @@ struct Holding {
 pub struct FileLocks {
     context: Arc<Context>,
     commits: Arc<Commits>,
-    /// The files on which each of this mount's owners holds some lock.
-    held: Mutex<BTreeMap<(Ino, u64), Holding>>,
+    held: Arc<Held>,
+}
+
+/// The files on which each of this mount's owners holds some lock.
+#[derive(Default)]
+pub(crate) struct Held(Mutex<BTreeMap<(Ino, u64), Holding>>);
+
+impl Held {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
+        self.0.lock()
+    }
+
+    pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
+        let held = self.lock();
+        held.range((ino, 0)..=(ino, u64::MAX))
+            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
+    }
 }
 
 impl FileLocks {
     /// Waiters race for a freed lock, which is quickest. One that has waited this long joins a queue.
     pub const QUEUE_AFTER: Duration = Duration::from_millis(250);
 
-    pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>) -> Self {
-        Self { context, commits, held: Mutex::default() }
+    pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>, held: Arc<Held>) -> Self {
+        Self { context, commits, held }
     }
 
     /// A lock that stands in the way of `request`.
@@ -162,9 +177,7 @@ impl FileLocks {
 
     /// Whether somebody here believes that they hold a lock on `ino` which a lapse has ended.
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
-        let held = self.held.lock();
-        held.range((ino, 0)..=(ino, u64::MAX))
-            .any(|(_, holding)| transaction.has_lapsed_since(holding.life))
+        self.held.any_lost(transaction, ino)
     }
 
     /// Waits for the store as [`Self::unlock`] would, if one of `owners` has an exclusive lock on the

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use rangemap::RangeSet;
 use tarn_chunks::ReadError;
 use tarn_coordination::{ChunkSource, Generation, Transaction, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
@@ -27,12 +28,12 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FRAGMENTS_PER_PAGE;
-use crate::locks::FileLocks;
+use crate::locks::Held;
 use crate::merge::{Merge, within};
 use crate::open::OpenHandle;
 use crate::origin::Origin;
 use crate::pieces::Piece;
-use crate::spilled::SpilledBytes;
+use crate::spilled::{Spilled, SpilledBytes};
 use crate::streams::Streams;
 use crate::{Errno, Handle, Result, blank, inode, lineage, orphans};
 
@@ -69,19 +70,21 @@ struct Plan {
 enum Fill {
     Bytes(Bytes),
     Chunk(Extent, ChunkSource),
+    /// A staged chunk, which leaves the memory once its pack is stored, whatever plans refer to it.
+    Spilled(Extent, Arc<Spilled>),
     Zeros(usize),
 }
 
 /// Reads files' bytes, and fetches ahead.
 pub struct Reads {
     context: Arc<Context>,
-    locks: Arc<FileLocks>,
+    locks: Arc<Held>,
     streams: Streams,
     layouts_room: Arc<Semaphore>,
 }
 
 impl Reads {
-    pub(crate) fn new(context: Arc<Context>, locks: Arc<FileLocks>) -> Self {
+    pub(crate) fn new(context: Arc<Context>, locks: Arc<Held>) -> Self {
         let layouts_room = Arc::new(Semaphore::new(LAYOUTS_BYTES_MAX));
         Self { context, locks, streams: Streams::default(), layouts_room }
     }
@@ -180,11 +183,12 @@ impl Reads {
         }
     }
 
-    /// `None` if a compaction has moved or deleted a chunk since `plan` was made.
+    /// `None` if a compaction has moved or deleted a chunk since `plan` was made, or staged writes have been discarded.
     async fn carry_out(&self, plan: Plan) -> Result<Option<Bytes>> {
         let Plan { ino, generation, .. } = plan;
         match self.context.mount.await_fetch(pin!(self.assemble(plan))).await? {
             Ok(bytes) => Ok(Some(bytes)),
+            Err(Failure::Discarded) => Ok(None),
             Err(Failure::Read(error)) => {
                 self.context.mount.recover_from(&error, generation).await?;
                 Ok(None)
@@ -264,6 +268,19 @@ impl Reads {
         if let Some(next) = beyond.first() {
             (range.end, committed.end) = (next.start, next.start);
         }
+        // Each stretch of filler that gives way leaves a fragment to be shown, too.
+        let mut superseded = staged.superseded_filler(
+            transaction,
+            (ino, &attributes),
+            &merge,
+            range.clone(),
+            FRAGMENTS_PER_PAGE + 1,
+        )?;
+        let excess = superseded.split_off(superseded.len().min(FRAGMENTS_PER_PAGE));
+        if let Some(next) = excess.first() {
+            (range.end, committed.end) = (next.start, next.start.min(committed.end));
+            page.retain(|located| located.start < next.start);
+        }
         let (mut fills, mut found, mut is_fragmented) = (Vec::new(), 0, false);
         for located in page {
             is_fragmented |= located.range() != (0..committed_size);
@@ -285,8 +302,7 @@ impl Reads {
             let Located { start, extent } = located.clip(&range);
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
-        let superseded =
-            staged.superseded_filler(transaction, ino, range.clone(), &merge.spared)?;
+        let superseded = RangeSet::from_iter(superseded);
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let shown = start.max(range.start)..(start + piece.length()).min(range.end);
             for Range { start: from, end: to } in superseded.gaps(&shown) {
@@ -301,7 +317,7 @@ impl Reads {
             range,
             fills,
             is_fragmented,
-            has_more: !beyond.is_empty(),
+            has_more: !beyond.is_empty() || !excess.is_empty(),
             is_floating,
             version: attributes.version,
             generation: transaction.generation(),
@@ -337,6 +353,15 @@ impl Reads {
             Fill::Bytes(bytes) => return Ok(bytes),
             Fill::Zeros(length) => return Ok(vec![0; length].into()),
             Fill::Chunk(extent, source) => (extent, source),
+            Fill::Spilled(extent, chunk) => match chunk.bytes() {
+                SpilledBytes::Raw(raw) => {
+                    return Ok(
+                        raw.slice_ref(&raw[extent.skip as usize..][..extent.length as usize])
+                    );
+                }
+                SpilledBytes::Encoded(source) => (extent, source),
+                SpilledBytes::Discarded => return Err(Failure::Discarded),
+            },
         };
         let content = match source {
             ChunkSource::Stored(place) if is_fragment => {
@@ -360,6 +385,7 @@ impl Reads {
 enum Failure {
     Read(ReadError),
     Chunk(ChunkId, Damaged),
+    Discarded,
 }
 
 impl Fill {
@@ -370,15 +396,9 @@ impl Fill {
                 Self::Bytes(Bytes::copy_from_slice(&bytes[at as usize..][..length]))
             }
             Piece::Spilled { chunk, skip, .. } => {
-                let skip = skip + at as u32;
-                match chunk.bytes() {
-                    SpilledBytes::Raw(raw) => {
-                        Self::Bytes(raw.slice(skip as usize..skip as usize + length))
-                    }
-                    SpilledBytes::Encoded(source) => {
-                        Self::Chunk(Extent { length: length as u32, chunk: chunk.id, skip }, source)
-                    }
-                }
+                let extent =
+                    Extent { length: length as u32, chunk: chunk.id, skip: skip + at as u32 };
+                Self::Spilled(extent, chunk.clone())
             }
         }
     }

@@ -213,9 +213,12 @@ impl Spiller {
             let permit = turns.acquire_owned().await;
             usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
             drop(begun);
+            // A read's layout must not keep them in memory once nothing else counts them.
+            let discard =
+                || chunks.iter().for_each(|it| *it.bytes.lock() = SpilledBytes::Discarded);
             // Its writes have been discarded meanwhile.
             if done.is_closed() {
-                return;
+                return discard();
             }
             let (body, places) = encode(&reader, pack, &chunks);
             let created = loop {
@@ -247,7 +250,10 @@ impl Spiller {
                 Ok(Created::Taken(_)) => {
                     tracing::error!("cannot store {pack}: something else has its name")
                 }
-                Err(error) => tracing::error!("cannot store {pack}: {error}"),
+                Err(error) => {
+                    tracing::error!("cannot store {pack}: {error}");
+                    discard();
+                }
             }
             drop(permit);
         };

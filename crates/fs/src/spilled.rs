@@ -21,6 +21,8 @@ pub(crate) struct Spilled {
 pub(crate) enum SpilledBytes {
     Raw(Bytes),
     Encoded(ChunkSource),
+    /// Its writes were thrown away before it was stored.
+    Discarded,
 }
 
 /// A pack's name, and its size once it is in the store.
@@ -59,7 +61,7 @@ impl Spilled {
     pub(crate) fn raw(&self) -> Bytes {
         match self.bytes() {
             SpilledBytes::Raw(raw) => raw,
-            SpilledBytes::Encoded(_) => unreachable!("a chunk goes into one pack"),
+            _ => unreachable!("a chunk goes into one pack"),
         }
     }
 

@@ -9,21 +9,18 @@ mod savepoint;
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use tarn_coordination::{Guard, Life, Transaction};
-use tarn_format::{Attributes, Ino, Time};
+use tarn_coordination::{Guard, Life};
+use tarn_format::{Attributes, Time};
 
 use self::savepoint::Savepoint;
 use crate::baseline::Baseline;
-use crate::extents::Located;
 use crate::filler::Filler;
 use crate::limits::COST_MAX;
-use crate::merge::within;
 use crate::origin::Origin;
 use crate::pieces::{Piece, Pieces};
 use crate::privileges::LostPrivileges;
 use crate::quota::{Allowance, Removal};
 use crate::spilled::{MemoryShare, Upload};
-use crate::{Result, inode};
 
 #[derive(Default)]
 pub(crate) struct Staged {
@@ -174,10 +171,12 @@ impl Staged {
         })
     }
 
-    /// Whether it is a rewrite, and another mount has committed one since it began.
+    /// Whether it is a rewrite, and another mount has committed one since it began. Filler before the truncation
+    /// gives way to that one's bytes, and then it is no rewrite.
     pub(crate) fn has_rival(&self, committed: &Attributes) -> bool {
         self.baseline.as_ref().is_some_and(|it| it.has_rival_rewrite(committed))
             && self.is_rewrite()
+            && self.filler.gaps().within(0..self.kept(u64::MAX)).next().is_none()
     }
 
     /// Whether it must be committed along with a change of attributes, which would otherwise describe the old
@@ -265,7 +264,6 @@ impl Staged {
     }
 
     pub(crate) fn edit(&mut self, edit: Edit<'_>, now: Time) {
-        self.save_from(&edit);
         self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
@@ -287,35 +285,12 @@ impl Staged {
     }
 
     /// How many stretches of filler can be taken out. Each leaves one more piece, which must fit in the commit.
-    fn room_to_give_way(&self) -> usize {
+    pub(crate) fn room_to_give_way(&self) -> usize {
         (COST_MAX / 2).saturating_sub(self.stretches())
     }
 
-    /// The filler in `range` that is to give way to another mount's commits. Beyond a truncation, all that
-    /// is left of those is what it has `spared`.
-    pub(crate) fn superseded_filler(
-        &self,
-        transaction: &mut Transaction<'_>,
-        ino: Ino,
-        range: Range<u64>,
-        spared: &[Located],
-    ) -> Result<RangeSet<u64>> {
-        let (room, cut) = (self.room_to_give_way(), self.kept(range.end).max(range.start));
-        let mut superseded = self.filler.superseded(transaction, ino, range.start..cut, room)?;
-        let beyond = cut..range.end;
-        let parts = within(spared, &beyond).iter().map(|it| it.clip(&beyond).range());
-        let gaps = parts.flat_map(|part| self.filler.gaps().within(part));
-        superseded.extend(gaps.take(room - superseded.len()));
-        // Those may have been punched out or cut off since. A rival rewrite is replaced whole, though.
-        if self.filler.has_spared_bytes && !self.has_rival(&inode::load(transaction, ino)?) {
-            let room = room - superseded.len();
-            superseded.extend(self.filler.superseded(transaction, ino, beyond, room)?);
-        }
-        Ok(superseded)
-    }
-
     /// Takes out filler, so that the committed bytes beneath it stay.
-    pub(crate) fn give_way(&mut self, superseded: RangeSet<u64>) {
+    pub(crate) fn give_way(&mut self, superseded: Vec<Range<u64>>) {
         // Cutting a piece copies what follows the cut, so this goes from the end.
         for range in superseded.into_iter().rev() {
             self.positioned.remove(range.clone());

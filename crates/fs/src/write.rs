@@ -41,6 +41,8 @@ enum Intent {
     InDoubt,
     /// It is the truncation of `O_TRUNC`.
     Rewrite,
+    /// It is a write of a mapping's stores, and of the filler between them.
+    Stores,
 }
 
 impl Writes {
@@ -188,7 +190,11 @@ impl Writes {
         }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))
             .then(|| (edit.replaces(), file.account.lock().charge()));
-        file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
+        {
+            let mut staged = file.staged.lock();
+            staged.save_from(&edit, intent == Intent::Stores);
+            staged.edit(edit, self.context.host.wall_clock_ns());
+        }
         open.note_write();
         if let Some(removed) = removed {
             tracing::trace!("staged a removal from {:?}", file.ino);

@@ -15,7 +15,6 @@ type Block = [u64; (BLOCK_BITS / WORD_BITS) as usize];
 pub(crate) struct Bitmap {
     /// By their numbers. None is empty.
     blocks: BTreeMap<u64, Box<Block>>,
-    stretches: usize,
 }
 
 impl Bitmap {
@@ -23,25 +22,25 @@ impl Bitmap {
         self.blocks.is_empty()
     }
 
-    pub(super) fn stretches(&self) -> usize {
-        self.stretches
-    }
-
-    pub(super) fn memory_bytes(&self) -> usize {
+    pub(crate) fn memory_bytes(&self) -> usize {
         self.blocks.len() * (size_of::<Block>() + OVERHEAD_BYTES)
     }
 
-    pub(super) fn insert(&mut self, range: Range<u64>) {
-        let touched = range.start.saturating_sub(1)..range.end + 1;
-        self.stretches = self.stretches + 1 - self.within(touched).count();
+    /// Adds all of `other`.
+    pub(crate) fn absorb(&mut self, other: Self) {
+        for (number, block) in other.blocks {
+            let own = self.blocks.entry(number).or_insert_with(|| Box::new([0; _]));
+            own.iter_mut().zip(*block).for_each(|(word, bits)| *word |= bits);
+        }
+    }
+
+    pub(crate) fn insert(&mut self, range: Range<u64>) {
         for (number, word, mask) in words(range) {
             self.blocks.entry(number).or_insert_with(|| Box::new([0; _]))[word] |= mask;
         }
     }
 
-    pub(super) fn remove(&mut self, range: Range<u64>) {
-        let touched = range.start.saturating_sub(1)..range.end.saturating_add(1);
-        self.stretches -= self.within(touched.clone()).count();
+    pub(crate) fn remove(&mut self, range: Range<u64>) {
         let numbers = range.start / BLOCK_BITS..range.end.div_ceil(BLOCK_BITS);
         let emptied = self.blocks.extract_if(numbers, |number, block| {
             let start = number * BLOCK_BITS;
@@ -50,7 +49,6 @@ impl Bitmap {
             block.iter().all(|word| *word == 0)
         });
         emptied.for_each(drop);
-        self.stretches += self.within(touched).count();
     }
 
     /// The stretches of `range` that are in the set.
@@ -92,6 +90,14 @@ impl Bitmap {
     }
 }
 
+impl FromIterator<Range<u64>> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(stretches: I) -> Self {
+        let mut bitmap = Self::default();
+        stretches.into_iter().for_each(|stretch| bitmap.insert(stretch));
+        bitmap
+    }
+}
+
 /// The bits for `range`, each lot as a block's number, a word in that block, and a mask.
 fn words(range: Range<u64>) -> impl Iterator<Item = (u64, usize, u64)> {
     let first = range.start / WORD_BITS * WORD_BITS;
@@ -126,11 +132,10 @@ mod tests {
                 0 => (bitmap.insert(changed.clone()), model.insert(changed)),
                 _ => (bitmap.remove(changed.clone()), model.remove(changed)),
             };
-            assert_eq!(bitmap.stretches(), model.len());
             assert!(bitmap.within(0..u64::MAX).eq(model.iter().cloned()));
             assert!(bitmap.outside(sought.clone()).eq(model.gaps(&sought)));
         }
         bitmap.remove(0..u64::MAX);
-        assert!(bitmap.is_empty() && bitmap.stretches() == 0);
+        assert!(bitmap.is_empty());
     }
 }

@@ -154,7 +154,7 @@ impl Fill {
     fn length(&self) -> usize {
         match self {
             Self::Bytes(bytes) => bytes.len(),
-            Self::Chunk(extent, _) => extent.length as usize,
+            Self::Chunk(extent, _) | Self::Spilled(extent, _) => extent.length as usize,
             Self::Zeros(length) => *length,
         }
     }
@@ -175,6 +175,9 @@ impl Fill {
             Self::Bytes(bytes) => Self::Bytes(bytes.slice(within)),
             Self::Chunk(extent, source) => {
                 Self::Chunk(Located { start, extent: *extent }.clip(range).extent, source.clone())
+            }
+            Self::Spilled(extent, chunk) => {
+                Self::Spilled(Located { start, extent: *extent }.clip(range).extent, chunk.clone())
             }
             Self::Zeros(_) => Self::Zeros(within.len()),
         };

@@ -8,11 +8,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::{Edit, Position, Staged};
+use crate::filler::{Beneath, Bitmap, MEMORY_BYTES_MAX};
 use crate::pieces::Pieces;
-
-/// Once a mapping's stores have cut a call into this many stretches, its savepoint is given up, and the call
-/// stays. To take it back would leave each store as a fragment.
-const STRETCHES_MAX: usize = 1 << 14;
 
 /// What it takes to undo one call.
 pub(crate) enum Savepoint {
@@ -24,10 +21,14 @@ pub(crate) enum Savepoint {
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
-    /// Where it has written, less what a mapping has stored since.
+    /// Where it has written, less where a mapping has been storing since.
     written: RangeSet<u64>,
+    /// What it has written between those stores. Taking that out would leave each as a fragment, so it becomes filler.
+    between_stores: Bitmap,
     /// What had been staged where the call has written.
     displaced: Pieces,
+    /// The part of that which was filler.
+    displaced_filler: Bitmap,
     /// What [`Staged::least_size`] would be without the call, once that has written anything.
     least_size: Option<u64>,
 }
@@ -41,7 +42,9 @@ impl Staged {
                 Savepoint::Overlaying(Box::new(Overlay {
                     range: start..start.saturating_add(length),
                     written: RangeSet::new(),
+                    between_stores: Bitmap::default(),
                     displaced: Pieces::default(),
+                    displaced_filler: Bitmap::default(),
                     least_size: None,
                 }))
             }
@@ -49,23 +52,20 @@ impl Staged {
     }
 
     /// Saves what `edit` is about to replace, if it is part of the call.
-    pub(super) fn save_from(&mut self, edit: &Edit<'_>) {
-        let room = self.room_to_give_way();
+    pub(crate) fn save_from(&mut self, edit: &Edit<'_>, is_from_mapping: bool) {
         match (&mut self.savepoint, edit) {
             (Some(Savepoint::Overlaying(call)), Edit::Write(..)) => {
                 let range = edit.replaces();
                 let least_size = call.least_size.get_or_insert(self.least_size);
-                if range.start < call.range.start || range.end > call.range.end {
-                    *least_size = range.end.max(*least_size);
+                if is_from_mapping || range.start < call.range.start || range.end > call.range.end {
+                    let ends = call.written.gaps(&range).map(|gap| gap.end);
+                    *least_size = ends.fold(*least_size, u64::max);
                     return;
                 }
                 for gap in call.written.gaps(&range) {
+                    call.displaced_filler.absorb(self.filler.gaps().within(gap.clone()).collect());
                     call.displaced.absorb(self.positioned.take(gap), 0);
                 }
-                // Put back, filler would pass for a write.
-                let room = room.saturating_sub(call.displaced.count());
-                let filler = Vec::from_iter(self.filler.gaps().within(range.clone()).take(room));
-                filler.into_iter().rev().for_each(|gap| call.displaced.remove(gap));
                 call.written.insert(range);
             }
             (Some(Savepoint::Appending(_)), Edit::Write(..)) if self.appended_length > 0 => {}
@@ -77,14 +77,26 @@ impl Staged {
 
     /// Notes that `stores` through a mapping have just been staged, which are no part of the call.
     pub(crate) fn keep_stores(&mut self, stores: impl Iterator<Item = Range<u64>>) {
+        let room = self.room_to_give_way();
         let Some(Savepoint::Overlaying(call)) = &mut self.savepoint else { return };
-        // Cutting a piece copies what follows the cut, so this goes from the end.
-        for store in Vec::from_iter(stores).into_iter().rev() {
-            call.least_size = call.least_size.map(|size| size.max(store.end));
-            call.displaced.remove(store.clone());
-            call.written.remove(store);
+        let stores = Vec::from_iter(stores);
+        let Some((first, last)) = stores.first().zip(stores.last()) else { return };
+        let span = first.start..last.end;
+        call.least_size = call.least_size.map(|size| size.max(span.end));
+        for part in call.written.overlapping(&span) {
+            call.between_stores.insert(part.start.max(span.start)..part.end.min(span.end));
         }
-        if call.written.len() > STRETCHES_MAX {
+        call.written.remove(span);
+        // Cutting a piece copies what follows the cut, so this goes from the end.
+        for store in stores.into_iter().rev() {
+            call.between_stores.remove(store.clone());
+            call.displaced_filler.remove(store.clone());
+            call.displaced.remove(store);
+        }
+        // Beyond these bounds the call stays, since what would be put back could not be committed.
+        if call.between_stores.memory_bytes() > MEMORY_BYTES_MAX
+            || 2 * call.displaced.count() > room
+        {
             self.savepoint = None;
         }
     }
@@ -98,7 +110,13 @@ impl Staged {
             }
             Some(Savepoint::Overlaying(call)) => {
                 call.written.iter().rev().for_each(|range| self.positioned.remove(range.clone()));
-                self.positioned.absorb(call.displaced, 0);
+                let Overlay { between_stores: mut filler, displaced, .. } = *call;
+                for (start, piece) in displaced.overlapping(0..u64::MAX) {
+                    filler.remove(start..start + piece.length());
+                }
+                filler.absorb(call.displaced_filler);
+                self.positioned.absorb(displaced, 0);
+                self.filler.add(filler, Beneath::unknown(call.range));
                 self.least_size = call.least_size.unwrap_or(self.least_size);
             }
             _ => {}

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tarn_coordination::Timing;
+use tarn_coordination::{Timing, Transaction};
 use tokio::time::timeout;
 
 use super::{Intent, Writes, require_fits};
-use crate::filler::Beneath;
-use crate::open::OpenHandle;
+use crate::filler::{Beneath, Bitmap};
+use crate::open::{OpenFile, OpenHandle};
 use crate::staged::{Edit, Staged};
 use crate::{Handle, Result, inode};
 
@@ -20,7 +20,7 @@ use crate::{Handle, Result, inode};
 const SEPARATE_STRETCHES_MAX: usize = 1 << 14;
 /// If the bytes between them cannot be read, this many of a write-back's are staged like that in any case.
 const SEPARATE_STORES_MAX: usize = 256;
-/// How long stores that could do without filler wait to see their file. Whoever unmaps them waits too,
+/// How long stores that could do without the file's own bytes wait to see their file. Whoever unmaps them waits too,
 /// and keeps its process from mapping memory or starting a thread meanwhile.
 const PATIENCE: Duration = Timing::READ_LEASE;
 
@@ -66,10 +66,12 @@ impl Writes {
         let file = self.context.open.handle(handle)?.file.clone();
         let is_due = {
             let staged = file.staged.lock();
-            // Other mounts must not see a rewrite half done. And only one write-back waits out an outage.
-            staged.filler.is_crowded(self.spiller.filler_bytes())
+            let total_bytes = self.spiller.filler_bytes();
+            // Other mounts must not see a rewrite half done. And only one write-back waits out an outage, when it must.
+            staged.filler.is_crowded(total_bytes)
                 && staged.cut.is_none()
                 && !staged.has_failed
+                && !(staged.filler.is_slow && staged.filler.has_room(total_bytes))
         };
         if is_due {
             // After a failure the stores are still staged, or recorded as lost.
@@ -96,7 +98,8 @@ impl Writes {
             None
         };
         let was_slow = file.staged.lock().filler.is_slow;
-        let found = match (are_few, was_slow) {
+        let runs = (!are_few).then(|| self.runs_to_stage_unseen(file, offset, is_stored)).flatten();
+        let found = match (are_few || runs.is_some(), was_slow) {
             (false, _) => Some(look.await),
             (true, false) => timeout(PATIENCE, look).await.ok(),
             (true, true) => look.now_or_never(),
@@ -108,9 +111,54 @@ impl Writes {
         // Unlike a `write`, they need not wait to learn what came before them. Their pages were read from
         // the file as this mount knows it.
         let was_out_of_touch = replace(&mut file.staged.lock().is_out_of_touch, true);
-        let staged = self.edit_pages(open, (offset, pages), is_stored, None, are_few).await;
+        let staged = match runs {
+            Some(runs) => self.edit_unseen(open, (offset, pages), is_stored, runs).await,
+            None => self.edit_pages(open, (offset, pages), is_stored, None, are_few).await,
+        };
         file.staged.lock().is_out_of_touch &= was_out_of_touch;
         staged
+    }
+
+    /// The parts of these pages that [`Self::edit_unseen`] can stage, if that will do for all their stores. They leave
+    /// out what else has been written there, which a page may not show.
+    fn runs_to_stage_unseen(
+        &self,
+        file: &OpenFile,
+        offset: u64,
+        is_stored: &[bool],
+    ) -> Option<Vec<Range<usize>>> {
+        let staged = file.staged.lock();
+        let is_written = written(&staged, offset, is_stored.len());
+        let is_free = is_written.iter().zip(is_stored).map(|(written, stored)| !written || *stored);
+        let from_store_to_store = |run: Range<usize>| {
+            let mut stores = run.filter(|at| is_stored[*at]);
+            let first = stores.next()?;
+            Some(first..stores.next_back().unwrap_or(first) + 1)
+        };
+        let runs = Vec::from_iter(
+            stretches(&Vec::from_iter(is_free), true).filter_map(from_store_to_store),
+        );
+        let has_room = staged.filler.has_room(self.spiller.filler_bytes());
+        (has_room && !staged.has_appends() && runs.len() <= SEPARATE_STORES_MAX).then_some(runs)
+    }
+
+    /// Stages these `runs` of the pages as they are. The commit puts the file's own bytes between the stores.
+    async fn edit_unseen(
+        &self,
+        open: &OpenHandle,
+        (offset, pages): (u64, &[u8]),
+        is_stored: &[bool],
+        runs: Vec<Range<usize>>,
+    ) -> Result<()> {
+        for run in runs {
+            let range = offset + run.start as u64..offset + run.end as u64;
+            let edit = Edit::Write(range.start, &pages[run.clone()]);
+            self.edit_in_turn(open, edit, Intent::Stores).await?;
+            let mut staged = open.file.staged.lock();
+            staged.filler.add(gaps(range.start, &is_stored[run]), Beneath::unknown(range));
+            self.spiller.account(&mut staged);
+        }
+        Ok(())
     }
 
     /// Stages the stores, with filler from what has been `found` beneath them.
@@ -143,7 +191,7 @@ impl Writes {
             }
             for store in stores {
                 let edit = Edit::Write(offset + store.start as u64, &pages[store]);
-                self.edit_in_turn(open, edit, Intent::Plain).await?;
+                self.edit_in_turn(open, edit, Intent::Stores).await?;
             }
             return Ok(());
         };
@@ -154,13 +202,10 @@ impl Writes {
         }
         let gaps = match has_room {
             true => unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]),
-            false => Vec::new(),
+            false => Bitmap::default(),
         };
-        self.edit_in_turn(open, Edit::Write(offset, &merged), Intent::Plain).await?;
+        self.edit_in_turn(open, Edit::Write(offset, &merged), Intent::Stores).await?;
         let mut staged = open.file.staged.lock();
-        let cut = staged.cut.unwrap_or(u64::MAX);
-        let mut beyond_cut = gaps.iter().flat_map(|gap| gap.start.max(cut)..gap.end);
-        staged.filler.has_spared_bytes |= beyond_cut.any(|at| merged[(at - offset) as usize] != 0);
         staged.filler.add(gaps, beneath);
         self.spiller.account(&mut staged);
         Ok(())
@@ -173,8 +218,10 @@ impl Writes {
             return None;
         }
         let look = async {
-            let beneath =
-                self.context.inspect(|it| Beneath::find(it, file.ino, pages.clone())).await?;
+            let find = |transaction: &mut Transaction<'_>| {
+                Beneath::find(transaction, file.ino, &mut file.staged.lock(), pages.clone())
+            };
+            let beneath = self.context.inspect(find).await?;
             Ok((beneath, self.reads.read_range(open, pages.clone(), None).await?))
         };
         let found: Result<_> = Box::pin(look).await;
@@ -186,8 +233,15 @@ impl Writes {
 }
 
 /// The stretches from `offset` that neither these stores nor any staged change have touched.
-fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>> {
-    let (mut is_written, pages) = (is_stored.to_vec(), offset..offset + is_stored.len() as u64);
+fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Bitmap {
+    let mut is_written = written(staged, offset, is_stored.len());
+    is_written.iter_mut().zip(is_stored).for_each(|(written, stored)| *written |= stored);
+    gaps(offset, &is_written)
+}
+
+/// For each of `length` bytes from `offset`, whether a staged change has touched it.
+fn written(staged: &Staged, offset: u64, length: usize) -> Vec<bool> {
+    let (mut is_written, pages) = (vec![false; length], offset..offset + length as u64);
     for (start, piece) in staged.positioned.overlapping(pages.clone()) {
         let piece = start.max(pages.start)..(start + piece.length()).min(pages.end);
         for written in staged.filler.gaps().outside(piece) {
@@ -195,8 +249,12 @@ fn unwritten(staged: &Staged, offset: u64, is_stored: &[bool]) -> Vec<Range<u64>
                 .fill(true);
         }
     }
-    let gaps = stretches(&is_written, false);
-    gaps.map(|gap| offset + gap.start as u64..offset + gap.end as u64).collect()
+    is_written
+}
+
+/// The bytes from `offset` whose `flags` are false.
+fn gaps(offset: u64, flags: &[bool]) -> Bitmap {
+    stretches(flags, false).map(|gap| offset + gap.start as u64..offset + gap.end as u64).collect()
 }
 
 /// The stretches of `flags` that are all `wanted`.

@@ -1,8 +1,4 @@
-"""A killed program's `write` is torn if a mapping has made over 16,384 separate stores to the part that it had written.
-
-Cause: taking the call back would leave each store as a fragment, so its savepoint is given up (crates/fs/src/staged/savepoint.rs).
-Fix: have the rollback put filler between the stores.
-"""
+"""A killed program's `write` leaves no bytes, even if a mapping has made 40,000 separate stores to the part that it had written."""
 import ctypes
 import mmap
 import os

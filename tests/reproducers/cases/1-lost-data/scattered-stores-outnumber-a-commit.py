@@ -1,8 +1,5 @@
 """A file is shortened, and a mapping stores to every other byte of 1 MiB. Before that is committed, another mount writes and syncs that whole range.
-Most of its bytes between the stores are replaced by the old ones.
-
-Cause: filler that gives way leaves each store as a fragment, and one commit holds only 131,072 of those (crates/fs/src/staged.rs).
-Fix: have the commit copy the other mount's bytes into the filler, where it now takes that out.
+Its bytes between the stores stay.
 """
 import mmap
 import os

@@ -1,8 +1,4 @@
-"""A large `read` can show parts of two commits if the daemon has no room for its layout, or a compaction deletes the old bytes meanwhile.
-
-Cause: layouts count their mount's unsaved bytes, up to 64 MiB in all, and nothing keeps their chunks (crates/fs/src/read/layout.rs).
-Fix: share the unsaved bytes with the staged writes, and have the steward keep the chunks that a layout refers to.
-"""
+"""A large `read` shows one commit, even if it covers over 64 MiB that its own mount has yet to store."""
 import os
 import threading
 

@@ -1,8 +1,4 @@
-"""A file is shortened, extended and stored to through a mapping. Another mount rewrites it. Until the commit, a `read` shows zeros beyond the truncation, where the commit keeps that rewrite's bytes.
-
-Cause: filler covers all that the truncation kept, so the staged changes pass for a rewrite, which spares no rival's bytes (`Staged::is_rewrite`). The commit takes the filler out first, and a read does not.
-Fix: have `Merge::of` leave out filler that is to give way.
-"""
+"""A file is shortened, extended and stored to through a mapping. Another mount rewrites it. Until the commit, a `read` shows what that commit will store."""
 import mmap
 import os
 

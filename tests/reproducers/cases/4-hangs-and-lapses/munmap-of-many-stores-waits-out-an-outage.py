@@ -1,8 +1,4 @@
-"""While the store does not answer, munmap waits for it if the file has over 16,384 separate stores, or twins that are only hashes.
-
-Cause: so many stores must have the file's own bytes between them, and to read those takes a lease (crates/fs/src/write/mapped.rs).
-Fix: take the filler from the page itself, and note which version of the file that page was read from.
-"""
+"""While the store does not answer, munmap does not wait for it, though the file has millions of separate stores."""
 import ctypes
 import os
 import subprocess

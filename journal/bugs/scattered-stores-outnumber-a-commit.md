@@ -1,0 +1,19 @@
+# Filler could only give way by leaving fragments
+
+**How it showed.** A mapping had made very many separate stores. Then another mount's bytes between them were replaced by old ones, a killed `write` beside them was torn, and `munmap` waited out an outage.
+And after a truncation, a `read` could show zeros where the commit kept a rival rewrite's bytes.
+
+**Cause.** Filler that was out of date had to be taken out, which leaves each store as a fragment, and a commit holds 131,072 of those. So it had to be right when it was staged, which takes a look at the file,
+and nothing else could be turned into filler. The zeros came of counting filler as part of a rewrite until it was taken out.
+
+**Fix.** Filler notes what showed beneath it, and gives way wherever that has changed. If there is much of that, the commit *refills* it: it replaces the piece by what a read of it shows (`commit/refill.rs`).
+So filler may also be of unknown origin, and then always gives way. That is what a rollback makes of a killed call's bytes between stores, and what a page's own bytes are when its file cannot be seen.
+A truncation with filler before it has no rival.
+
+**Cost.** A refill reads and uploads those pieces again. A commit that other mounts overtake 32 times, each time between more stores than it can hold, fails with `EIO`. A mapped file is now committed early at about 8,192 pages with filler, not 8,192 stores.
+
+**Test.** `scattered-stores-outnumber-a-commit`, `killed-write-beside-scattered-stores-is-torn`, `munmap-of-many-stores-waits-out-an-outage`, `mapped-truncation-shows-half-a-rewrite`,
+`refilled-stores-keep-both-sides` and `stores-in-an-outage-keep-other-bytes`.
+
+**What is left** are the bounds on memory. Filler is tracked for about 110 MiB of a file's pages (`filler-of-a-huge-mapping-overwrites`). A savepoint serves for as many, and until stores have cut what the call displaced into
+about 50,000 pieces. And a page whose twin is a hash still needs the file, to tell its stores at all (`munmap-of-a-huge-mapping-waits-out-an-outage`).
