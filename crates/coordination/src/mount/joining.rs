@@ -147,6 +147,7 @@ impl Shared {
         if !state.collections.is_empty() {
             sender.send(&ToSteward::CollectGarbage);
         }
+        self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         state.session = Some(Session {
@@ -159,7 +160,6 @@ impl Shared {
             grants_seen: 0,
             releasing: Vec::new(),
             valid_until: Moment::default(),
-            slow_swaps: Default::default(),
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);
