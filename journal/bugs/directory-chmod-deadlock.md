@@ -10,8 +10,8 @@ to start again after about 50 ms, once, which frees the lock (`KernelCache::rest
 
 **Cost.** None.
 
-**Still open.** A daemon that cannot see its callers has neither means, and a call on a descriptor cannot be started again. They still wait for the assumed deadlock (`unseen-directory-chmod-deadlock`).
+**What was left.** A daemon that cannot see its callers has neither means, and a `bind` or a call on a descriptor cannot be started again. That is [mended since](unproved-reply-stalls-the-locks-next-holder.md).
 
 **Test.** `directory-chmod-deadlock`, and `directory-chmod-beside-queued-touch` for a thread that waits for the lock.
 
-**Attacked.** `creat`, `rename`, `link`, `symlink` and `unlink` in place of `mkdir` took 0.09 s at most, against 9 s before. `bind`, which the kernel never starts again, stalls and fails as it did (`bind-beside-a-directory-chmod-stalls`).
+**Attacked.** `creat`, `rename`, `link`, `symlink` and `unlink` in place of `mkdir` took 0.09 s at most, against 9 s before. `bind`, which the kernel never starts again, stalled and failed as before (`bind-beside-a-directory-chmod-stalls`).

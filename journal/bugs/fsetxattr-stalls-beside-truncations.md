@@ -7,7 +7,7 @@ was by then in a deep sleep, queueing for the lock, which counted as no proof. A
 
 **Fix.** If `/proc` shows the waiting caller in a call that checks under the lock, any sleep of the earlier holder is proof. Neither would do alone: the call may be on a
 stacked filesystem, and the earlier holder may be asleep on a page that it has yet to drop. One that computes without ever sleeping still gives no proof
-(`fsetxattr-stalls-behind-a-spinner`, which is expected to fail).
+(`fsetxattr-stalls-behind-a-spinner`, [mended since](unproved-reply-stalls-the-locks-next-holder.md)).
 
 **Cost.** One read of `/proc` for a refresh that takes over 1 ms.
 

@@ -11,6 +11,7 @@ A directory in limbo gets a name as long as a whole path, if the kernel takes th
 
 **Still open.** A directory that is left behind, or lies in a layer, keeps its made-up name in its true parent (`getcwd-below-a-layer-shows-a-made-up-name`). The names below it are true, and would be looked up again.
 Its own name must not be as long as one in limbo, since that parent can be watched (`inotify-shows-a-made-up-name`), and inotify refuses to read an event that does not fit its reader's buffer. The same goes for the moment of any move.
+Most of that is [mended since](moved-directory-shows-a-made-up-name.md).
 
 **Test.** `getcwd-below-a-moved-directory-shows-a-made-up-name`.
 

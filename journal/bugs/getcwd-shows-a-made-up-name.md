@@ -8,7 +8,7 @@
 
 **Cost.** Two more calls of the daemon's own for each move that it follows.
 
-**Still open.** `getcwd` asks the daemon nothing, so it sees the name between those lookups. See `getcwd-during-a-move-shows-a-made-up-name`.
+**Still open.** `getcwd` asks the daemon nothing, so it sees the name between those lookups. Most moves [now make up no name](moved-directory-shows-a-made-up-name.md).
 
 **Test.** `getcwd-shows-a-made-up-name`.
 

@@ -8,7 +8,7 @@
 
 **Cost.** One look in the table of handles for each write and close.
 
-**What is left.** The reply to a SETATTR has no such proof, so `fsetxattr` can still stall (`unseen-makers-file-stalls-calls`, which is expected to fail). A call of the daemon's own after
+**What is left.** The reply to a SETATTR has no such proof, so `fsetxattr` can still stall (`unseen-makers-file-stalls-calls`, [mended since](unproved-reply-stalls-the-locks-next-holder.md)). A call of the daemon's own after
 each SETATTR would race with the other mount, and keep the mount busy at an unmount. A `chmod` could wait for the other mounts [as a `chown` does](unseen-root-is-taken-to-have-capabilities.md),
 but that would slow a common call on every volume. Neither was built.
 

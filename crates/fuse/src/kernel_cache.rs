@@ -6,6 +6,7 @@
 //! request, and never assumes that the kernel has caught up.
 
 mod revocation;
+mod stamps;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -103,6 +104,7 @@ impl KernelCache {
             })
             .await?;
         }
+        self.settle_stamp_before(node, &stat, caller).await;
         // Now that the kernel has the size, it leaves alone the pages that it reads again.
         if let Some(overreach) = self.nodes.last_overreach(node) {
             self.notifier.drop_pages(node).await;
@@ -261,8 +263,14 @@ impl KernelCache {
                 let _ = tokio::spawn(self.outlast(reply, node, caller)).await;
                 continue;
             }
+            // A refresh would be voided for the sake of a stamp.
+            if self.nodes.copy(node, |copy| copy.stamped_reply().is_some()) {
+                self.settle_stamp(node, caller).await;
+                continue;
+            }
             let target = self.target(node);
-            match self.refresh(node, target.clone(), caller).await {
+            let refresh = |target| self.own_calls.refresh_attributes(target, caller);
+            match self.reach(node, target.clone(), caller, refresh).await {
                 Some(true) => {}
                 // While the file is being written, the kernel discards everything but an
                 // unconditional reply.
@@ -293,23 +301,30 @@ impl KernelCache {
         }
     }
 
-    /// Like [`OwnCalls::refresh_attributes`]. A daemon without privilege reaches a file through the root's
-    /// lock, which the `link` that waits for this may hold. That call keeps the file's own name cached, and
-    /// a cached name needs no lock. So that way is tried too if the first is slow.
-    async fn refresh(
+    /// Has a thread of ours make a `call` on `target`. A daemon without privilege reaches a file through the root's
+    /// lock, which the `link` that waits for this may hold. But that call keeps the file's own name cached, or has a
+    /// descriptor of it, and neither needs a lock. So those ways are tried too if the first is slow.
+    async fn reach<T, Call: Future<Output = Option<T>>>(
         &'static self,
         node: NodeId,
         target: Target,
         caller: Option<Thread>,
-    ) -> Option<bool> {
-        let detour = async {
+        call: impl Fn(Target) -> Call,
+    ) -> Option<T> {
+        let by_name = async {
             sleep(DETOUR_DELAY).await;
             let path = self.nodes.last_path_of(node).filter(|_| caller.is_some())?;
-            self.own_calls.refresh_attributes(Target::FileAt(node, path), caller).await
+            call(Target::FileAt(node, path)).await
+        };
+        let by_descriptor = async {
+            sleep(2 * DETOUR_DELAY).await;
+            self.nodes.last_path_of(node).and(caller.filter(|it| it.is_visible()))?;
+            call(Target::HeldFile(node)).await
         };
         tokio::select! {
-            is_kept = self.own_calls.refresh_attributes(target, caller) => is_kept,
-            Some(is_kept) = detour => Some(is_kept),
+            outcome = call(target) => outcome,
+            Some(outcome) = by_name => Some(outcome),
+            Some(outcome) = by_descriptor => Some(outcome),
         }
     }
 
@@ -354,7 +369,7 @@ impl KernelCache {
     }
 
     /// Waits for proof that the kernel has taken `reply`, and records it. The proof is that its
-    /// caller has run, or that the lock which that caller held has changed hands.
+    /// caller has run, that the lock which that caller held has changed hands, or its stamp.
     async fn outlast(
         &'static self,
         reply: UnconditionalReply,
@@ -385,7 +400,11 @@ impl KernelCache {
                 note_taken();
             }
         };
-        tokio::select! { () = has_run => {}, () = has_let_go => {} }
+        let shows_stamp = async {
+            sleep(LOOK_INTERVAL).await;
+            self.look_for_stamp(&reply, node, caller).await
+        };
+        tokio::select! { () = has_run => {}, () = has_let_go => {}, true = shows_stamp => {} }
     }
 
     /// Returns if `caller` may hold the lock of `directory`, which is needed as proof that another thread

@@ -146,8 +146,13 @@ impl Namespace {
                 Verdict::Refuse => return Err(Errno(libc::ESTALE)),
             }
         }
+        if self.own_calls.node_of(thread).is_none() {
+            self.cache
+                .settle_stamp_before(self.nodes.likely_node(dentry, &stat), &stat, Some(thread))
+                .await;
+        }
         let (node, is_contradicted) = self.nodes.introduce(dentry, &stat, mark);
-        Ok(self.entry(node, stat, is_contradicted))
+        Ok(self.entry(thread, node, stat, is_contradicted))
     }
 
     pub(crate) async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Entry> {
@@ -159,7 +164,7 @@ impl Namespace {
             self.cache.drop_outgrown_pages(&stat).await;
         }
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
-        Ok(self.entry(node, stat, is_contradicted))
+        Ok(self.entry(thread, node, stat, is_contradicted))
     }
 
     /// Like [`Self::look_up_node`], but fails if that would put `directory` back where it has just left.
@@ -177,13 +182,14 @@ impl Namespace {
         Ok(entry)
     }
 
-    fn entry(&self, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
+    fn entry(&self, thread: Thread, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
         if is_contradicted {
             // A reply that overtook this one showed other attributes. Its caller is already
             // running, and must not meet the older ones, so the kernel is told to discard them.
             self.notifier.void_replies(node);
         }
         self.cache.keep_size_for_setattr(&stat);
+        self.cache.keep_stamp(thread, node, &stat);
         Entry { node, stat }
     }
 

@@ -241,7 +241,7 @@ impl Nodes {
 
     /// Like [`Self::tell`], for a reply that has been registered as unconditional.
     pub(crate) fn tell_by(&self, id: NodeId, unsent: &Unsent, stat: &Stat) {
-        self.with(id, |node| self.note_by(node, unsent, stat));
+        self.with(id, |node| self.note_by(id, node, unsent, stat));
     }
 
     /// Like [`Self::tell_by`], for attributes that were read after `mark`. Returns true instead if a larger
@@ -256,7 +256,7 @@ impl Nodes {
         self.with(id, |node| {
             let is_outgrown = node.last_told > mark && node.copy.size_told() > stat.attributes.size;
             if !is_outgrown {
-                self.note_by(node, unsent, stat);
+                self.note_by(id, node, unsent, stat);
             }
             is_outgrown
         })
@@ -601,9 +601,10 @@ impl Nodes {
         node.note_reply_since(mark, |node| self.note(node, &stat))
     }
 
-    fn note_by(&self, node: &mut Node, unsent: &Unsent, stat: &Stat) {
+    fn note_by(&self, id: NodeId, node: &mut Node, unsent: &Unsent, stat: &Stat) {
         self.note(node, stat);
         node.copy.note_told_by(unsent);
+        node.copy.stamp(unsent, id, &stat.attributes);
         node.last_imposed = node.last_told;
     }
 
@@ -617,6 +618,7 @@ impl Nodes {
         if node.copy.protection().is_some_and(|told| told != Protection::from(&stat.attributes)) {
             node.reprotected = node.last_told;
         }
+        node.copy.note_change_time(stat.attributes.changed);
         node.copy.tell((&stat.attributes).into())
     }
 

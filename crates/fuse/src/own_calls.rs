@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
+use tarn_format::Time;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
 pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
@@ -128,6 +129,20 @@ impl OwnCalls {
             // While a call may be changing the size, Linux 7.3 shows its own in place of ours.
             let (.., size) = kept;
             Some(shown == kept && self.running.get(&Thread::current())?.size_told == Some(size))
+        });
+        call.await.await.ok()
+    }
+
+    /// The change time in the kernel's copy of the attributes. Looking takes no lock.
+    pub(crate) async fn cached_change_time(
+        &'static self,
+        target: Target,
+        caller: Option<Thread>,
+    ) -> Option<Time> {
+        let call = self.start(Errand::Call, target, caller, None, |inode| {
+            let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
+            let time = statx(inode, "", flags, StatxFlags::CTIME).ok()?.stx_ctime;
+            Some(Time::from(time.tv_sec) * 1_000_000_000 + Time::from(time.tv_nsec))
         });
         call.await.await.ok()
     }

@@ -60,6 +60,7 @@ impl InodeAttributes {
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             self.cache.keep_size_for_setattr(&stat);
+            self.cache.keep_stamp(thread, node, &stat);
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
@@ -80,6 +81,7 @@ impl InodeAttributes {
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread);
         let mut stat = stat?;
+        self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {
             // A mapping may have filled any hole, and `tar` skips a file that has no blocks.
             stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);

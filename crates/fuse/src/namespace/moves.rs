@@ -242,7 +242,7 @@ impl Namespace {
         }
         left.as_ref().ok_or(UNANSWERED)?;
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
-        Ok(Some(self.entry(node, stat, is_contradicted)))
+        Ok(Some(self.entry(thread, node, stat, is_contradicted)))
     }
 
     /// Call this for each GETATTR by a `thread` of ours. It fails if that is the kernel starting a move's

@@ -12,7 +12,7 @@
 
 use std::sync::{Arc, Weak};
 
-use tarn_format::Attributes;
+use tarn_format::{Attributes, Kind, Time};
 
 use super::former::{Former, Protection};
 use super::former_sizes::FormerSizes;
@@ -37,6 +37,8 @@ pub(crate) struct KernelCopy {
     former: Former,
     /// Whether any reply has shown user 0 as the owner.
     was_roots: bool,
+    /// The latest change time that any reply has shown.
+    latest_change_time: Time,
     changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -62,6 +64,10 @@ pub(crate) struct UnconditionalReply {
     size: u64,
     /// Whether another unconditional reply was on its way too. The kernel may take either one last.
     has_rival: bool,
+    /// The latest change time in any earlier reply, and the copy's size if that was known.
+    before: (Time, Option<u64>),
+    /// What it shows, while its change time can prove that it has been taken (see `kernel_cache/stamps.rs`).
+    stamped: Option<Arc<Attributes>>,
     makes_inode: bool,
     /// The threads whose calls have been made to start again, since they may have held `lock`.
     restarted: Vec<Thread>,
@@ -117,6 +123,49 @@ impl KernelCopy {
             .iter_mut()
             .find(|it| it.unsent.as_ptr() == Arc::as_ptr(unsent));
         told.into_iter().for_each(|reply| (reply.change, reply.size) = (Some(self.changes), size));
+    }
+
+    pub(super) fn note_change_time(&mut self, time: Time) {
+        self.latest_change_time = self.latest_change_time.max(time);
+    }
+
+    /// Notes that the reply which holds `unsent` shows `attributes` for `node`, and so may have a stamp.
+    ///
+    /// One that changes a file's size has none, since the kernel goes on to cut off the pages beyond that.
+    pub(super) fn stamp(&mut self, Unsent(unsent): &Unsent, node: NodeId, attributes: &Attributes) {
+        let [reply] = &mut self.unconditional_replies[..] else { return };
+        let (change_time, size) = reply.before;
+        let is_stamped = reply.unsent.as_ptr() == Arc::as_ptr(unsent)
+            && reply.lock == node
+            && !reply.has_rival
+            && attributes.changed > change_time
+            && (attributes.kind == Kind::Directory || size == Some(attributes.size));
+        reply.stamped = is_stamped.then(|| Arc::new(attributes.clone()));
+    }
+
+    /// Whether a reply has a stamp, or is being computed and may get one.
+    pub(crate) fn may_have_stamp(&self) -> bool {
+        let is_coming = |it: &UnconditionalReply| it.change.is_none() && !it.is_sent();
+        self.unconditional_replies.iter().any(|it| it.stamped.is_some() || is_coming(it))
+    }
+
+    pub(crate) fn stamped_reply(&self) -> Option<UnconditionalReply> {
+        self.unconditional_replies.iter().find(|it| it.stamped.is_some()).cloned()
+    }
+
+    pub(crate) fn stamp_of(&self, reply: &UnconditionalReply) -> Option<Time> {
+        let reply = self.unconditional_replies.iter().find(|it| it.unsent.ptr_eq(&reply.unsent))?;
+        Some(reply.stamped.as_ref()?.changed)
+    }
+
+    /// Whether a stamped reply shows anything other than `attributes`.
+    pub(crate) fn is_news_to_stamped(&self, attributes: &Attributes) -> bool {
+        let mut shown = self.unconditional_replies.iter().filter_map(|it| it.stamped.as_deref());
+        shown.any(|shown| shown != attributes)
+    }
+
+    pub(crate) fn give_up_stamp(&mut self) {
+        self.unconditional_replies.iter_mut().for_each(|reply| reply.stamped = None);
     }
 
     /// Records that the kernel has evicted the inode. It may now build a new copy from any old
@@ -305,13 +354,17 @@ impl KernelCopy {
         self.note_lock_taken(lock);
         let (unsent, has_rival) = (Unsent::default(), !self.unconditional_replies.is_empty());
         self.unconditional_replies.iter_mut().for_each(|reply| reply.has_rival = true);
+        self.give_up_stamp();
         let weak = Arc::downgrade(&unsent.0);
+        let size = self.told.filter(|_| self.has(self.changes)).map(|told| told.size);
         self.unconditional_replies.push(UnconditionalReply {
             thread,
             lock,
             change: None,
             size: 0,
             has_rival,
+            before: (self.latest_change_time, size),
+            stamped: None,
             makes_inode: false,
             restarted: Vec::new(),
             unsent: weak,

@@ -14,7 +14,7 @@ use std::iter::successors;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tarn_format::Ino;
+use tarn_format::{Ino, Kind};
 use tarn_fs::{RenameMode, Stat};
 
 use super::{Node, Nodes, ReplyMark};
@@ -79,6 +79,15 @@ impl Nodes {
     /// The directory that the kernel has at `dentry`, whatever is there now.
     pub(crate) fn directory_at(&self, dentry: &Dentry) -> Option<NodeId> {
         self.directories.lock().by_dentry.get(dentry).copied()
+    }
+
+    /// The node that a lookup of `dentry` will show if it finds `stat`, unless it has to make a new one.
+    pub(crate) fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
+        let first = NodeId::from(stat.ino);
+        if stat.attributes.kind != Kind::Directory || self.is_at(first, dentry) {
+            return first;
+        }
+        self.directory_at(dentry).filter(|node| self.ino(*node) == stat.ino).unwrap_or(first)
     }
 
     /// The name that the kernel has for `directory`, even if it has dropped that.

@@ -26,6 +26,8 @@ pub(crate) enum Target {
     FileToLock(NodeId),
     /// A file, with a dentry that it has had, and those of the directories above.
     FileAt(NodeId, Vec<Dentry>),
+    /// A file of which the caller has a descriptor.
+    HeldFile(NodeId),
     /// A directory, with its dentry, its parent's and so on up, as far as they are known.
     Directory(NodeId, Vec<Dentry>),
 }
@@ -35,6 +37,7 @@ impl Target {
         let (Self::File(node)
         | Self::FileToLock(node)
         | Self::FileAt(node, _)
+        | Self::HeldFile(node)
         | Self::Directory(node, _)) = self;
         *node
     }
@@ -48,6 +51,7 @@ impl Target {
             }
             Self::FileToLock(node) => open_by_name(start, *node),
             Self::FileAt(node, dentries) => walk(start, *node, dentries),
+            Self::HeldFile(_) => None,
             Self::Directory(node, dentries) => {
                 open_by_number(start.as_fd(), *node).or_else(|| walk(start, *node, dentries))
             }

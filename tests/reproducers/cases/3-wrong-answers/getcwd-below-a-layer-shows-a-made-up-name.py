@@ -1,9 +1,4 @@
-"""Below a moved directory whose node gets no new name, `getcwd` shows a name that never was, for good.
-
-Here that is a directory in a layer of overlayfs. One that a stand-in has left behind is the same.
-Cause: crates/fuse/src/namespace/moves.rs has the kernel drop the made-up name, but `getcwd` checks only the last name of a path.
-Fix: unknown. See journal/bugs/getcwd-shows-a-made-up-name.md.
-"""
+"""Below a directory in a layer of overlayfs that another mount has moved, `getcwd` shows no name that never was."""
 import contextlib
 import os
 

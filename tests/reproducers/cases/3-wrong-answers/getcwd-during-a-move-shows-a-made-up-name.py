@@ -1,8 +1,4 @@
-"""While the daemon follows a directory that another mount has moved, `getcwd` in it shows a name that never was.
-
-Cause: crates/fuse/src/namespace/moves.rs moves the node under a made-up name first, and `getcwd` asks the daemon nothing.
-Fix: move it under its real name, with some other proof that no rename is between its two lookups.
-"""
+"""While a call inside a directory has the daemon follow another mount's move of it, `getcwd` there shows no name that never was."""
 import contextlib
 import os
 import threading

@@ -1,8 +1,4 @@
-"""A watch on a directory hears of a name that never was, if a program here uses a directory that another mount has moved there and removed.
-
-Cause: crates/fuse/src/namespace/moves.rs leaves that node with its made-up name, and the kernel tells a parent's watches even of a child that has been dropped.
-Fix: unknown. See journal/bugs/getcwd-below-a-moved-directory-shows-a-made-up-name.md.
-"""
+"""A watch on a directory hears of no name that never was, when a program here uses a directory that another mount has moved there and removed."""
 import ctypes
 import os
 import select

@@ -1,7 +1,4 @@
-"""A `bind` stalls for 9 s and fails with ESTALE when another mount changes the directory's mode, while a thread here sets its times and then computes.
-
-Cause: as in journal/bugs/directory-chmod-deadlock.md, but the kernel never starts a `bind` again, so the daemon cannot have it let go of the lock.
-"""
+"""A `bind` neither stalls nor fails when another mount changes the directory's mode, while a thread here sets its times and then computes."""
 import os
 import subprocess
 import time

@@ -1,7 +1,4 @@
-"""`fsetxattr` takes 9 s and fails with ESTALE after another mount's change, if the thread that last set the file's mode here has computed ever since.
-
-Only a sleep or another request proves that such a thread has taken its reply (journal/bugs/fsetxattr-stalls-beside-truncations.md).
-"""
+"""`fsetxattr` succeeds after another mount's change, even if the thread that last set the file's mode here has computed ever since."""
 import os
 import subprocess
 

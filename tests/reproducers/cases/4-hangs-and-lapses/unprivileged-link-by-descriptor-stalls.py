@@ -1,7 +1,4 @@
-"""Under a daemon without CAP_DAC_READ_SEARCH, a link into the root takes 9 s if it is by descriptor, and another mount has renamed and resized the file.
-
-The daemon then knows no cached name of the file, and any other needs the root's lock (journal/bugs/unprivileged-link-in-root-stalls.md).
-"""
+"""Under a daemon without CAP_DAC_READ_SEARCH, a link into the root by descriptor is quick, even if another mount has renamed and resized the file."""
 import os
 import time
 

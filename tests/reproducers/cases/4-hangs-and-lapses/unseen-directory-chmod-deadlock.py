@@ -1,8 +1,4 @@
-"""Under a daemon that cannot see its callers, calls in a directory stall for about 9 s when another mount changes its mode, while its times are being set.
-
-Cause: as in journal/bugs/directory-chmod-deadlock.md. The daemon can neither see that the thread which set the times has gone to sleep,
-nor whether the waiting call is one that the kernel would start again.
-"""
+"""Under a daemon that cannot see its callers, calls in a directory do not stall when another mount changes its mode, while its times are being set."""
 
 
 def run(rig):

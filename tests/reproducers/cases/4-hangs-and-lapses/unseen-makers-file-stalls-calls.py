@@ -1,10 +1,4 @@
-"""Under a daemon in a container, `fsetxattr` takes 8 to 10 s and fails with ESTALE, if this mount last set the file's mode and another has then changed it.
-
-Cause: the daemon cannot see that a caller outside its container has taken the reply to a SETATTR. The only other proof is that the
-lock which that caller held has changed hands. The GETATTR that waits for it comes from a call that holds this very lock.
-
-Fix: get that proof before another mount can change the file (journal/bugs/unseen-makers-file-stalls-link.md). The `link` here is quick.
-"""
+"""Under a daemon in a container, `link` is quick and `fsetxattr` succeeds, if this mount last set the file's mode and another has then changed it."""
 import os
 import subprocess
 import time

@@ -1,7 +1,4 @@
-"""Under a daemon in a container and without CAP_DAC_READ_SEARCH, a link into the root takes 9 s, if this mount has set the file's mode and another has then changed it.
-
-The daemon cannot see that the reply to the SETATTR has been taken, and its own call on the file needs the root's lock, which the `link` holds.
-"""
+"""Under a daemon in a container and without CAP_DAC_READ_SEARCH, a link into the root is quick, if this mount has set the file's mode and another has then changed it."""
 import os
 import time
 

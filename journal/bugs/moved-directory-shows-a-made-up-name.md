@@ -1,0 +1,19 @@
+# `getcwd` and inotify showed a made-up name for a moved directory
+
+**How it showed.** `getcwd` gave a dash and 256 digits during every move that the daemon followed, and for good below a directory in a layer of overlayfs. A watch heard that name of a directory that had been moved and removed.
+
+**Cause.** Every node [arrived in its new parent](dot-dot-is-old-parent.md) under a made-up name, which the kernel keeps even once it has been dropped.
+
+**Fix.** A node arrives under the directory's own name, or a removed one's last, unless another inode or node has that (`fuse/src/namespace/moves.rs`). The daemon's thread first has the kernel drop what it has there.
+So its lookup is still made under the parent's lock, which is the proof that no rename is between its two lookups. If a program comes to wait in a lookup of that name, the daemon's gives way.
+
+**Cost.** One more lookup for each move.
+
+**Why no fix is possible** while a program waits in a lookup of the new name (`getcwd-during-a-lookup-shows-a-made-up-name`). `d_alloc_parallel` in `fs/dcache.c` makes any other lookup of that name wait for it. If the program
+itself is shown the node, `__d_unalias` only tries the mount's rename lock and the old parent's, and fails its call with `ESTALE` if either is held. If it is shown another node, the locks and watches stay behind.
+Both are worse than the made-up name, which lasts for about a millisecond and replaces a path that was false already.
+
+**Still open.** A node that has been left behind could take its true name only from the node in use there, and `d_invalidate` would detach whatever is mounted below that one
+(`getcwd-below-a-left-behind-directory-shows-a-made-up-name`). So it keeps a made-up name, as does a removed directory whose last name is taken in its new parent.
+
+**Test.** `getcwd-during-a-move-shows-a-made-up-name`, `getcwd-below-a-layer-shows-a-made-up-name` and `inotify-shows-a-made-up-name`.

@@ -1,0 +1,16 @@
+# Calls stalled for 9 s, and failed with `ESTALE`, for want of proof that an earlier reply had been taken
+
+**How it showed.** This mount set an inode's mode or times, and another then changed it. A `bind`, `mkdir`, `link` or `fsetxattr` then stalled, if the first caller had only computed since, or the daemon could not see its callers.
+
+**Cause.** The kernel takes the reply to a SETATTR or a LINK however late, so newer attributes must wait until it has. The proofs were a sleep of that caller, and the inode's lock changing hands. But the waiting call held that lock.
+
+**Fix.** The daemon looks at the kernel's copy, which `statx` shows without any lock (`fuse/src/kernel_cache/stamps.rs`). Such a reply brings a new change time, its *stamp*. A reply that only repeats it is voided, so that nothing else can
+put it there. One with news waits for the proof, for 250 ms at most, so that nothing replaces it unseen. A daemon without privilege now also reaches a file by its caller's descriptor, when the root's lock is taken.
+
+**Cost.** Until a reply is known to be taken, each LOOKUP and GETATTR of that inode costs one more system call. The first after a further change costs a look at `/proc`, or one call of the daemon's own.
+
+**Still open.** A reply that changes a file's size has no stamp, since `fuse_do_setattr` in `fs/fuse/dir.c` cuts off the pages after it has set the times, and could cut off newer ones
+(`unseen-truncation-stalls-fsetxattr`). Nor has a `chown`'s, if another call has seen the new owner first.
+
+**Test.** `bind-beside-a-directory-chmod-stalls`, `unseen-directory-chmod-deadlock`, `fsetxattr-stalls-behind-a-spinner`, `unseen-makers-file-stalls-calls`, `unseen-unprivileged-link-stalls`
+and `unprivileged-link-by-descriptor-stalls`.

@@ -1,0 +1,30 @@
+"""While a program looks up the new name of a directory that another mount has moved to a new parent, `getcwd` in it can show a name that never was.
+
+Cause: that lookup keeps the daemon from making its own of the same name, so the node goes by way of a made-up one.
+No fix is known that would not fail the lookup or leave the directory's locks behind: see journal/bugs/moved-directory-shows-a-made-up-name.md.
+"""
+import contextlib
+import os
+import subprocess
+import sys
+
+MOVER = """
+import os, sys
+here, there = sys.argv[1:]
+for old, new in [("left", "right"), ("right", "left")] * 25:
+    os.rename(f"{there}/{old}/work", f"{there}/{new}/work")
+    os.stat(f"{here}/{new}/work")
+"""
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    (a / "left/work").mkdir(parents=True)
+    (a / "right").mkdir()
+    os.chdir(a / "left/work")
+    mover, names = subprocess.Popen([sys.executable, "-c", MOVER, a, b], cwd="/"), set()
+    while mover.poll() is None:
+        with contextlib.suppress(FileNotFoundError):
+            names.add(os.path.basename(os.getcwd()))
+    rig.expect(names <= {"work"}, f"getcwd showed {len(names - {'work'})} other names")
