@@ -37,15 +37,13 @@ pub struct Charge {
     pub utmost: i64,
 }
 
-/// What one mount's open files hold beyond what is tallied. It is void once its writer cannot come back.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What one mount's open files add to what is committed. It is void once its writer cannot come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// That mount.
     pub writer: WriterId,
-    /// All but what is in `nameless`.
+    /// The sum for those files.
     pub charge: Charge,
-    /// Files that have no name, with their bytes. Each counts once, however many mounts list it.
-    pub nameless: Vec<(Ino, u64)>,
 }
 
 impl Value for Quota {}
@@ -63,6 +61,8 @@ pub enum QuotaKey {
     Tally(Seat),
     /// The [`Reservation`] of the last writer in this seat that made one.
     Reservation(Seat),
+    /// The bytes that the volume held when its limit on them was last changed.
+    Initial,
 }
 
 /// All that the quota's keys say.
@@ -76,6 +76,8 @@ pub struct Accounts {
     pub tallied: Usage,
     /// Every seat's, void or not.
     pub reservations: Vec<Reservation>,
+    /// See [`QuotaKey::Initial`]. It is 0 if that is not known.
+    pub initial_bytes: u64,
 }
 
 impl Quota {
@@ -109,13 +111,6 @@ impl Charge {
     /// For bytes that are there, whatever happens.
     pub fn of(bytes: u64) -> Self {
         Self { expected: bytes as i64, utmost: bytes as i64 }
-    }
-}
-
-impl Reservation {
-    /// Its charge and its nameless files together.
-    pub fn total(&self) -> Charge {
-        self.nameless.iter().fold(self.charge, |sum, (_, bytes)| sum + Charge::of(*bytes))
     }
 }
 
@@ -183,8 +178,9 @@ impl QuotaKey {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
             Self::Tally(seat) => key(&[2, seat.0]),
-            // Earlier builds kept reservations of another form under 3.
-            Self::Reservation(seat) => key(&[4, seat.0]),
+            // Earlier builds kept reservations of other forms under 3 and 4.
+            Self::Reservation(seat) => key(&[6, seat.0]),
+            Self::Initial => key(&[5]),
         }
     }
 
@@ -193,7 +189,8 @@ impl QuotaKey {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
-            (Ino(0), Part::Xattr([4, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([6, seat])) => Some(Self::Reservation(Seat(*seat))),
+            (Ino(0), Part::Xattr([5])) => Some(Self::Initial),
             _ => None,
         }
     }
@@ -207,6 +204,7 @@ impl Accounts {
             Some(QuotaKey::Base) => self.base = Some(Usage::decode(value)?),
             Some(QuotaKey::Tally(_)) => self.tallied += Usage::decode(value)?,
             Some(QuotaKey::Reservation(_)) => self.reservations.push(Reservation::decode(value)?),
+            Some(QuotaKey::Initial) => self.initial_bytes = u64::decode(value)?,
             None => {}
         }
         Ok(())

@@ -21,10 +21,8 @@ mod sqlite;
 mod write;
 mod xattrs;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tarn_format::Ino;
 use tarn_fs::{Filesystem, Handle};
 
 use self::alerts::{heed_alerts, watch_read_lease};
@@ -51,6 +49,7 @@ use crate::own_calls::OwnCalls;
 use crate::permissions::Checks;
 use crate::references::KernelReferences;
 use crate::replay::Replay;
+use crate::sentinel::Sentinel;
 
 /// The parts that answer requests. Each depends only on those above it.
 pub(crate) struct Adapter {
@@ -75,8 +74,9 @@ impl Adapter {
         filesystem: Arc<Filesystem>,
         notifier: Arc<Notifier>,
         own_calls: OwnCalls,
+        sentinel: Sentinel,
     ) -> Self {
-        let cache = leak(KernelCache::new(filesystem, notifier, own_calls));
+        let cache = leak(KernelCache::new(filesystem, notifier, own_calls, sentinel));
         cache.filesystem.heed(Arc::new(KernelReferences(cache)));
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
@@ -111,11 +111,6 @@ impl Adapter {
         {
             self.cache.nodes.copy(file.ino, |copy| copy.note_handle_used(&reply));
         }
-    }
-
-    /// See [`OpenFiles::openers`].
-    pub(crate) fn openers(&self, inodes: &BTreeSet<Ino>) -> BTreeSet<u32> {
-        self.files.openers(inodes)
     }
 
     /// Does the work that no request asks for. The future never ends.
