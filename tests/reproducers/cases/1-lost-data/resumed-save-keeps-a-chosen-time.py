@@ -1,6 +1,7 @@
 """A change that is made again after a stall moves a file's time only if that came from the clock, and the old bytes were read meanwhile.
 
 Several files are saved in several ways, and their mount stalls before it has stored that. Another mount reads all the old files but one.
+With deferred closes such a rename returns before it is stored.
 """
 import os
 import threading
@@ -14,7 +15,7 @@ def run(rig):
     may_store = threading.Event()
     may_store.set()
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
-    reader, editor = rig.mount("reader"), rig.mount("editor", env=held)
+    reader, editor = rig.mount("reader"), rig.mount("editor", "--async-close", env=held)
     (editor / "src").mkdir()
     source = editor / "src"
     names = "chosen", "unread", "chmod", "backup", "touched"

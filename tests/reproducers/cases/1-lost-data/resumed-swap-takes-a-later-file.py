@@ -2,10 +2,13 @@
 
 One mount points a link elsewhere, as `ln -sfn` does, and stalls before that is stored. A second writes and syncs a file by a path through
 the link, and must then find it at that path. If the second only reads through the link, or writes by another path, the first carries on.
+With deferred closes such a rename returns before it is stored.
 """
 import contextlib
 import os
 import threading
+
+from rig import sh
 
 
 def run(rig):
@@ -17,7 +20,7 @@ def run(rig):
     for name, target, leaf in (("relative", "../releases/1", "out"), ("absolute", f"{b}/absolute/releases/1", "out"),
                                ("chain", "../old", "out"), ("file", "../releases/1/out", ""), ("read", "../releases/1", "out"),
                                ("bypass", "../releases/1", "out")):
-        a = rig.mount(name, env=held)
+        a = rig.mount(name, "--async-close", env=held)
         for directory in "links", "releases/1", "releases/2":
             (a / name / directory).mkdir(parents=True)
         os.symlink("releases/1", a / name / "old")
@@ -25,6 +28,7 @@ def run(rig):
         os.symlink("../releases/2" if leaf else "../releases/2/out", a / name / "links/next")
         for release in "12":
             (a / name / "releases" / release / "out").write_text("old")
+        sh("sync", a)
         may_store.clear()
         os.rename(a / name / "links/next", a / name / "links/current")
         rig.pause(name)

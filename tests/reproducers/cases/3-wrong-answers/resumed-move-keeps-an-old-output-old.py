@@ -2,10 +2,13 @@
 
 Another mount has only read the old tree's output meanwhile. Dating its namesake afresh would make that look up to date
 (journal/bugs/make-misses-old-times-put-in-place.md).
+With deferred closes such a rename returns before it is stored.
 """
 import os
 import subprocess
 import threading
+
+from rig import sh
 
 
 def run(rig):
@@ -13,12 +16,13 @@ def run(rig):
     may_store = threading.Event()
     may_store.set()
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
-    reader, mover = rig.mount("reader"), rig.mount("mover", env=held)
+    reader, mover = rig.mount("reader"), rig.mount("mover", "--async-close", env=held)
     for tree in "tree", "next":
         (mover / tree).mkdir()
         (mover / tree / "Makefile").write_text("out: in\n\tcp $< $@\n")
         (mover / tree / "out").write_text("old")
         (mover / tree / "in").write_text(tree)
+    sh("sync", mover)
     may_store.clear()
     os.rename(mover / "tree", mover / "last"), os.rename(mover / "next", mover / "tree")
     rig.pause("mover")

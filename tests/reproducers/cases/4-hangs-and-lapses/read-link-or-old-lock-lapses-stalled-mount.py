@@ -2,10 +2,13 @@
 
 Another mount has only read the link, as `ls -l` does, and has written below its target by another path. Or it has read a file on which it
 had a lock since before the removal.
+With deferred closes such a rename returns before it is stored.
 """
 import fcntl
 import os
 import threading
+
+from rig import sh
 
 
 def run(rig):
@@ -15,10 +18,11 @@ def run(rig):
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
     b = rig.mount("b")
     for name in "link", "lock":
-        a = rig.mount(name, env=held)
+        a = rig.mount(name, "--async-close", env=held)
         (a / name / "1").mkdir(parents=True)
         os.symlink("1", a / name / "current"), os.symlink("2", a / name / "next")
         (a / name / "1/out").write_text("old")
+        sh("sync", a)
         if name == "lock":
             fcntl.flock(os.open(b / name / "1/out", os.O_RDONLY), fcntl.LOCK_SH)
         may_store.clear()
