@@ -1,5 +1,8 @@
 //! Presenting a mount to a steward, and catching up from its welcome.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
