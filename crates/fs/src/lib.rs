@@ -72,7 +72,7 @@ pub use handles::{Handles, OpenMode};
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use lookups::CallerId;
-pub use names::rename::RenameMode;
+pub use names::rename::{RenameMode, Renamed};
 pub use names::{Listed, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;

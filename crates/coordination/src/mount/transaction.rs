@@ -361,8 +361,12 @@ impl Transaction<'_> {
 
     /// Whether the last change to `ino` is durable, so that no lapse can take it back.
     pub fn is_saved(&self, ino: Ino) -> bool {
-        let last = self.view.last_write(&Key::first_of(ino));
-        !last.is_some_and(|last| self.writer.outbox.holds(last))
+        self.is_key_saved(&Key::first_of(ino))
+    }
+
+    /// The same for any key.
+    pub fn is_key_saved(&self, key: &Key) -> bool {
+        !self.view.last_write(key).is_some_and(|last| self.writer.outbox.holds(last))
     }
 
     /// The index that this attempt reads.

@@ -19,6 +19,14 @@ pub enum RenameMode {
     Exchange,
 }
 
+/// A rename that has been made.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Renamed {
+    /// What has taken another's place, with times that a redo may not move. If a stall hid that, whatever
+    /// other mounts built from the old one would look up to date for good. So it is stored before it returns.
+    pub antedated: Option<Ino>,
+}
+
 /// How one transaction of a rename ended.
 enum Attempt {
     Done,
@@ -42,7 +50,7 @@ impl Names {
         self.rename_if(caller, from, to, mode, is_between_writes, |_, _| true).await.map(drop)
     }
 
-    /// Like [`Self::rename`], but returns false and moves nothing unless `may_move` agrees.
+    /// Like [`Self::rename`], but returns `None` and moves nothing unless `may_move` agrees.
     ///
     /// `may_move` is shown the source, and in an exchange the target. It runs within the transaction.
     pub async fn rename_if(
@@ -53,9 +61,9 @@ impl Names {
         mode: RenameMode,
         is_between_writes: impl Fn(Ino) -> bool,
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
-    ) -> Result<bool> {
+    ) -> Result<Option<Renamed>> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
-        let (mut committed, mut replaced) = (Vec::new(), None);
+        let (mut committed, mut replaced, mut renamed) = (Vec::new(), None, Renamed::default());
         loop {
             let attempt = self.context.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
@@ -66,12 +74,16 @@ impl Names {
                     return Ok(Attempt::Declined);
                 }
                 self.rebuildable.note_name(source, &to);
-                if source.kind == Kind::File {
+                let is_dated = source.kind == Kind::File && {
                     let file = (source.ino, &inode::load(transaction, source.ino)?);
-                    if self.commits.clock_times.is_being_saved(file, target.is_some(), now) {
-                        transaction.note_dated(source.ino);
-                    }
+                    self.commits.clock_times.is_being_saved(file, target.is_some(), now)
+                };
+                if is_dated {
+                    transaction.note_dated(source.ino);
                 }
+                // The store may still have whatever has just lost the name.
+                let takes_place = target.is_some() || !transaction.is_key_saved(&to);
+                renamed.antedated = (takes_place && !is_dated).then_some(source.ino);
                 let mut moving = [source].into_iter().chain(exchanged);
                 match moving.find(|entry| {
                     !committed.contains(&entry.ino) && self.context.open.has_staged(entry.ino)
@@ -83,7 +95,7 @@ impl Names {
             });
             let ino = match attempt.await? {
                 Attempt::Done => break,
-                Attempt::Declined => return Ok(false),
+                Attempt::Declined => return Ok(None),
                 Attempt::NeedsCommit(ino) => ino,
             };
             require(is_between_writes(ino), libc::ESTALE)?;
@@ -93,7 +105,7 @@ impl Names {
         if let Some(entry) = replaced {
             self.quotas.charge_if_unlinked(entry.ino).await;
         }
-        Ok(true)
+        Ok(Some(renamed))
     }
 }
 

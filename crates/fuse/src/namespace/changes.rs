@@ -68,7 +68,7 @@ impl Namespace {
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
-        self.store_end_of(lock_file).await;
+        self.store_change_of(lock_file).await;
         Ok(())
     }
 
@@ -111,25 +111,25 @@ impl Namespace {
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         let lock_file = self.own_lock_file(thread, from).await;
-        while !self
-            .filesystem
-            .names
-            .rename_if(check, source, target, mode, is_locked, may_move)
-            .await?
-        {
-            self.cached_names.await_receipts([from, to]).await?;
-        }
+        let names = &self.filesystem.names;
+        let renamed = loop {
+            match names.rename_if(check, source, target, mode, is_locked, may_move).await? {
+                Some(renamed) => break renamed,
+                None => self.cached_names.await_receipts([from, to]).await?,
+            }
+        };
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.nodes.note_renamed(from, to, mode);
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        self.store_end_of(lock_file).await;
+        self.store_change_of(lock_file.or(renamed.antedated)).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
     /// The file at `dentry`, if it is named as a lock file and `thread` has written and closed it.
+    /// That close has stored its name. If a crash lost its removal, it would be back for good.
     async fn own_lock_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
         if !dentry.name.ends_with(LOCK_FILE_SUFFIX) {
             return None;
@@ -138,9 +138,9 @@ impl Namespace {
         Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
     }
 
-    /// A lock file's close has stored its name. If a crash lost its removal, it would be back for good.
-    async fn store_end_of(&self, lock_file: Option<Ino>) {
-        if let Some(ino) = lock_file {
+    /// Waits until the change of a name of `inode` is stored.
+    async fn store_change_of(&self, inode: Option<Ino>) {
+        if let Some(ino) = inode {
             // The name has gone whatever becomes of this, so the call must not fail.
             let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
         }

@@ -1,9 +1,6 @@
-"""`make` says for ever that there is nothing to do, if a stalled mount had put in place something whose times Tarn may not move.
+"""`make` ends up building from the new source, if a mount stalls just after it has put in place something whose times Tarn may not move.
 
-That is a directory that is renamed into place, a symbolic link that is swapped, or a file with a chosen time, as from `rsync -t`. The
-call returns, and its mount stalls before storing it. Another mount builds from the old source, and then the change is made again.
-Cause: crates/coordination/src/mount/redo/meanwhile.rs can only date one file afresh, and only if its time came from the clock.
-Fix: none is known that does not lapse the mount for a mere read. journal/bugs/make-misses-old-times-put-in-place.md has the reasons.
+That is a directory that is renamed into place, a symbolic link that is swapped, or a file with a chosen time, as from `rsync -t`.
 """
 import contextlib
 import os
