@@ -9,6 +9,7 @@ use tarn_format::{DurableBatch, Ino, Manifest};
 use tarn_host::{Moment, Task};
 use tarn_store::Version;
 
+use super::holdings::Holdings;
 use super::joining::Joining;
 use super::shared::Shared;
 use super::state::State;
@@ -70,6 +71,7 @@ impl Shared {
                 self.liveness.lock().note_answer(sent, read_lease, lease);
                 self.liveness.lock().note_revision(now, revision);
                 state.reporting.note_answer(sent);
+                self.nameless.note_answer(sent, &state.roster);
                 state.revive_if_allowed(&self.in_use);
                 self.progress.notify_waiters();
             }
@@ -132,10 +134,12 @@ impl Shared {
                 state.reporting.count_report();
                 self.in_use.note_shown(shown);
             }
-            ToMount::Unheard { writer: reader, keys } => {
+            ToMount::Unheard { writer: reader, keys, may_have_polled } => {
                 state.reporting.count_report();
                 // This mount knows what it has read itself.
-                self.in_use.note_unheard(if reader == writer.id { &[] } else { &keys });
+                let keys = if reader == writer.id { &[] } else { &keys[..] };
+                let held = if may_have_polled { &Holdings::default() } else { &session.holdings };
+                self.in_use.note_unheard(keys, held);
             }
             ToMount::HandingOver => state.reporting.note_handover(),
             ToMount::GarbageCollected { succeeded } => {
@@ -145,6 +149,7 @@ impl Shared {
                 self.answer_for_releases(asker, ino, question)
             }
             ToMount::ReleasesFinished { question } => _ = state.release_questions.remove(&question),
+            ToMount::HeldElsewhere(files) => self.nameless.note_held_elsewhere(files),
             ToMount::RollCall => self.liveness.lock().beat(now),
             ToMount::Nominate => self.handle_nomination(state),
             ToMount::Succeed { head, version } => {
