@@ -16,9 +16,13 @@ A contended rename of a directory waits some 20 ms for each end, or half a secon
 **Still open.** A lookup holds the new parent's lock, so it cannot wait for ever. After 2 s, or once the lock seems to be its own, it gets a new node as before.
 If a program then uses that, the locks and watches stay behind, though `..` is right (`busy-parent-leaves-a-lock-behind`).
 
+**Why no fix is possible** for that. `__d_unalias` in `fs/dcache.c` only tries the old parent's lock, and `__down_read_trylock` in `kernel/locking/rwsem.c` fails while anybody holds it exclusively or is queued for it.
+`fuse_dir_fsync` takes it before it sends any request, so the daemon cannot hold such calls back. Only a rename waits for that lock, but it needs the new parent's too, which the waiting lookup has.
+So the lookup could only wait for as long as programs keep the old parent busy, with every change in the new parent stalled behind it, or fail.
+
 **Test.** `dot-dot-is-old-parent`, `directory-lock-has-two-holders-after-a-move`, `inotify-watch-left-behind`, `moved-directory-keeps-its-place` and `dot-dot-among-busy-parents`.
 
 **Attacked.** Eight processes made, renamed and removed names, and ran `find` and `rm -rf`, in five directories that another mount moved, exchanged and nested ten times a second: under a daemon with root, one in a container and one
 without rights, and with watches, SIGTERM, SIGKILL, a detached mount and a stalled one. Nothing deadlocked, and `..` ended up right. That and single moves showed [a made-up name in `getcwd`](getcwd-shows-a-made-up-name.md) and
 [a directory in which nothing worked](unreachable-parent-stops-all-work.md). Under a daemon that cannot inspect its callers, renames queued behind each other for up to 14 s, and a few calls gave `ESTALE`
-(`unseen-rename-in-a-moved-directory-stalls`). That is open: a shorter wait would take a starved thread's lock for the caller's own, and give the wrong `..` again.
+(`unseen-rename-in-a-moved-directory-stalls`). That is [mended since](unseen-rename-in-a-moved-directory-stalls.md).

@@ -10,7 +10,7 @@ so each user's are still searched apart, and it comes at most once a second. It 
 **Cost.** One pass over all descriptors on the machine after a watcher has ended, and a second or so of replay that nobody hears.
 
 **Still open.** If the sender ends before its watch has been found, nothing shows that there ever was one. To sweep after every caller that ends would mean sweeping all the time, on every mount
-(`inotify-watch-of-a-brief-sender-is-deaf`).
+(since [mended in part](inotify-watch-of-a-brief-sender-is-deaf.md)).
 
 **Test.** `inotify-watch-of-a-stranger-goes-deaf`.
 

@@ -2,6 +2,7 @@
 //! directories that other mounts move.
 
 mod changes;
+mod contests;
 mod moves;
 mod parents;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 
+use self::contests::Contests;
 use self::moves::Moves;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
@@ -45,6 +47,7 @@ pub(crate) struct Namespace {
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
     moves: Moves,
+    contests: Contests,
 }
 
 impl Namespace {
@@ -59,6 +62,7 @@ impl Namespace {
             sightings: Sightings::new(notifier.clone()),
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
+            contests: Contests::new(),
         }
     }
 
@@ -77,6 +81,9 @@ impl Namespace {
             if let Some(node) = self.nodes.directory_at(dentry) {
                 return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
+        }
+        if sought.is_none() {
+            self.turn_back_lookup(dentry.directory).await?;
         }
         let mut entry = self.look_up_name(thread, dentry).await?;
         if sought.is_none() && self.nodes.is_stand_in(entry.node) {

@@ -100,6 +100,11 @@ impl Thread {
         Pid::from_raw(self.0 as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
     }
 
+    /// The same, or it only waits for its parent to take note.
+    pub(crate) fn has_ended(self) -> bool {
+        self.state() == Some('Z') || self.is_gone()
+    }
+
     /// Whether it will end as soon as the kernel lets go of it. Any fatal signal shows as a pending `SIGKILL`.
     pub(crate) fn is_being_killed(self) -> bool {
         let pending = || u64::from_str_radix(field(&self.read("status")?, "SigPnd:")?, 16).ok();
@@ -132,11 +137,6 @@ impl Thread {
     /// that of a light sleep as it wakes, but has no channel to wait on then.
     pub(crate) fn is_blocked(self) -> bool {
         self.read("wchan").is_some_and(|channel| channel != "0")
-    }
-
-    /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
-    pub(crate) fn is_held_up(self) -> bool {
-        self.state() == Some('D')
     }
 
     /// How much processor time the thread has had, or `None` if it is not runnable.
@@ -364,7 +364,8 @@ impl OwnThread {
         Self(fs::canonicalize("/proc/thread-self").ok())
     }
 
-    /// Like [`Thread::is_held_up`]. One that cannot be seen counts as held up, or the wait would never end.
+    /// Whether it is in a deep sleep, as for a lock or a locked page, and not waiting for a reply.
+    /// One that cannot be seen counts as held up, or the wait would never end.
     pub(crate) fn is_held_up(&self) -> bool {
         let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
         status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))

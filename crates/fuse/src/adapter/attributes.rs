@@ -79,7 +79,7 @@ impl InodeAttributes {
             self.catch_up_with_names(thread, node).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
-        self.replay.note_caller(thread);
+        self.replay.note_caller(thread).await;
         let mut stat = stat?;
         self.cache.keep_stamp(thread, node, &stat);
         if self.nodes.may_be_dirty(stat.ino) {

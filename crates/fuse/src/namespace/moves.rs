@@ -28,7 +28,7 @@ use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
 use crate::nodes::{LIMBO, Position};
 use crate::own_calls::{NAME_BYTES, node_of, step};
-use crate::threads::{Shares, Thread};
+use crate::threads::{OwnThread, Shares, Thread};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
 pub(super) const RENAME_LOCK: NodeId = NodeId(0);
@@ -384,7 +384,7 @@ impl Namespace {
 
     /// Has a thread of ours `make` a call in `directory`. It is left behind if it is held up by a lock,
     /// unless that `is_worth_waiting` for.
-    async fn call(
+    pub(super) async fn call(
         &'static self,
         caller: Thread,
         directory: NodeId,
@@ -396,7 +396,7 @@ impl Namespace {
             let (place, thread) = (SHARES.take(caller).await, thread.clone());
             has_place.store(true, SeqCst);
             let make = move |directory: BorrowedFd<'_>| {
-                thread.get_or_init(Thread::current);
+                thread.get_or_init(OwnThread::current);
                 make(directory);
                 drop(place);
                 Some(())
@@ -407,8 +407,8 @@ impl Namespace {
             let mut looks = 0;
             while looks < LOOKS_MAX {
                 sleep(LOOK_INTERVAL).await;
-                let is_held_up = !has_place.load(SeqCst)
-                    || thread.get().is_some_and(|it| !it.is_visible() || it.is_held_up());
+                let is_held_up =
+                    !has_place.load(SeqCst) || thread.get().is_some_and(OwnThread::is_held_up);
                 looks += usize::from(is_held_up && !is_worth_waiting());
             }
         };

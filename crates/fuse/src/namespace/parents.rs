@@ -25,6 +25,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const TRIES_MAX: usize = 200;
 /// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
 const UNSEEN_TRIES_MAX: usize = 24;
+/// How often it is tried before such a caller is turned back, if it may be a rename in the directory.
+const TRIES_BEFORE_TURNING_BACK: usize = 2;
 /// How often a parent must prove to be out of reach, since other moves can make it seem so.
 const UNREACHABLE_TRIES_MAX: usize = 4;
 const NAMES_PER_FETCH: usize = 512;
@@ -44,7 +46,7 @@ impl Namespace {
         Box::pin(self.follow_parent(thread, directory, stat.clone())).await
     }
 
-    fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
+    pub(super) fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
         let is_true = |parent| parent != LIMBO && self.nodes.ino(parent) == stat.attributes.parent;
         directory == NodeId::ROOT
             || self.nodes.position(directory).is_none_or(|position| is_true(position.parent))
@@ -63,7 +65,7 @@ impl Namespace {
             self.nodes.promote(directory);
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
-        let mut unreachable_tries = 0;
+        let (mut unreachable_tries, may_turn_back) = (0, !self.contests.has(directory));
         while !self.is_in_parent(directory, &stat) {
             tries += 1;
             let mut outcome = self.bring_to_parent(caller, directory, &stat).await;
@@ -87,6 +89,9 @@ impl Namespace {
                 (Err(Obstacle::Lock), Some(true)) => break,
                 (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
                     unseen_tries += 1;
+                    if may_turn_back && unseen_tries == TRIES_BEFORE_TURNING_BACK {
+                        self.turn_back_check(caller, directory).await?;
+                    }
                     match (unseen_tries >= UNSEEN_TRIES_MAX, Arc::strong_count(&waiting)) {
                         (false, _) => sleep(RETRY_INTERVAL).await,
                         // Nobody else is left who could hold it.
@@ -98,6 +103,10 @@ impl Namespace {
                 _ => sleep(RETRY_INTERVAL).await,
             }
             stat = self.filesystem.inodes.stat(stat.ino).await?;
+        }
+        match self.is_in_parent(directory, &stat) {
+            true => self.contests.end(directory),
+            false => self.contests.lose(directory),
         }
         if stat.attributes.links == 0 && self.nodes.dentry_of(directory).is_none() {
             self.drop_names_below(caller, directory).await;

@@ -5,6 +5,7 @@
 //! sent a GETATTR, we look at its process's entry in `/proc`. We also look once at each process that
 //! has started since the last look, which may have inherited a watch. A watcher that ends may have sent its
 //! descriptor to any process at all, so its watches count until a *sweep* has looked at every one.
+//! One that ends before it has been found brings a sweep too, if it was caught in the act of adding a watch.
 //!
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
@@ -15,6 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
@@ -39,6 +41,8 @@ const THREADS_MAX: usize = 32;
 /// The threads that have asked for attributes since the last look.
 pub(super) struct Callers {
     threads: Sharded<Thread, Option<Process>>,
+    /// Those of them that first asked in order to add a watch. To look at every request would cost too much.
+    adders: Mutex<HashSet<Thread>>,
     has_some: Notify,
 }
 
@@ -55,6 +59,8 @@ pub(super) struct Lookout {
     watches: Arc<Watches>,
     /// The watches whose holders have ended, each with the time of the sweep for it, once that has begun.
     adrift: HashMap<(Ino, NodeId), Option<Instant>>,
+    /// Whether a thread that was adding a watch has ended unsearched since the last sweep.
+    has_missed_adder: bool,
     next_sweep: Instant,
     /// When the last look began.
     looked_at: Instant,
@@ -86,12 +92,16 @@ pub(super) struct Discovery {
 
 impl Callers {
     pub(super) fn new() -> Self {
-        Self { threads: sharded(), has_some: Notify::new() }
+        Self { threads: sharded(), adders: Mutex::default(), has_some: Notify::new() }
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
-    pub(super) fn note(&self, thread: Thread) {
+    pub(super) async fn note(&self, thread: Thread) {
         if !thread.is_anonymous() && !self.threads.contains_key(&thread) {
+            let call = Box::pin(thread.waiting_call()).await;
+            if call.is_some_and(|call| call.number == libc::SYS_inotify_add_watch) {
+                self.adders.lock().insert(thread);
+            }
             self.threads.insert(thread, thread.process());
             self.has_some.notify_one();
         }
@@ -139,6 +149,7 @@ impl Lookout {
             users,
             watches,
             adrift,
+            has_missed_adder: false,
             next_sweep,
             looked_at,
             rests_until,
@@ -149,6 +160,7 @@ impl Lookout {
     pub(super) fn has_suspects(&self) -> bool {
         !self.callers.threads.is_empty()
             || !self.adrift.is_empty()
+            || self.has_missed_adder
             || self.users.values().any(User::is_suspect)
     }
 
@@ -175,8 +187,12 @@ impl Lookout {
     /// Searches the processes of each user that is not resting, and brings the watches up to date.
     pub(super) async fn look(&mut self) -> Discovery {
         let began = Instant::now();
-        let is_sweep = began >= self.next_sweep && self.adrift.values().any(Option::is_none);
+        let adders = std::mem::take(&mut *self.callers.adders.lock());
+        self.has_missed_adder |= adders.into_iter().any(Thread::has_ended);
+        let is_sweep = began >= self.next_sweep
+            && (self.has_missed_adder || self.adrift.values().any(Option::is_none));
         if is_sweep {
+            self.has_missed_adder = false;
             self.known.clear();
             self.adrift.values_mut().for_each(|swept_at| _ = swept_at.get_or_insert(began));
         }

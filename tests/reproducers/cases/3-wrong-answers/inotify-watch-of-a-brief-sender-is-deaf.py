@@ -1,7 +1,4 @@
-"""A watch that was sent to an old process, which makes no call on the mount, is deaf if its sender ends at once.
-
-Cause: the daemon never finds the watch in the sender, and so has no reason to look at other processes. Fix: sweep them all now and then.
-"""
+"""A watch that was sent to an old process, which makes no call on the mount, hears of other mounts' changes even if its sender ends at once."""
 import ctypes
 import os
 import select

@@ -11,7 +11,6 @@ def run(rig):
     a, b = rig.mount("a"), rig.mount("b", prefix=rig.container())
     file = os.open(b / "file", os.O_WRONLY | os.O_CREAT)
     os.ftruncate(file, 5)
-    os.fsync(file)
     (a / "file").chmod(0o600)
     try:
         os.setxattr(file, "user.note", b"")
