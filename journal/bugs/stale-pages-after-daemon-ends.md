@@ -14,6 +14,6 @@ It stops for as long as the daemon is paused. The sentinel has 1.1 MB of private
 
 **Why no fix is possible** for the rest. A page has no term: `filemap_fault` and `filemap_splice_read` (`mm/filemap.c`) use any that is up to date, and one that is mapped is read without entering the kernel.
 `fuse_abort_conn` drops none. So nothing helps if the sentinel is frozen or killed too, or if somebody else aborts the connection. In a pause, a page that a mapping has changed cannot go either, since
-`fuse_launder_folio` waits for its write-back: faults on it wait, but `sendfile` still sends it. The sentinel gives up after 512 such hold-ups. A daemon that cannot abort its connection has no sentinel, as before.
+`fuse_launder_folio` waits for its write-back: faults on it wait, but `sendfile` still sends it. The sentinel gives up after 512 such hold-ups. A reply that was ready as the pause began fills its pages when it ends, and a waiting `sendfile` can take them before they go. A daemon that cannot abort its connection has no sentinel, as before.
 
-**Test.** `stale-pages-after-daemon-ends`, `stale-pages-after-pause`, `stale-pages-behind-a-held-page` and `daemons-end-spares-good-pages`. `stale-pages-without-a-sentinel` is expected to fail.
+**Test.** `stale-pages-after-daemon-ends`, `stale-pages-after-pause`, `stale-pages-behind-a-held-page`, `first-sendfile-after-a-stall`, and the guards `paused-fill-plants-old-pages` and `daemons-end-spares-good-pages`. `stale-pages-without-a-sentinel` is expected to fail.

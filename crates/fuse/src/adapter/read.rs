@@ -134,6 +134,12 @@ impl Reads {
         loop {
             let mark = self.nodes.mark();
             let bytes = self.excerpt(handle, read).await?.bytes;
+            // After a pause, this can run before the task that watches the read lease.
+            if self.filesystem.is_between_read_leases()
+                && !self.files.get(handle)?.access.executes()
+            {
+                self.nodes.note_stale(ino);
+            }
             // Catching up waits for these pages, so a `sendfile` would cut the new bytes off at the old size.
             if self.nodes.is_stale(ino) && !std::mem::replace(&mut has_size_risen, true) {
                 self.cache.raise_size(ino, offset..offset + u64::from(length)).await?;
