@@ -1,5 +1,8 @@
 //! Presenting a mount to a steward, and catching up from its welcome.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -111,8 +114,11 @@ impl Shared {
         state.taps.clear();
         state.uses.note_welcome(&welcome);
         state.alert(None, Vec::new());
-        let missed = state.reporting.resume(welcome.next_report).then(Key::everything);
-        self.in_use.note_unheard(missed.as_slice());
+        let last_holdings = state.reporting.take_last_holdings(welcome.next_report);
+        let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
+        let has_missed = state.reporting.resume(welcome.next_report, joining.hosts_steward);
+        let missed = has_missed.then(Key::everything);
+        self.in_use.note_unheard(missed.as_slice(), retained.unwrap_or(&last_holdings));
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),
@@ -144,6 +150,7 @@ impl Shared {
         if !state.collections.is_empty() {
             sender.send(&ToSteward::CollectGarbage);
         }
+        self.nameless.note_welcome(state.now, (welcome.epoch, &welcome.roster), &sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
         state.session = Some(Session {
