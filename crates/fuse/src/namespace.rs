@@ -2,6 +2,7 @@
 //! directories that other mounts move.
 
 mod changes;
+mod contests;
 mod moves;
 mod parents;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 
+use self::contests::Contests;
 use self::moves::Moves;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
@@ -45,6 +47,7 @@ pub(crate) struct Namespace {
     pub(crate) sightings: Sightings,
     pub(crate) cached_names: CachedNames,
     moves: Moves,
+    contests: Contests,
 }
 
 impl Namespace {
@@ -59,6 +62,7 @@ impl Namespace {
             sightings: Sightings::new(notifier.clone()),
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
+            contests: Contests::new(),
         }
     }
 
@@ -77,6 +81,9 @@ impl Namespace {
             if let Some(node) = self.nodes.directory_at(dentry) {
                 return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
+        }
+        if sought.is_none() {
+            self.turn_back_lookup(dentry.directory).await?;
         }
         let mut entry = self.look_up_name(thread, dentry).await?;
         if sought.is_none() && self.nodes.is_stand_in(entry.node) {
@@ -146,8 +153,13 @@ impl Namespace {
                 Verdict::Refuse => return Err(Errno(libc::ESTALE)),
             }
         }
+        if self.own_calls.node_of(thread).is_none() {
+            self.cache
+                .settle_stamp_before(self.nodes.likely_node(dentry, &stat), &stat, Some(thread))
+                .await;
+        }
         let (node, is_contradicted) = self.nodes.introduce(dentry, &stat, mark);
-        Ok(self.entry(node, stat, is_contradicted))
+        Ok(self.entry(thread, node, stat, is_contradicted))
     }
 
     pub(crate) async fn look_up_node(&self, thread: Thread, node: NodeId) -> Result<Entry> {
@@ -159,7 +171,7 @@ impl Namespace {
             self.cache.drop_outgrown_pages(&stat).await;
         }
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
-        Ok(self.entry(node, stat, is_contradicted))
+        Ok(self.entry(thread, node, stat, is_contradicted))
     }
 
     /// Like [`Self::look_up_node`], but fails if that would put `directory` back where it has just left.
@@ -177,13 +189,14 @@ impl Namespace {
         Ok(entry)
     }
 
-    fn entry(&self, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
+    fn entry(&self, thread: Thread, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
         if is_contradicted {
             // A reply that overtook this one showed other attributes. Its caller is already
             // running, and must not meet the older ones, so the kernel is told to discard them.
             self.notifier.void_replies(node);
         }
         self.cache.keep_size_for_setattr(&stat);
+        self.cache.keep_stamp(thread, node, &stat);
         Entry { node, stat }
     }
 
