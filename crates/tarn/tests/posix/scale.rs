@@ -57,7 +57,7 @@ fn a_file_takes_a_million_scattered_writes_before_its_first_sync() {
     assert_eq!(testbed.start_cold([cold]).run("stat -c %s file"), "0");
 }
 
-/// One batch could not list what goes, and no reader could decode it.
+/// One batch could list neither what goes nor what stays, and no reader could decode it.
 #[test]
 #[ignore = "long"]
 fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
@@ -69,7 +69,7 @@ fn too_many_fragments_to_cut_off_at_once_give_efbig_and_go_in_steps() {
     file.sync_all().unwrap();
     drop(file);
     let file = open(mount.join("file"));
-    assert_eq!(file.set_len(0).unwrap_err().kind(), ErrorKind::FileTooLarge);
+    assert_eq!(file.set_len(WRITES).unwrap_err().kind(), ErrorKind::FileTooLarge);
     assert_eq!(file.metadata().unwrap().len(), 2 * WRITES);
     for size in (4..2 * WRITES).step_by(500_000).collect::<Vec<_>>().into_iter().rev() {
         file.set_len(size).and_then(|()| file.sync_all()).unwrap();
