@@ -41,6 +41,10 @@ A truncation should free its room at once, the rewrite that it may begin should 
 [the call chooses](bugs/rewrite-finds-its-room-taken.md) between the first two. A reservation has two figures: what its mount's files are expected to add, and the
 most that they may.
 
+## Files without a name
+
+Those that are still held count once, whoever holds them. Reservations listed them at first, and now [the steward keeps track](bugs/thousands-of-nameless-files-count-twice.md).
+
 ## Older builds
 
 A volume made by 4370cc6 took a quota, and 4370cc6 then mounted, wrote, checked, collected and exported it. The build from just before quotas also worked beside a

@@ -110,6 +110,8 @@ pub(crate) struct Testimony {
     pub(crate) members: Vec<WriterId>,
     /// One for each writer that was then absent.
     pub(crate) accounts: Vec<Account>,
+    /// As in [`Roster`].
+    pub(crate) crashed: Vec<WriterId>,
 }
 
 /// What other mounts have done during one writer's absence.

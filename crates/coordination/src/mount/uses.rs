@@ -162,6 +162,7 @@ impl Uses {
             published: self.published.clone(),
             members: roster.members.iter().map(|(writer, _)| *writer).collect(),
             accounts: roster.absent.iter().map(|it| it.writer).map(account).collect(),
+            crashed: roster.crashed.clone(),
         }
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended, so that nothing need be kept for it.
     pub(super) is_gone: bool,
+    /// Whether an earlier steward thought so. That frees its room under a quota, and nothing else.
+    pub(super) is_said_gone: bool,
     /// Whether this steward found it in a head that had stood for longer than a lease, and has not reached
     /// its machine since. If that is cut off now, the silence was its own and not an outage of the store.
     pub(super) is_long_silent: bool,
@@ -151,6 +153,7 @@ impl Peer {
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
+            is_said_gone: false,
             is_long_silent: false,
             lapse: None,
             may_store: true,
@@ -180,7 +183,9 @@ impl Peer {
 
     /// Whether it is suspended, and nothing is left of it to resume.
     pub(super) fn has_crashed(&self) -> bool {
-        self.standing == Standing::Suspended && self.is_gone && self.resumption.is_none()
+        self.standing == Standing::Suspended
+            && (self.is_gone || self.is_said_gone)
+            && self.resumption.is_none()
     }
 
     /// Whether it may have files open, and cannot be asked which.

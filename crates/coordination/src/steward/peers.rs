@@ -93,13 +93,16 @@ impl Peers {
         })
     }
 
+    pub(super) fn crashed(&self) -> Vec<WriterId> {
+        self.iter().filter(|peer| peer.has_crashed()).map(|peer| peer.record.writer).collect()
+    }
+
     pub(super) fn roster(&self, has_strays: bool) -> Roster {
         let counted = self.iter().filter(|peer| !peer.holds_nothing());
         let suspended = self.iter().filter(|peer| peer.standing == Standing::Suspended);
         let resuming = suspended.clone().filter(|peer| peer.resumption.is_some());
-        let crashed = suspended.clone().filter(|peer| peer.has_crashed());
         Roster {
-            crashed: crashed.map(|peer| peer.record.writer).collect(),
+            crashed: self.crashed(),
             suspended: suspended.map(|peer| peer.record.writer).collect(),
             resuming: resuming.map(|peer| peer.record.writer).collect(),
             steward: self.host.unwrap_or_default(),

@@ -27,6 +27,7 @@ impl Steward {
             published: self.ledger.watermarks().iter().map(|it| (it.writer, it.sequence)).collect(),
             members: Vec::new(),
             accounts: self.peers.iter().filter_map(Peer::account).collect(),
+            crashed: self.peers.crashed(),
         };
         let stored = (!testimony.accounts.is_empty()).then(|| testimony.to_stored());
         stored.filter(|stored| stored.len() <= STORED_BYTES_MAX).unwrap_or_default()
@@ -47,6 +48,12 @@ impl Steward {
     pub(super) fn hear_testimony(&mut self, mut testimony: Testimony) {
         for account in &mut testimony.accounts {
             self.handle_uses(account.absent, std::mem::take(&mut account.uses));
+        }
+        // This steward does not dial the writers that it has found suspended, unless they are in its way.
+        if self.recovery.is_some() {
+            let suspended = self.peers.iter_mut().filter(|it| it.standing == Standing::Suspended);
+            suspended
+                .for_each(|it| it.is_said_gone |= testimony.crashed.contains(&it.record.writer));
         }
         let is_current =
             testimony.index == Some(Testimony::index_of(&self.renewal.head().manifest));
