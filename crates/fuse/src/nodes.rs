@@ -75,6 +75,8 @@ struct Node {
     position: Position,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
+    /// The kernel takes the directory for removed, though it is not.
+    is_dead: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.

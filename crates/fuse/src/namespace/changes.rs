@@ -78,11 +78,13 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
+        let doomed = self.nodes.directory_at(&dentry);
         self.confirm_paths(check, [&dentry]).await?;
         self.filesystem
             .names
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
+        self.retire_if_alive(doomed).await;
         Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
@@ -97,6 +99,7 @@ impl Namespace {
         let locked = self.sightings.note_rename(thread, [from, to]);
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
+        let doomed = self.nodes.directory_at(to).filter(|_| mode == RenameMode::Replace);
         self.confirm_paths(check, [from, to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
@@ -119,6 +122,7 @@ impl Namespace {
             }
         };
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
+        self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
@@ -126,6 +130,18 @@ impl Namespace {
         self.store_change_of(lock_file.or(renamed.antedated)).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// Deals with the directory that the kernel has at a name which a call has removed or replaced.
+    ///
+    /// The kernel marks that node as dead, and will never list it or make a name in it again. But another
+    /// mount may have moved its directory away since the kernel looked.
+    async fn retire_if_alive(&self, doomed: Option<NodeId>) {
+        let Some(node) = doomed else { return };
+        match Box::pin(self.filesystem.inodes.stat(self.nodes.ino(node))).await {
+            Ok(stat) if stat.attributes.links == 0 => {}
+            _ => self.nodes.note_dead(node),
+        }
     }
 
     /// The file at `dentry`, if it is named as a lock file and `thread` has written and closed it.

@@ -68,6 +68,18 @@ impl Nodes {
         }
     }
 
+    /// Sees to it that `directory`'s inode gets a new node, since the kernel takes this one for removed.
+    pub(crate) fn note_dead(&self, directory: NodeId) {
+        let directories = &mut self.directories.lock();
+        self.dentry_of(directory).map(|dentry| self.vacate(directories, &dentry));
+        self.with(directory, |node| {
+            (node.is_dead, node.is_stand_in) = (true, false);
+            if directories.main.get(&node.ino) == Some(&directory) {
+                directories.main.remove(&node.ino);
+            }
+        });
+    }
+
     /// Sees to it that `directory` is not shown at `dentry` again.
     pub(crate) fn displace(&self, directory: NodeId, dentry: &Dentry) {
         let directories = &mut self.directories.lock();
@@ -139,9 +151,12 @@ impl Nodes {
             }
             _ => first,
         };
-        let is_stand_in = Some(id) != known
-            && self.main_in(directories, ino).is_some()
-            && self.is_main_in(directories, dentry.directory);
+        let has_main = self.main_in(directories, ino).is_some();
+        let is_stand_in =
+            Some(id) != known && has_main && self.is_main_in(directories, dentry.directory);
+        if !has_main && id != first && self.is_dead(first) {
+            directories.main.insert(ino, id);
+        }
         let outcome = {
             let mut node = self.entry(id, ino);
             node.is_stand_in |= is_stand_in;
@@ -196,7 +211,7 @@ impl Nodes {
     pub(crate) fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| node.position.parent = parent);
-        let Some(dentry) = dentry else { return };
+        let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
         let gives_way = |other| self.is_stand_in(other) && self.ino(other) == self.ino(directory);
         if directories.by_dentry.get(&dentry).is_none_or(|other| gives_way(*other)) {
             self.vacate(directories, &dentry);
@@ -242,7 +257,12 @@ impl Nodes {
     }
 
     fn main_in(&self, directories: &Directories, ino: Ino) -> Option<NodeId> {
-        directories.main.get(&ino).copied().or(Some(ino.into()).filter(|first| self.has(*first)))
+        let first = Some(ino.into()).filter(|first| self.has(*first) && !self.is_dead(*first));
+        directories.main.get(&ino).copied().or(first)
+    }
+
+    fn is_dead(&self, directory: NodeId) -> bool {
+        self.with(directory, |node| node.is_dead)
     }
 
     fn is_main_in(&self, directories: &Directories, node: NodeId) -> bool {

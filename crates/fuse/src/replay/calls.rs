@@ -272,6 +272,7 @@ impl<'a> Calls<'a> {
         let pretended = Vec::from_iter(pretended.map(|(spot, _)| spot.dentry.clone()));
         let outcome = self.replay.namespace.cached_names.while_uncached(&pretended, call);
         scene.lock().roles.clear();
+        scene.lock().looked_up.clear();
         outcome.unwrap_or(Err(Errno::BUSY))
     }
 

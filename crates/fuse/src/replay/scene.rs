@@ -35,6 +35,8 @@ pub(super) struct Scene {
     /// What to show at each name. Any other name is a step on the path, and shows the directory
     /// that the kernel has there.
     pub(super) roles: Vec<(Dentry, Role)>,
+    /// The names that the kernel has looked up for this call.
+    pub(super) looked_up: Vec<Dentry>,
     pub(super) opens_for_writing: bool,
 }
 
@@ -94,6 +96,18 @@ impl Replay {
         matches!(self.role_of(dentry), Some(Role::Former(node)) if self.nodes.is_directory(node))
     }
 
+    /// Fails unless the kernel has been shown the roles of the call that it is about to carry out.
+    ///
+    /// A rename on this mount can put a cached name in the place of one, just before the call. The kernel
+    /// would then move that real directory, or mark it as dead.
+    pub(crate) fn require_roles_shown(&self) -> Result<()> {
+        let Scene { roles, looked_up, .. } = &*self.scene.lock();
+        match roles.iter().all(|(at, _)| looked_up.contains(at)) {
+            true => Ok(()),
+            false => Err(Errno(libc::EBUSY)),
+        }
+    }
+
     fn role_of(&self, dentry: &Dentry) -> Option<Role> {
         self.scene.lock().roles.iter().find(|(at, _)| at == dentry).map(|(_, role)| *role)
     }
@@ -111,7 +125,9 @@ impl Replay {
             false => Ok(None),
         };
         let held = present.map_err(|_| REFUSED)?.and_then(|it| self.held_node(&dentry, it));
-        let node = match (self.role_of(&dentry), held) {
+        let role = self.role_of(&dentry);
+        self.scene.lock().looked_up.extend(role.map(|_| dentry.clone()));
+        let node = match (role, held) {
             (Some(Role::Former(node)), _) if self.is_elsewhere(node, &dentry) => {
                 return Err(REFUSED);
             }

@@ -48,6 +48,7 @@ impl Dispatcher {
                 adapter.replay.phantom(kind == FUSE_MKDIR).entry().into()
             }
             (FUSE_RENAME, _) => {
+                adapter.replay.require_roles_shown()?;
                 let directory = NodeId(request.take()?);
                 let (from, to) =
                     (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
@@ -61,7 +62,8 @@ impl Dispatcher {
                 let open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO | FOPEN_NOFLUSH;
                 Reply::of(&fuse_open_out { fh: u64::MAX, open_flags, backing_id: 0 })
             }
-            (FUSE_UNLINK | FUSE_RMDIR | FUSE_FLUSH, _) => ().into(),
+            (FUSE_RMDIR, _) => adapter.replay.require_roles_shown()?.into(),
+            (FUSE_UNLINK | FUSE_FLUSH, _) => ().into(),
             (FUSE_GETXATTR, _) => return Err(Errno(libc::ENODATA)),
             // ENOSYS would make the kernel stop sending such requests for anybody.
             _ => return Err(Errno(libc::EPERM)),
