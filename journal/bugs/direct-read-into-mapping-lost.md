@@ -4,7 +4,7 @@
 
 **Cause.** The read pins the pages, and [the kernel drops them](read-into-mapping-lost.md).
 
-**Why no fix is possible.** `fuse_file_mmap` calls `invalidate_inode_pages2` for every direct handle, before it sends any request, and that takes pinned pages out of the file too.
+**Why no fix is possible.** `fuse_file_mmap` (`fs/fuse/file.c`) calls `invalidate_inode_pages2` for every direct handle, shared or private, and sends no request, and that takes pinned pages out of the file too.
 When the read ends, its pages belong to no file, so marking them dirty does nothing. The target's daemon gets the same requests as if the program had only touched those pages. It
 never has the bytes, and cannot even tell that any are missing. What else was weighed:
 

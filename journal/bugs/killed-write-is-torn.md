@@ -14,6 +14,9 @@ its process is ending, and its last piece was not broken off.
 requests as one of 2 MiB that returns, and whose program is killed next. That one must be kept. An INTERRUPT comes only if the signal meets
 a piece in the daemon, and comes for harmless signals too. Ending every call after one piece would be safe, but breaks programs that ignore short counts.
 
+**Why no fix is possible.** `fuse_direct_io` (`fs/fuse/file.c`) keeps the rest of the call in a local count, and `fuse_send_write` sends only a piece's offset, size, open flags and lock owner. The loop ends alike when the
+count is used up and when a piece fails, and a killed thread's piece is withdrawn unread. That leaves a gap in the requests' numbers, but so does the first piece of the program's next call, or any request of any killed process. To take a call back on such a sign would lose writes that had returned.
+
 **Cost.** A look in `/proc` for every piece, which took a small write from 14 to 24 µs.
 
 **Test.** `killed-write-is-torn` and `killed-write-takes-only-itself`. `killed-unseen-write-is-torn` shows what is left.

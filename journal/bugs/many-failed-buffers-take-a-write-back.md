@@ -13,6 +13,7 @@ separate share of threads, and does not wait for one.
 **Why no more is possible.** `fuse_direct_io` returns the same count whether its next page is bad or its thread has been killed, and sends nothing in
 either case. So an address that goes bad in the microseconds after the look is still taken for a kill, if the thread and its program both end before anything
 else has closed, synced or written to the file. To keep every call whose thread is gone would tear the killed calls of most programs with threads.
+Nor do the process's counts of written bytes or `IN_MODIFY` tell them apart, since to the kernel both calls have succeeded. To keep looking at the thread would only move the race to its exit.
 
 **Cost.** One more file in `/proc` is read for each piece but a call's last. A program with threads that is killed while its buffer cannot be paged
 in now leaves part of its call, unless [the page comes soon after](killed-write-outlives-its-thread.md).

@@ -5,7 +5,7 @@ ended as `wmwm`. When pages were written back whole, it ended as `mmmm`.
 
 **Cause.** Since [only changed bytes count as stores](mapping-overwrites-other-mounts-bytes.md), the first and third bytes were none.
 
-**Why no fix is possible.** The kernel marks a page dirty at its first store (`fuse_page_mkwrite`), sees no later one, and sends only the page. So a program that stores only the second and fourth
+**Why no fix is possible.** The kernel marks a page dirty at its first store (`fuse_page_mkwrite` in `fs/fuse/file.c`, which sends no request), sees no later one, and sends only the page. So a program that stores only the second and fourth
 bytes causes the same requests, and for it `wmwm` is right. Each other answer breaks a promise for one of the two programs:
 
 - `mmmm` destroys two synced bytes of the other mount's, in a range that the second program never wrote. That is `mapping-overwrites-other-mounts-bytes` again, in which disjoint writes were enough.

@@ -5,7 +5,7 @@
 **Cause.** Such a write is [in doubt](rwf-append-overwrites.md), and replaces none of another mount's bytes.
 
 **Why no fix is possible.** `unseen-appends-at-the-end-overwrite` makes the same calls with `RWF_APPEND`, and there the later commit must not replace the earlier. For that flag `generic_write_checks` only puts the kernel's size
-in place of the offset, and `fuse_write_flags` passes on no flag of the call but `O_SYNC` and `O_DSYNC`. Both kinds of call extend the file, and so take the same lock. The caller's pid is 0. So the daemons get
+in place of the offset, and `fuse_write_flags` passes on no flag of the call but `O_SYNC` and `O_DSYNC`. Both kinds of call extend the file, and so take the same lock (`fuse_dio_wr_exclusive_lock`, which is in `fs/fuse/file.c` too). The caller's pid is 0. So the daemons get
 the same requests in both cases, and must give one answer. An error that loses nothing confirmed wins over the silent loss of a closed record.
 
 **Considered.** Keeping both sides gives the plain writes a longer file than either wrote. Keeping the kernel's size false, so that the two calls differ in their offsets, falsifies `lseek`, `sendfile` and the file position, and any `stat` undoes it.

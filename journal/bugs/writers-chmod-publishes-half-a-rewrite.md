@@ -13,7 +13,8 @@ failed with `EIO` if a lapse had lost the file's writes.
 
 **Why no fix is possible** for the rest. Once a change of attributes has returned, no mount may see the old attributes. That leaves a choice of bytes to show with the new ones.
 Before the first write it is between an empty file, which a rewrite must never show, and the old bytes (`attributes-overtake-an-unfinished-rewrite`).
-After a write it is between the old bytes and those written so far. `writers-widening-chmod-publishes-half-a-rewrite` asks for the first and `attributes-overtake-their-bytes` for the second, after
+After a write it is between the old bytes and those written so far. `writers-widening-chmod-publishes-half-a-rewrite` asks for the first and `widening-chmod-exposes-old-bytes` for the second, after
 the same calls. The second wins, since it keeps private bytes private and `make` right. Other mounts could only be made to wait for the close, which may never come.
+To stage such a mode with the writes would satisfy both open cases, but only by hiding a `chmod` that has returned, for as long as the file stays open, and losing it with the writes. That breaks a promise as firm as the other two.
 
 **Attacked.** 80 rewrites with an `fchmod` in the middle or at the end, with and without set-id bits, by root and by the owner, all left the mode and bytes that a local filesystem leaves.

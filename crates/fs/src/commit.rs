@@ -260,11 +260,14 @@ impl Commits {
             }
             let mut staged = file.staged.lock();
             let old = inode::load(transaction, file.ino)?;
-            if !staged.filler.gaps().is_empty() {
+            if !staged.filler.is_empty() {
                 staged.baseline.iter_mut().for_each(|baseline| baseline.be_thorough(&old));
                 let merge = Merge::of(transaction, file.ino, &old, &mut staged)?;
                 let (inode, room) =
                     ((file.ino, &old), staged.room_to_give_way().min(stretches_max));
+                if staged.has_filler_in_the_way(transaction, inode, &merge)? {
+                    return Ok(Attempt::Conflict);
+                }
                 match staged.superseded_filler(transaction, inode, &merge, 0..u64::MAX, room + 1)? {
                     superseded if superseded.len() > room => return Ok(Attempt::Stale),
                     superseded if superseded.is_empty() => {}

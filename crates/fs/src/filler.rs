@@ -48,6 +48,8 @@ pub(crate) struct Filler {
     sources: RangeMap<u64, Source>,
     /// The file's version then, if it was the same for all of them.
     version: Option<u64>,
+    /// The same as `sources`, for pages whose gaps there was no room to note. Those cannot give way.
+    untracked: RangeMap<u64, Source>,
     /// Set once the file could not be read, so that only one write-back waits out an outage.
     pub(crate) is_unreadable: bool,
     /// Set while it cannot be read promptly.
@@ -113,6 +115,25 @@ impl Filler {
         self.sources.extend(beneath.sources);
     }
 
+    /// Notes that there is filler somewhere over `beneath`. Any that was there already is no newer for that.
+    pub(crate) fn add_untracked(&mut self, beneath: Beneath) {
+        for (part, source) in beneath.sources {
+            let new = Vec::from_iter(self.untracked.gaps(&part));
+            self.untracked.extend(new.into_iter().map(|range| (range, source)));
+        }
+    }
+
+    /// Notes that a call has replaced every byte in `range`, as a write-back does not.
+    pub(crate) fn remove_untracked(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.untracked.remove(range);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.gaps.is_empty() && self.untracked.is_empty()
+    }
+
     /// Notes that `range` no longer holds filler.
     pub(crate) fn remove(&mut self, range: Range<u64>) {
         if !range.is_empty() {
@@ -136,17 +157,9 @@ impl Staged {
         if gaps.is_empty() || *version == Some(committed.version) {
             return Ok(superseded);
         }
-        // A rival rewrite is replaced whole, so what it has done away with stays.
-        let has_rival = self.has_rival(committed);
-        let has_changed = |then, now| now != then && !(has_rival && now == Source::Hole);
         for (stretch, then) in sources.overlapping(&range) {
-            let stretch = common(stretch, &range);
-            let changed = match then {
-                Source::Unknown => vec![stretch],
-                _ => (self.sources(transaction, ino, merge, stretch)?.into_iter())
-                    .filter_map(|(part, now)| has_changed(*then, now).then_some(part))
-                    .collect(),
-            };
+            let copy = (common(stretch, &range), *then);
+            let changed = self.changed_since(transaction, (ino, committed), merge, copy)?;
             let found = changed.into_iter().flat_map(|part| gaps.within(part));
             superseded.extend(found.take(limit - superseded.len()));
             if superseded.len() == limit {
@@ -154,6 +167,41 @@ impl Staged {
             }
         }
         Ok(superseded)
+    }
+
+    /// Whether filler that cannot give way may be over something that another mount has committed since.
+    pub(crate) fn has_filler_in_the_way(
+        &self,
+        transaction: &mut Transaction<'_>,
+        inode: (Ino, &Attributes),
+        merge: &Merge,
+    ) -> Result<bool> {
+        for (stretch, then) in self.filler.untracked.iter() {
+            if !self.changed_since(transaction, inode, merge, (stretch.clone(), *then))?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The parts of `range` that no longer show what they did `then`.
+    fn changed_since(
+        &self,
+        transaction: &mut Transaction<'_>,
+        (ino, committed): (Ino, &Attributes),
+        merge: &Merge,
+        (range, then): (Range<u64>, Source),
+    ) -> Result<Vec<Range<u64>>> {
+        if then == Source::Unknown {
+            return Ok(vec![range]);
+        }
+        let mut parts = self.sources(transaction, ino, merge, range)?;
+        // A rival rewrite is replaced whole, so what it has done away with stays.
+        parts.retain(|(_, now)| {
+            *now != then && !(*now == Source::Hole && self.has_rival(committed))
+        });
+        Ok(parts.into_iter().map(|(part, _)| part).collect())
     }
 
     /// Divides `range` by what would show there if no piece were staged. Beyond a truncation, that is only what it spares.

@@ -194,6 +194,9 @@ impl Writes {
         {
             let mut staged = file.staged.lock();
             staged.save_from(&edit, intent == Intent::Stores);
+            if intent != Intent::Stores {
+                staged.filler.remove_untracked(edit.replaces());
+            }
             staged.edit(edit, self.context.host.wall_clock_ns());
         }
         open.note_write();

@@ -200,13 +200,14 @@ impl Writes {
         for ((merged, byte), is_stored) in merged.iter_mut().zip(pages).zip(is_stored) {
             *merged = if *is_stored { *byte } else { *merged };
         }
-        let gaps = match has_room {
-            true => unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]),
-            false => Bitmap::default(),
-        };
+        let gaps = unwritten(&open.file.staged.lock(), offset, &is_stored[..merged.len()]);
         self.edit_in_turn(open, Edit::Write(offset, &merged), Intent::Stores).await?;
         let mut staged = open.file.staged.lock();
-        staged.filler.add(gaps, beneath);
+        if has_room {
+            staged.filler.add(gaps, beneath);
+        } else if !gaps.is_empty() {
+            staged.filler.add_untracked(beneath);
+        }
         self.spiller.account(&mut staged);
         Ok(())
     }
