@@ -39,7 +39,7 @@ use crate::write_calls::WriteCalls;
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 /// How the name of its rollback journal ends.
-pub(crate) const JOURNAL_SUFFIX: &[u8] = b"-journal";
+const JOURNAL_SUFFIX: &[u8] = b"-journal";
 /// How the name of its write-ahead log ends.
 pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
 

@@ -216,7 +216,7 @@ impl Locks {
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         if may_downgrade {
-            Box::pin(self.sqlite.commit_journals(file.ino, request, proof)).await?;
+            Box::pin(self.sqlite.commit_journals(file, request, proof)).await?;
             self.files.committing(file, proof, attempt).await
         } else {
             attempt.await
@@ -351,9 +351,10 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Option<Result<()>> {
-        let handed_over = self.sqlite.hand_over_database(file.ino, request, proof).await;
-        let handed_over =
-            handed_over.and(self.lmdb.hand_over_database(file.ino, request, proof).await);
+        let handed_over = Box::pin(self.sqlite.commit_journals(file, request, proof))
+            .await
+            .and(self.sqlite.hand_over_database(file.ino, request, proof).await)
+            .and(self.lmdb.hand_over_database(file.ino, request, proof).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }

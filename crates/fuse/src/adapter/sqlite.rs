@@ -14,11 +14,13 @@ use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 use super::open_files::{OpenFile, OpenFiles};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{JOURNAL_SUFFIX, Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, may_be_journal};
+use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, may_be_journal};
 use crate::write_calls::Proof;
 
 /// Every connection has a shared lock on this byte.
 const PRESENCE_BYTE: u64 = 128;
+/// A connection with a rollback journal locks this byte of the database from the start of a change to its end.
+const RESERVED_BYTE: u64 = 0x4000_0001;
 /// A connection with a rollback journal locks this byte of the database exclusively while it writes.
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 
@@ -65,25 +67,27 @@ impl Sqlite {
         self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
     }
 
-    /// Commits the open rollback journals, if `request` ends a transaction on the database `ino`. SQLite
-    /// may have committed by emptying its journal, without a sync or a close, and the next holder would
-    /// roll that back. The database's name is not known, but no journal minds being committed early.
+    /// Commits the open journals and write-ahead logs, if `request` ends a transaction on the database `file`.
+    /// SQLite need not have synced or closed them: it may have committed by emptying its journal, which the
+    /// next holder would roll back, or have been killed with work that only its journal can undo. The
+    /// database's name is not known, but no journal minds being committed early.
     pub(super) async fn commit_journals(
         &'static self,
-        ino: Ino,
+        file: &OpenFile,
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
-        let byte = LockRequest { first: FIRST_SHARED_BYTE, last: FIRST_SHARED_BYTE, ..request };
-        let ends_transaction = request.family == LockFamily::Range
-            && request.first == FIRST_SHARED_BYTE
-            && self.filesystem.locks.ends_exclusive_lock(ino, byte);
+        let (first, last) = (request.first.max(RESERVED_BYTE), request.last.min(FIRST_SHARED_BYTE));
+        let ends_transaction = file.is_database.load(Ordering::Relaxed)
+            && first <= last
+            && (self.filesystem.locks)
+                .ends_exclusive_lock(file.ino, LockRequest { first, last, ..request });
         if !ends_transaction {
             return Ok(());
         }
         for file in self.files.writers() {
             let dentry = self.nodes.dentry_of(file.ino.into());
-            if dentry.is_some_and(|it| it.name.ends_with(JOURNAL_SUFFIX)) {
+            if dentry.is_some_and(|it| may_be_journal(&it.name)) {
                 let commit = self.filesystem.commits.commit_inode(file.ino);
                 self.files.committing(&file, proof, commit).await?;
             }

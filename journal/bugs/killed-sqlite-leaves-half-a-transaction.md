@@ -1,0 +1,14 @@
+# A SQLite program that was killed left half a transaction
+
+**How it showed.** A program with `synchronous=OFF` was killed in a large transaction, with no fault in Tarn. A reader on another mount saw half of that transaction.
+In WAL mode with `locking_mode=EXCLUSIVE`, it missed transactions that had been committed, and so it would with `synchronous=NORMAL`. On a local disk both survive a program's crash.
+
+**Cause.** The kernel closes a dead program's descriptors in order. The database comes first, and its close committed its pages and ended its locks. The journal was
+still staged, so the next holder found nothing to roll back. Journals were [committed first](sqlite-commit-rolled-back-after-a-cut.md) only at the downgrade with which SQLite itself ends a transaction.
+
+**Fix.** They are committed before any end of a writer's lock on a database, by a downgrade, an unlock or a close, and so are write-ahead logs (`Sqlite::commit_journals`).
+That includes the reserved lock of a transaction that never wrote to the database, whose journal could otherwise land on the next holder's.
+
+**Cost.** The open `-wal` files of a mount's other databases are committed at those moments too, in the same PUT.
+
+**Test.** `killed-sqlite-leaves-half-a-transaction`.
