@@ -118,11 +118,11 @@ impl OwnCalls {
         let start = async {
             let place = IMPOSING_SHARES.take_for((errand, owner)).await;
             let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
-            self.start(errand, target, caller, None, make).await
+            Some(self.start(errand, target, caller, None, make).await)
         };
         let call = match errand {
-            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok(),
-            _ => Some(start.await),
+            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok().flatten(),
+            _ => start.await,
         };
         if let Some(call) = call {
             let _ = call.await;
