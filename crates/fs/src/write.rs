@@ -42,6 +42,8 @@ enum Intent {
     InDoubt,
     /// It is the truncation of `O_TRUNC`.
     Rewrite,
+    /// It is a write of a mapping's stores, and of the filler between them.
+    Stores,
 }
 
 impl Writes {
@@ -173,14 +175,14 @@ impl Writes {
         }
         let spares =
             if intent == Intent::InDoubt { Spares::in_doubt(open) } else { Spares::Nothing };
-        let cut = if let Edit::Truncate(size) = edit { Some(size) } else { None };
+        let removal = edit.as_removal();
         let surveyed = match self.admit_edit(file, edit.replaces()).await {
             Ok(()) => self.survey(open, edit, spares).await,
             Err(errno) => Err(errno),
         };
-        let edit = match (surveyed, cut) {
-            (Err(Errno(libc::EFBIG)), Some(size)) => {
-                Box::pin(self.survey_wholesale(file, size)).await?
+        let edit = match (surveyed, removal) {
+            (Err(Errno(libc::EFBIG)), Some(removal)) => {
+                Box::pin(self.survey_wholesale(file, removal)).await?
             }
             (surveyed, _) => surveyed?,
         };
@@ -189,7 +191,11 @@ impl Writes {
         }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))
             .then(|| (edit.replaces(), file.account.lock().charge()));
-        file.staged.lock().edit(edit, self.context.host.wall_clock_ns());
+        {
+            let mut staged = file.staged.lock();
+            staged.save_from(&edit, intent == Intent::Stores);
+            staged.edit(edit, self.context.host.wall_clock_ns());
+        }
         open.note_write();
         if let Some(removed) = removed {
             tracing::trace!("staged a removal from {:?}", file.ino);

@@ -17,6 +17,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
+use tarn_format::Time;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
 
@@ -118,11 +119,11 @@ impl OwnCalls {
         let start = async {
             let place = IMPOSING_SHARES.take_for((errand, owner)).await;
             let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
-            self.start(errand, target, caller, None, make).await
+            Some(self.start(errand, target, caller, None, make).await)
         };
         let call = match errand {
-            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok(),
-            _ => Some(start.await),
+            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok().flatten(),
+            _ => start.await,
         };
         if let Some(call) = call {
             let _ = call.await;
@@ -145,6 +146,20 @@ impl OwnCalls {
             // While a call may be changing the size, Linux 7.3 shows its own in place of ours.
             let (.., size) = kept;
             Some(shown == kept && self.running.get(&Thread::current())?.size_told == Some(size))
+        });
+        call.await.await.ok()
+    }
+
+    /// The change time in the kernel's copy of the attributes. Looking takes no lock.
+    pub(crate) async fn cached_change_time(
+        &'static self,
+        target: Target,
+        caller: Option<Thread>,
+    ) -> Option<Time> {
+        let call = self.start(Errand::Call, target, caller, None, |inode| {
+            let flags = ITSELF | AtFlags::STATX_DONT_SYNC;
+            let time = statx(inode, "", flags, StatxFlags::CTIME).ok()?.stx_ctime;
+            Some(Time::from(time.tv_sec) * 1_000_000_000 + Time::from(time.tv_nsec))
         });
         call.await.await.ok()
     }

@@ -330,8 +330,7 @@ impl Transaction<'_> {
 
     /// Whether `writer` is suspended, and is not known to have crashed or to have lapsed.
     pub fn may_resume(&self, writer: WriterId) -> bool {
-        let has_lapsed = self.roster.absence_of(writer).is_some_and(|it| it.has_lapsed);
-        self.is_suspended(writer) && !self.roster.crashed.contains(&writer) && !has_lapsed
+        self.roster.may_resume(writer)
     }
 
     /// The present tenure. A mount that polls the store holds no real leases, and has none.
@@ -361,8 +360,12 @@ impl Transaction<'_> {
 
     /// Whether the last change to `ino` is durable, so that no lapse can take it back.
     pub fn is_saved(&self, ino: Ino) -> bool {
-        let last = self.view.last_write(&Key::first_of(ino));
-        !last.is_some_and(|last| self.writer.outbox.holds(last))
+        self.is_key_saved(&Key::first_of(ino))
+    }
+
+    /// The same for any key.
+    pub fn is_key_saved(&self, key: &Key) -> bool {
+        !self.view.last_write(key).is_some_and(|last| self.writer.outbox.holds(last))
     }
 
     /// The index that this attempt reads.
@@ -378,7 +381,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn need(&mut self, range: KeyRange, mode: Mode) {
+    pub(super) fn need(&mut self, range: KeyRange, mode: Mode) {
         self.writer.outbox.note_seen(range.start.ino());
         let known = self.effects.leases.iter_mut().find(|lease| lease.range == range);
         if known.as_ref().is_some_and(|lease| lease.mode >= mode) {
