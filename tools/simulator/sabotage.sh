@@ -229,6 +229,8 @@ without "a sealed mount's files count as read" that_have_been_read \
     coordination 's/true => self.table.keys_of(seat)/true => self.table.keys_of(seat)[..0].to_vec()/'
 without "a join names the reads that may be unheard" that_have_been_read \
     coordination 's/if !join.unheard.is_empty()/if false \&\& !join.unheard.is_empty()/'
+without "a read of appends needs the guard" that_have_been_read \
+    coordination 's/self.need(guard_of(ino), Mode::Shared);/let _ = ino;/'
 without "a handover leaves no gap in the reports" that_nobody_has_read \
     coordination 's/Epoch(it.epoch.0 + 1), number: 0/Epoch(it.epoch.0), number: 0/'
 without "an answer during a handover proves nothing" read_during_a_handover \

@@ -111,8 +111,11 @@ impl Staged {
             Some(Savepoint::Overlaying(call)) => {
                 call.written.iter().rev().for_each(|range| self.positioned.remove(range.clone()));
                 let Overlay { between_stores: mut filler, displaced, .. } = *call;
-                for (start, piece) in displaced.overlapping(0..u64::MAX) {
-                    filler.remove(start..start + piece.length());
+                let pieces = displaced.overlapping(0..u64::MAX);
+                let restored = Vec::from_iter(pieces.map(|(at, piece)| at..at + piece.length()));
+                for range in restored.into_iter().rev() {
+                    self.positioned.remove(range.clone());
+                    filler.remove(range);
                 }
                 filler.absorb(call.displaced_filler);
                 self.positioned.absorb(displaced, 0);
