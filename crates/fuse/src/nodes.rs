@@ -39,7 +39,7 @@ use crate::write_calls::WriteCalls;
 /// How the name of a SQLite database's shared memory ends (see `adapter/sqlite.rs`).
 pub(crate) const SHARED_MEMORY_SUFFIX: &[u8] = b"-shm";
 /// How the name of its rollback journal ends.
-pub(crate) const JOURNAL_SUFFIX: &[u8] = b"-journal";
+const JOURNAL_SUFFIX: &[u8] = b"-journal";
 /// How the name of its write-ahead log ends.
 pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
 
@@ -75,6 +75,8 @@ struct Node {
     position: Position,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
+    /// The kernel takes the directory for removed, though it is not.
+    is_dead: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.

@@ -68,7 +68,7 @@ impl Namespace {
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
-        self.store_end_of(lock_file).await;
+        self.store_change_of(lock_file).await;
         Ok(())
     }
 
@@ -78,11 +78,13 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
+        let doomed = self.nodes.directory_at(&dentry);
         self.confirm_paths(check, [&dentry]).await?;
         self.filesystem
             .names
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
+        self.retire_if_alive(doomed).await;
         Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
@@ -97,6 +99,7 @@ impl Namespace {
         let locked = self.sightings.note_rename(thread, [from, to]);
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
+        let doomed = self.nodes.directory_at(to).filter(|_| mode == RenameMode::Replace);
         self.confirm_paths(check, [from, to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
@@ -111,25 +114,38 @@ impl Namespace {
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         let lock_file = self.own_lock_file(thread, from).await;
-        while !self
-            .filesystem
-            .names
-            .rename_if(check, source, target, mode, is_locked, may_move)
-            .await?
-        {
-            self.cached_names.await_receipts([from, to]).await?;
-        }
+        let names = &self.filesystem.names;
+        let renamed = loop {
+            match names.rename_if(check, source, target, mode, is_locked, may_move).await? {
+                Some(renamed) => break renamed,
+                None => self.cached_names.await_receipts([from, to]).await?,
+            }
+        };
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
+        self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        self.store_end_of(lock_file).await;
+        self.store_change_of(lock_file.or(renamed.antedated)).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
+    /// Deals with the directory that the kernel has at a name which a call has removed or replaced.
+    ///
+    /// The kernel marks that node as dead, and will never list it or make a name in it again. But another
+    /// mount may have moved its directory away since the kernel looked.
+    async fn retire_if_alive(&self, doomed: Option<NodeId>) {
+        let Some(node) = doomed else { return };
+        match Box::pin(self.filesystem.inodes.stat(self.nodes.ino(node))).await {
+            Ok(stat) if stat.attributes.links == 0 => {}
+            _ => self.nodes.note_dead(node),
+        }
+    }
+
     /// The file at `dentry`, if it is named as a lock file and `thread` has written and closed it.
+    /// That close has stored its name. If a crash lost its removal, it would be back for good.
     async fn own_lock_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
         if !dentry.name.ends_with(LOCK_FILE_SUFFIX) {
             return None;
@@ -138,9 +154,9 @@ impl Namespace {
         Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
     }
 
-    /// A lock file's close has stored its name. If a crash lost its removal, it would be back for good.
-    async fn store_end_of(&self, lock_file: Option<Ino>) {
-        if let Some(ino) = lock_file {
+    /// Waits until the change of a name of `inode` is stored.
+    async fn store_change_of(&self, inode: Option<Ino>) {
+        if let Some(ino) = inode {
             // The name has gone whatever becomes of this, so the call must not fail.
             let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
         }
