@@ -123,6 +123,9 @@ impl Shared {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),
         }
+        let is_listed = |writer| welcome.watermarks.iter().any(|it| it.writer == writer);
+        let gone = welcome.published.iter().filter(|it| !is_listed(it.writer));
+        state.view.applied.extend(gone.map(|it| (it.writer, it.sequence)));
         let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
         assert_eq!(
             writer.id, welcome.writer,

@@ -139,6 +139,10 @@ impl Steward {
         self.peers[writer].progress = None;
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
         let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
+        let mut published = self.ledger.watermarks();
+        if self.peers[writer].absence().is_some() {
+            published.extend(self.ledger.dismissed());
+        }
         let head = self.renewal.head();
         let welcome = Welcome {
             epoch: head.epoch,
@@ -151,7 +155,7 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
-            published: self.ledger.watermarks(),
+            published,
             knows_reads: self.peers[writer].backlog.inheritance.is_none(),
             next_report,
             missed,

@@ -254,8 +254,9 @@ impl Chores {
                 && self.is_checkpointed_for_good(&peer.record, ledger, offers)
         });
         for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
+            let resumed_after = peers[record.writer].absence().and_then(|it| it.resumed_after);
             peers.remove(record.writer);
-            ledger.dismiss(record.writer);
+            ledger.dismiss(record.writer, resumed_after);
             offers.dismiss(record.writer, peers.iter_mut().map(|peer| &mut peer.dependencies));
             let revision = renewal.record_in_time();
             if let Some(end) = record.end.filter(|end| end.sealed) {

@@ -301,6 +301,39 @@ fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
     committed.expect("the commit was refused");
 }
 
+/// The maker has stored its change, has changed the file again, and has been struck from the head.
+#[test]
+fn a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left() {
+    let mut committed = Ok(());
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, maker, writer) = (mount(world).await, mount(world).await, mount(world).await);
+        let (ino, bait) = (make_file(&steward, "file").await, make_file(&writer, "bait").await);
+        let stall = async {
+            chronicle::record(writer.process.id, Fact::Harmed);
+            maker.call(Call::SetMode(ino, 0o600)).await.unwrap();
+            writer.call(Call::Stat(ino)).await.unwrap();
+            let cut = Cut { process: writer.process.id, kind: CutKind::Both };
+            world.switch.cut(cut);
+            world.bucket.outages.lock().push((Some(writer.process.id), Outage::Silent));
+            writer.process.pause();
+            steward.call(Call::SetMode(bait, 0o600)).await.unwrap();
+            maker.call(Call::SetMode(ino, 0o640)).await.unwrap();
+            world.leave(&world.node(maker.process.id).unwrap()).await;
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(world.head().await.members.len(), 2);
+            world.bucket.outages.lock().clear();
+            world.switch.break_connections(writer.process.id, 1.0);
+            world.switch.mend(cut);
+            writer.process.resume();
+        };
+        let edits = vec![Edit::Append(Data("entry".into()))];
+        committed = writer.edit(ino, edits, stall, Finish::Close).await;
+        sleep(Duration::from_secs(2)).await;
+    });
+    committed.expect("the commit was refused");
+    assert_sound(&outcome);
+}
+
 /// The steward and another mount stall together again and again amid random work on few names, so that
 /// each has built on changes of the other's that are stored nowhere.
 #[test]
