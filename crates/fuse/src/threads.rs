@@ -201,6 +201,14 @@ impl Thread {
             || self.read("stack").is_some_and(|stack| stack.contains(" fuse_permission+"))
     }
 
+    /// Whether its GETATTR is known to come from a check of permissions that follows the walk of its path.
+    /// Only root may read a thread's stack, which shows that.
+    pub(crate) fn has_walked_path(self) -> bool {
+        self.read("stack").is_some_and(|stack| {
+            stack.contains(" fuse_permission+") && !stack.contains(" link_path_walk")
+        })
+    }
+
     /// A link to its working directory, its root and each file that it has open.
     pub(crate) fn open_places(self) -> impl Iterator<Item = PathBuf> {
         let directories = ["cwd", "root"].into_iter().filter_map(move |name| self.path_of(name));

@@ -60,6 +60,7 @@ impl Namespace {
     ) -> Result<()> {
         let call = caller.waiting_call().await;
         let is_rename = call.map(|call| call.renames());
+        let changes_names = call.is_some_and(|call| call.changes_names());
         // Such calls keep nothing of a stand-in, so the main node may still take its place.
         if !call.is_some_and(|call| call.renames() || call.only_looks()) {
             self.nodes.promote(directory);
@@ -85,8 +86,10 @@ impl Namespace {
             }
             match (outcome, is_rename) {
                 (Ok(()), _) if self.is_in_parent(directory, &stat) => break,
-                // Only a rename asks while it holds such a lock, and it has walked its paths by then.
+                // A rename asks while it holds such a lock, and it has walked its paths by then.
                 (Err(Obstacle::Lock), Some(true)) => break,
+                // Any other change asks again with the directory's own lock, for which a rename may be waiting.
+                _ if changes_names && caller.has_walked_path() => break,
                 (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
                     unseen_tries += 1;
                     if may_turn_back && unseen_tries == TRIES_BEFORE_TURNING_BACK {
