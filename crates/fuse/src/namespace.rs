@@ -82,8 +82,8 @@ impl Namespace {
                 return Ok(Found(self.look_up_directory(thread, node, dentry).await?, None));
             }
         }
-        if sought.is_none() {
-            self.turn_back_lookup(dentry.directory).await?;
+        if sought.is_none() && self.contests.has(dentry.directory) {
+            Box::pin(self.note_queued(thread, dentry.directory)).await?;
         }
         let mut entry = self.look_up_name(thread, dentry).await?;
         if sought.is_none() && self.nodes.is_stand_in(entry.node) {

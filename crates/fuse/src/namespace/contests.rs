@@ -1,15 +1,19 @@
-//! Getting renames out of a move's way, under a daemon that cannot see its callers.
+//! Getting the calls in a moved directory out of the move's way.
 //!
-//! A rename in a moved directory checks that directory while it holds the very lock that the move needs. That GETATTR
-//! looks like the one before a `..`, so only a long wait can justify answering it, and each rename that is queued behind
-//! would need as long again. So if the directory's own lock is held too, the calls that are in it are *turned back* with
-//! ESTALE. They let go and start again, and then wait for the move without any lock.
+//! A call that changes a directory checks it under its lock, and that GETATTR waits for the move. But the move needs
+//! the mount's rename lock. That call may hold it, if it is a rename that cannot be seen, or a rename may hold it and
+//! wait for the directory's. So the call is *turned back* with ESTALE. It lets go and starts again, and then waits for
+//! the move without any lock.
 //!
-//! The kernel starts a call again only once, so that is done once for each move.
+//! So is each call that was queued behind it. Those show themselves by a LOOKUP, which must not fail, since the kernel
+//! would not start a `mkdir` again for that. It starts any call again only once, so all this is done once for each move.
 
+use std::collections::HashSet;
 use std::os::fd::BorrowedFd;
+use std::time::Duration;
 
 use tarn_fs::{Errno, Result};
+use tokio::time::sleep;
 
 use super::Namespace;
 use super::moves::Obstacle;
@@ -18,12 +22,15 @@ use crate::own_calls::{NAME_BYTES, step};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
 
+/// How long a call that has been turned back is given to come again, so that it is not taken for the next.
+const RETURN_TIME: Duration = Duration::from_millis(8);
+
 /// The directories whose calls have been turned back, until they are in their true parents.
 pub(super) struct Contests(Sharded<NodeId, Contest>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Contest {
-    TurningBack,
+    /// The threads whose next checks are to be turned back.
+    Open(HashSet<Thread>),
     /// That has not freed the lock, so calls are let through.
     Lost,
 }
@@ -37,6 +44,12 @@ impl Contests {
         self.0.contains_key(&directory)
     }
 
+    /// Fails if `caller`, which checks `directory`, has just looked a name up there.
+    pub(super) fn turn_back_if_queued(&self, caller: Thread, directory: NodeId) -> Result<()> {
+        let is_queued = self.with_queued(directory, |queued| queued.remove(&caller));
+        if is_queued == Some(true) { Err(Errno(libc::ESTALE)) } else { Ok(()) }
+    }
+
     pub(super) fn lose(&self, directory: NodeId) {
         self.0.entry(directory).and_modify(|contest| *contest = Contest::Lost);
     }
@@ -44,11 +57,22 @@ impl Contests {
     pub(super) fn end(&self, directory: NodeId) {
         self.0.remove(&directory);
     }
+
+    fn with_queued<T>(
+        &self,
+        directory: NodeId,
+        action: impl FnOnce(&mut HashSet<Thread>) -> T,
+    ) -> Option<T> {
+        match &mut *self.0.get_mut(&directory)? {
+            Contest::Open(queued) => Some(action(queued)),
+            Contest::Lost => None,
+        }
+    }
 }
 
 impl Namespace {
-    /// Fails if `caller`, whose GETATTR waits for the move of `directory`, may be a rename in it.
-    pub(super) async fn turn_back_check(
+    /// Fails if `caller`, whose GETATTR waits for the move of `directory`, may hold its lock.
+    pub(super) async fn turn_back_if_locked(
         &'static self,
         caller: Thread,
         directory: NodeId,
@@ -58,20 +82,24 @@ impl Namespace {
         if self.call(caller, directory, || false, look).await != Err(Obstacle::Lock) {
             return Ok(());
         }
-        self.contests.0.entry(directory).or_insert(Contest::TurningBack);
+        self.contests.0.entry(directory).or_insert(Contest::Open(HashSet::new()));
         Err(Errno(libc::ESTALE))
     }
 
-    /// Call this for each LOOKUP in `directory` by a program.
-    pub(super) async fn turn_back_lookup(&self, directory: NodeId) -> Result<()> {
-        if self.contests.0.get(&directory).is_none_or(|contest| *contest == Contest::Lost) {
+    /// Call this for each LOOKUP by a program, in a `directory` that has a contest.
+    pub(super) async fn note_queued(&self, caller: Thread, directory: NodeId) -> Result<()> {
+        let stat = self.filesystem.inodes.stat(self.nodes.ino(directory)).await?;
+        if self.is_in_parent(directory, &stat) {
+            self.contests.end(directory);
             return Ok(());
         }
-        let stat = Box::pin(self.filesystem.inodes.stat(self.nodes.ino(directory))).await?;
-        if !self.is_in_parent(directory, &stat) {
-            return Err(Errno(libc::ESTALE));
+        // A rename that can be seen is let through.
+        if caller.waiting_call().await.is_none_or(|call| call.changes_names() && !call.renames()) {
+            if caller.is_anonymous() {
+                sleep(RETURN_TIME).await;
+            }
+            self.contests.with_queued(directory, |queued| queued.insert(caller));
         }
-        self.contests.end(directory);
         Ok(())
     }
 }

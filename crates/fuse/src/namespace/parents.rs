@@ -25,7 +25,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const TRIES_MAX: usize = 200;
 /// The same for a caller that cannot be seen, and so may hold the lock that is in the way.
 const UNSEEN_TRIES_MAX: usize = 24;
-/// How often it is tried before such a caller is turned back, if it may be a rename in the directory.
+/// How often it is tried before a caller is turned back, if it may hold the directory's lock.
 const TRIES_BEFORE_TURNING_BACK: usize = 2;
 /// How often a parent must prove to be out of reach, since other moves can make it seem so.
 const UNREACHABLE_TRIES_MAX: usize = 4;
@@ -58,6 +58,7 @@ impl Namespace {
         directory: NodeId,
         mut stat: Stat,
     ) -> Result<()> {
+        self.contests.turn_back_if_queued(caller, directory)?;
         let call = caller.waiting_call().await;
         let is_rename = call.map(|call| call.renames());
         // Such calls keep nothing of a stand-in, so the main node may still take its place.
@@ -90,7 +91,7 @@ impl Namespace {
                 (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
                     unseen_tries += 1;
                     if may_turn_back && unseen_tries == TRIES_BEFORE_TURNING_BACK {
-                        self.turn_back_check(caller, directory).await?;
+                        self.turn_back_if_locked(caller, directory).await?;
                     }
                     match (unseen_tries >= UNSEEN_TRIES_MAX, Arc::strong_count(&waiting)) {
                         (false, _) => sleep(RETRY_INTERVAL).await,
@@ -99,6 +100,14 @@ impl Namespace {
                         (true, _) => return Err(Errno(libc::ESTALE)),
                     }
                 }
+                // It may hold the directory's lock, for which a rename waits with the lock that the move needs.
+                (Err(Obstacle::Lock), Some(false))
+                    if may_turn_back
+                        && (TRIES_BEFORE_TURNING_BACK..TRIES_MAX).contains(&tries)
+                        && call.is_some_and(|call| call.changes_names()) =>
+                {
+                    self.turn_back_if_locked(caller, directory).await?
+                }
                 _ if tries >= TRIES_MAX => return Err(Errno(libc::ESTALE)),
                 _ => sleep(RETRY_INTERVAL).await,
             }
@@ -106,6 +115,7 @@ impl Namespace {
         }
         match self.is_in_parent(directory, &stat) {
             true => self.contests.end(directory),
+            false if is_rename == Some(true) => {}
             false => self.contests.lose(directory),
         }
         if stat.attributes.links == 0 && self.nodes.dentry_of(directory).is_none() {
