@@ -232,7 +232,7 @@ without "a join names the reads that may be unheard" that_have_been_read \
 without "a read of appends needs the guard" that_have_been_read \
     coordination 's/self.need(guard_of(ino), Mode::Shared);/let _ = ino;/'
 without "a handover leaves no gap in the reports" that_nobody_has_read \
-    coordination 's/Epoch(self.epoch.0 + 1), number: 0/Epoch(self.epoch.0), number: 0/'
+    coordination 's/self.next.map(ReportId::first_of_next_term)/self.next/'
 without "an answer during a handover proves nothing" read_during_a_handover \
     coordination 's/if !self.is_handing_over {/if true {/'
 without "an unmount answers for a lost unlock" has_taken_an_unlock \
