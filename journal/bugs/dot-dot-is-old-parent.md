@@ -27,4 +27,4 @@ A call that is queued for the new parent's lock also keeps the daemon's lookup o
 **Attacked.** Eight processes made, renamed and removed names, and ran `find` and `rm -rf`, in five directories that another mount moved, exchanged and nested ten times a second: under a daemon with root, one in a container and one
 without rights, and with watches, SIGTERM, SIGKILL, a detached mount and a stalled one. Nothing deadlocked, and `..` ended up right. That and single moves showed [a made-up name in `getcwd`](getcwd-shows-a-made-up-name.md) and
 [a directory in which nothing worked](unreachable-parent-stops-all-work.md). Under a daemon that cannot inspect its callers, renames queued behind each other for up to 14 s, and a few calls gave `ESTALE`
-(`unseen-rename-in-a-moved-directory-stalls`). That is [mended since](unseen-rename-in-a-moved-directory-stalls.md).
+(`unseen-rename-in-a-moved-directory-stalls`). That is [mended in part](unseen-rename-in-a-moved-directory-stalls.md).

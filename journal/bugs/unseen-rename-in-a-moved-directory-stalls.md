@@ -12,4 +12,7 @@ and they then wait without any lock. That is done once for each move. If it does
 
 **Cost.** Such a call waits about a tenth of a second. Under a daemon that cannot see its callers, a `bind` or `fstat` can still get `ESTALE` if it meets that moment. Under any, so can a call that two moves in a row turn back.
 
-**Test.** `unseen-rename-in-a-moved-directory-stalls` and `mkdir-beside-a-rename-in-a-moved-directory-stalls`.
+**Still open.** `unseen-rename-in-a-moved-directory-stalls` held in 12 runs of 12, but then in only 3 of 12 on an overloaded machine, so it stays listed. The likely causes are a second move before a rename
+that was turned back has ended, and one that comes again so late that it is taken for the next. Callers that cannot be seen cannot be told apart.
+
+**Test.** `mkdir-beside-a-rename-in-a-moved-directory-stalls`.

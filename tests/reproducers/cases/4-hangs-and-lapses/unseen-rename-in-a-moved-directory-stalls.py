@@ -1,4 +1,7 @@
-"""Under a daemon in a container, renames in a directory neither stall nor fail when another mount moves that directory."""
+"""Under a daemon in a container, on an overloaded machine, renames in a directory fail with ESTALE, or stall for a second or two, when another mount keeps moving that directory.
+
+The daemon has such renames start again, which the kernel does only once. See journal/bugs/unseen-rename-in-a-moved-directory-stalls.md.
+"""
 import os
 import threading
 import time
