@@ -9,9 +9,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{Ino, LockFamily};
-use tarn_fs::{Errno, Handle, LockRequest, Result};
+use tarn_fs::{Errno, Handle, LockRequest, Position, Result};
 
 use super::open_files::{OpenFile, OpenFiles};
 use crate::kernel_cache::KernelCache;
@@ -45,16 +46,35 @@ impl Lmdb {
 
     /// Has the kernel hand over what was stored through the mapping, so that sharing the lock
     /// commits it, and every mount can tell what the file is and who set it up.
-    pub(super) async fn prepare_to_share(&self, ino: Ino, request: LockRequest) {
-        if self.cache.filesystem.locks.holds_lock(ino, request.owner) {
-            self.cache.notifier.drop_pages(ino.into()).await;
+    pub(super) async fn prepare_to_share(
+        &self,
+        handle: Handle,
+        ino: Ino,
+        request: LockRequest,
+    ) -> Result<()> {
+        let filesystem = &self.cache.filesystem;
+        if !filesystem.locks.holds_lock(ino, request.owner) {
+            return Ok(());
         }
+        self.cache.notifier.drop_pages(ino.into()).await;
+        // Stores that change no byte leave no trace, as when the last user made no transaction.
+        if filesystem.locks.ends_exclusive_lock(ino, request) && self.is_lock_file(handle).await? {
+            // If this fails, as on a full volume, the stores may still do.
+            let _ =
+                filesystem.writes.write(handle, Position::At(0), Bytes::from_static(&MAGIC)).await;
+        }
+        Ok(())
+    }
+
+    async fn is_lock_file(&self, handle: Handle) -> Result<bool> {
+        Ok(self.cache.filesystem.reads.read(handle, 0, MAGIC.len() as u32).await?.bytes
+            == MAGIC[..])
     }
 
     /// Fails unless the owner, who has just got the shared lock, may keep it.
     pub(super) async fn admit(&self, handle: Handle, ino: Ino, request: LockRequest) -> Result<()> {
         let filesystem = &self.cache.filesystem;
-        if filesystem.reads.read(handle, 0, MAGIC.len() as u32).await?.bytes != MAGIC[..] {
+        if !self.is_lock_file(handle).await? {
             return Ok(());
         }
         // Who else has the lock does not tell. The last user may have gone since this process failed

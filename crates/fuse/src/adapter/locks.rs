@@ -69,7 +69,7 @@ impl Locks {
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {
-            self.lmdb.prepare_to_share(file.ino, request).await;
+            Box::pin(self.lmdb.prepare_to_share(handle, file.ino, request)).await?;
         }
         self.lock((handle, &file), request, locking, thread).await?;
         if may_be_joining
