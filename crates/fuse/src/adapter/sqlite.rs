@@ -26,6 +26,7 @@ const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
+    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     files: &'static OpenFiles,
@@ -34,7 +35,7 @@ pub(super) struct Sqlite {
 impl Sqlite {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, nodes, .. } = cache;
-        Self { filesystem, nodes, files }
+        Self { cache, filesystem, nodes, files }
     }
 
     /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
@@ -45,7 +46,7 @@ impl Sqlite {
     }
 
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
-    /// as a corrupt database, which many programs then delete. After a lapse or in an outage nothing is damaged.
+    /// as a corrupt database, which many programs then delete. A lapse, an outage or an unmount damages nothing.
     pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
         let is_sqlites = |file: &OpenFile| {
             file.is_database.load(Ordering::Relaxed)
@@ -53,7 +54,9 @@ impl Sqlite {
         };
         let would_mislead = error == Errno(libc::EIO)
             && self.files.get(handle).is_ok_and(|file| is_sqlites(&file))
-            && (self.filesystem.handles.has_met_lapse(handle) || self.filesystem.is_in_outage());
+            && (self.filesystem.handles.has_met_lapse(handle)
+                || self.filesystem.is_in_outage()
+                || self.cache.is_stopping());
         if would_mislead { Errno(libc::ENOLCK) } else { error }
     }
 
