@@ -25,3 +25,23 @@ These differences were left alone:
 - The position after an append is the kernel's guess if another mount has truncated the file, as it is if another has appended.
 - Three renames of a directory that two mounts kept moving gave `ESTALE`, though the daemon could inspect them, and so did one before these fixes began. We did not trace that.
   Under a daemon that could not, such constant moves gave `ESTALE` in about every second run, and waits of up to 17 s.
+
+## Real programs under faults
+
+Throwaway scripts ran git, make with two linkers, cargo, SQLite in four journal modes, LMDB, vim, rsync, tar, `cp`, Python, `tail -f` and `tarn batch` on two to four mounts, as root and as another user.
+Some daemons were in a pid namespace of their own, and some lacked the capabilities to inspect their callers. About twenty runs, most of two minutes, added pauses and cuts of 1 to 35 s, outages, slow and flaky stores,
+kills, SIGTERM, killed programs, forks and `tarn gc`. Another 71 short scenarios were compared with a local disk and with ae38934, and 13 on a full volume with ae38934.
+
+At the end of each run every database was intact and had every commit that it had synced, `git fsck` and `tarn fsck --data` passed, and no build had given a stale program. Nor did six forks of a busy volume hold a damaged database or repository.
+No daemon panicked or hung. Two minutes after a run, the daemons had 23 and 67 MB, 3 threads and 24 descriptors, and made two requests in 10 s between them, much as ae38934 did.
+
+They found [commits lost when a SQLite program is killed](bugs/killed-sqlite-leaves-half-a-transaction.md), [intact databases called corrupt](bugs/sqlite-calls-an-intact-database-corrupt.md),
+[an LMDB database that could never be opened again](bugs/idle-lmdb-cannot-be-opened-again.md) and [rewrites that failed each other in containers](bugs/unseen-rewrites-fail-each-other.md). All four are mended.
+
+These were left alone:
+
+- Under daemons in containers, a `>` that races with another mount's `>>` can still fail with `EINTR`, which a shell does not repeat. So `dd conv=notrunc`, and the `cp` that makes a file, can fail beside another writer
+  ([why](bugs/unseen-writes-at-the-end-fail.md)). ae38934 gave no error.
+- A lapse kills every program that has a SQLite database open in WAL mode, or an LMDB database, with `SIGBUS`. For SQLite we saw ae38934 do the same.
+- One `mv` gave `ESTALE` in a directory that other mounts kept moving, under a daemon that could not inspect it. We did not trace that.
+- Twice rsync never ended after its daemon had been stopped or killed. All its processes were in `poll`, and none in a call on the mount.
