@@ -8,7 +8,7 @@ and nothing else could be turned into filler. The zeros came of counting filler 
 
 **Fix.** Filler notes what showed beneath it, and gives way wherever that has changed. If there is much of that, the commit *refills* it: it replaces the piece by what a read of it shows (`commit/refill.rs`).
 So filler may also be of unknown origin, and then always gives way. That is what a rollback makes of a killed call's bytes between stores, and what a page's own bytes are when its file cannot be seen.
-A truncation with filler before it has no rival.
+A truncation with filler before it has no rival. And no step of staging stores waits over 1.6 s for a lease, since that can run out just after they have seen their file.
 
 **Cost.** A refill reads and uploads those pieces again. A commit that other mounts overtake 32 times, each time between more stores than it can hold, fails with `EIO`. A mapped file is now committed early at about 8,192 pages with filler, not 8,192 stores.
 

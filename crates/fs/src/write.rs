@@ -73,7 +73,7 @@ impl Writes {
                 self.context.require_writer(open.life)?;
                 open.losses.lock().check_write()?;
                 self.spiller.admit(&open.file).await?;
-                self.admit_edit(&open.file, 0..0).await?;
+                self.admit_edit(&open.file, 0..0, None).await?;
                 self.quotas.admit_write(&open.file, position, data.len() as u64).await?;
                 open.file.staged.lock().append(&data, self.context.host.wall_clock_ns());
                 open.note_write();
@@ -176,8 +176,9 @@ impl Writes {
         let spares =
             if intent == Intent::InDoubt { Spares::in_doubt(open) } else { Spares::Nothing };
         let removal = edit.as_removal();
-        let surveyed = match self.admit_edit(file, edit.replaces()).await {
-            Ok(()) => self.survey(open, edit, spares).await,
+        let patience = (intent == Intent::Stores).then_some(mapped::PATIENCE);
+        let surveyed = match self.admit_edit(file, edit.replaces(), patience).await {
+            Ok(()) => self.survey(open, edit, spares, patience.unwrap_or(Self::PATIENCE)).await,
             Err(errno) => Err(errno),
         };
         let edit = match (surveyed, removal) {

@@ -7,8 +7,10 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tarn_coordination::Transaction;
+use tokio::time::timeout;
 
 use super::Writes;
 use crate::errno::require;
@@ -50,8 +52,13 @@ impl Writes {
     }
 
     /// Fails unless `file` has room for an edit that replaces its bytes in `range`, and otherwise
-    /// takes that edit into account. The caller has the file's turn.
-    pub(super) async fn admit_edit(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+    /// takes that edit into account. The caller has the file's turn. Once its `patience` is at an end, it goes by what this mount knows.
+    pub(super) async fn admit_edit(
+        &self,
+        file: &OpenFile,
+        range: Range<u64>,
+        patience: Option<Duration>,
+    ) -> Result<()> {
         let range = range.start..range.end.min(file.largest_size.load(Ordering::Relaxed));
         let (cost, to_count) = {
             let mut staged = file.staged.lock();
@@ -84,9 +91,16 @@ impl Writes {
         };
         // The commit allows for fragments that this mount has not heard of.
         let is_out_of_touch = file.staged.lock().is_out_of_touch;
-        let fragments = match is_out_of_touch {
-            true => Box::pin(self.context.mount.glimpse(|it| Ok(count(it)))).await??,
-            false => Box::pin(self.context.inspect(count)).await?,
+        let current = || Box::pin(self.context.inspect(count));
+        let counted = match patience {
+            _ if is_out_of_touch => None,
+            Some(patience) => timeout(patience, current()).await.ok(),
+            None => Some(current().await),
+        };
+        file.staged.lock().is_out_of_touch = counted.is_none();
+        let fragments = match counted {
+            Some(counted) => counted?,
+            None => Box::pin(self.context.mount.glimpse(|it| Ok(count(it)))).await??,
         };
         let replaced = &mut file.staged.lock().replaced;
         replaced.ranges.insert(range);

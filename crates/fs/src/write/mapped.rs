@@ -22,7 +22,7 @@ const SEPARATE_STRETCHES_MAX: usize = 1 << 14;
 const SEPARATE_STORES_MAX: usize = 256;
 /// How long stores that could do without the file's own bytes wait to see their file. Whoever unmaps them waits too,
 /// and keeps its process from mapping memory or starting a thread meanwhile.
-const PATIENCE: Duration = Timing::READ_LEASE;
+pub(super) const PATIENCE: Duration = Timing::READ_LEASE;
 
 impl Writes {
     /// Stages those bytes of `pages` for which `is_stored` is true. The close of any handle that can
@@ -106,7 +106,11 @@ impl Writes {
         };
         file.staged.lock().filler.is_slow = found.is_none();
         if let Some(found) = found {
-            return self.edit_pages(open, (offset, pages), is_stored, found, are_few).await;
+            let edited = self.edit_pages(open, (offset, pages), is_stored, found, are_few).await;
+            // The read lease can have run out since the look.
+            let staged = &mut *file.staged.lock();
+            staged.filler.is_slow = staged.is_out_of_touch;
+            return edited;
         }
         // Unlike a `write`, they need not wait to learn what came before them. Their pages were read from
         // the file as this mount knows it.

@@ -76,9 +76,10 @@ impl Writes {
         open: &OpenHandle,
         edit: Edit<'a>,
         spares: Spares,
+        patience: Duration,
     ) -> Result<Edit<'a>> {
         let file = &open.file;
-        let mut survey = self.look(file, &edit, spares).await?;
+        let mut survey = self.look(file, &edit, spares, patience).await?;
         if let Some(Survey { merge, .. }) = &survey
             && !matches!(edit, Edit::Truncate(0))
             && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
@@ -89,7 +90,7 @@ impl Writes {
             } else {
                 Box::pin(self.commits.commit_in_turn(file)).await?;
             }
-            survey = self.look(file, &edit, spares).await?;
+            survey = self.look(file, &edit, spares, patience).await?;
         }
         let staged = &mut *file.staged.lock();
         let Some(Survey { committed, hearing, merge, mut chunks, is_misplaced }) = survey else {
@@ -125,6 +126,7 @@ impl Writes {
         file: &OpenFile,
         edit: &Edit<'_>,
         spares: Spares,
+        patience: Duration,
     ) -> Result<Option<Survey>> {
         let survey =
             |transaction: &mut Transaction<'_>| Survey::take(transaction, file, edit, spares);
@@ -138,7 +140,7 @@ impl Writes {
         let current = self.context.inspect(survey);
         let current = match is_out_of_touch {
             true => current.now_or_never(),
-            false => timeout(Self::PATIENCE, current).await.ok(),
+            false => timeout(patience, current).await.ok(),
         };
         file.staged.lock().is_out_of_touch = current.is_none();
         if let Some(current) = current {
