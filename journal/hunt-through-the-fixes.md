@@ -1,0 +1,47 @@
+# A hunt through the fixes
+
+## Random calls against a model
+
+Four throwaway programs made random calls on one to four real mounts, whose daemons could inspect their callers or could not. A daemon without root was only imitated, by dropping capabilities.
+
+| What was compared | Calls, about |
+| --- | --- |
+| Sequences of 60 kinds of call from several processes, against tmpfs, with failures shrunk. Mounts took turns at close, fsync or unlock. Some runs added idle readers, signals, `tarn gc`, pauses, cuts and outages, and 37 ended by killing every daemon. | 600,000 |
+| Interleaved stripes of one file, written at once by `write`, stores, holes and copies, and checked by `read`, mappings and `sendfile`. | 700,000 |
+| Growing files, shared logs and rival rewrites, checked in the same ways. | 400,000 |
+| Names and hard links in directories that other processes were moving and watching. | 600,000 |
+
+No confirmed byte was lost or changed, and no daemon panicked. After the sequences a daemon had at most 8 threads and 38 descriptors. Two cuts lapsed a mount whose unsaved commit met another's, as documented.
+
+They found [two ways to leave a living directory dead on one mount](bugs/removal-kills-a-directory-that-was-moved-away.md), [a stall in a moved directory](bugs/moved-directory-stalls-a-create-behind-a-rename.md),
+[appends that failed after `sendfile`](bugs/sendfile-fails-the-next-unseen-append.md) and [a `truncate` that returned too soon](bugs/truncate-outruns-other-mounts-mappings.md).
+`link-fails-beside-an-unlink` is open, and no fix has been tried.
+
+These differences were left alone:
+
+- A `flock` upgrade that does not block, and fails, keeps its shared lock. Linux drops it.
+- A time that is set between a store to a mapping and its `msync` is replaced, as POSIX allows.
+- While another mount's commit has not returned, a `read` can show bytes that are still beyond the end for a mapping or `sendfile`. A `stat` ends that.
+- The position after an append is the kernel's guess if another mount has truncated the file, as it is if another has appended.
+- Three renames of a directory that two mounts kept moving gave `ESTALE`, though the daemon could inspect them, and so did one before these fixes began. We did not trace that.
+  Under a daemon that could not, such constant moves gave `ESTALE` in about every second run, and waits of up to 17 s.
+
+## Real programs under faults
+
+Throwaway scripts ran git, make with two linkers, cargo, SQLite in four journal modes, LMDB, vim, rsync, tar, `cp`, Python, `tail -f` and `tarn batch` on two to four mounts, as root and as another user.
+Some daemons were in a pid namespace of their own, and some lacked the capabilities to inspect their callers. About twenty runs, most of two minutes, added pauses and cuts of 1 to 35 s, outages, slow and flaky stores,
+kills, SIGTERM, killed programs, forks and `tarn gc`. Another 71 short scenarios were compared with a local disk and with ae38934, and 13 on a full volume with ae38934.
+
+At the end of each run every database was intact and had every commit that it had synced, `git fsck` and `tarn fsck --data` passed, and no build had given a stale program. Nor did six forks of a busy volume hold a damaged database or repository.
+No daemon panicked or hung. Two minutes after a run, the daemons had 23 and 67 MB, 3 threads and 24 descriptors, and made two requests in 10 s between them, much as ae38934 did.
+
+They found [commits lost when a SQLite program is killed](bugs/killed-sqlite-leaves-half-a-transaction.md), [intact databases called corrupt](bugs/sqlite-calls-an-intact-database-corrupt.md),
+[an LMDB database that could never be opened again](bugs/idle-lmdb-cannot-be-opened-again.md) and [rewrites that failed each other in containers](bugs/unseen-rewrites-fail-each-other.md). All four are mended.
+
+These were left alone:
+
+- Under daemons in containers, a `>` that races with another mount's `>>` can still fail with `EINTR`, which a shell does not repeat. So `dd conv=notrunc`, and the `cp` that makes a file, can fail beside another writer
+  ([why](bugs/unseen-writes-at-the-end-fail.md)). ae38934 gave no error.
+- A lapse kills every program that has a SQLite database open in WAL mode, or an LMDB database, with `SIGBUS`. For SQLite we saw ae38934 do the same.
+- One `mv` gave `ESTALE` in a directory that other mounts kept moving, under a daemon that could not inspect it. We did not trace that.
+- Twice rsync never ended after its daemon had been stopped or killed. All its processes were in `poll`, and none in a call on the mount.
