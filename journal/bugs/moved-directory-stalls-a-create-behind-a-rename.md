@@ -11,6 +11,6 @@ The thread's stack in the kernel tells it from a check during the walk.
 
 **Cost.** None.
 
-**What is left.** A daemon without root cannot read that stack, and waits as before.
+**What is left.** A daemon without root cannot read that stack. And a check during the walk still waits for as long as moves outrun the daemon (`constant-moves-starve-calls-in-a-directory`).
 
 **Test.** `moved-directory-stalls-a-create-behind-a-rename`.
