@@ -18,13 +18,14 @@ use tokio::time::timeout;
 
 use crate::caller::Caller;
 use crate::mount_table::MountEntry;
-use crate::threads::{Thread, field};
+use crate::threads::{Shares, Thread, field};
 
 /// A look at a process waits while that is in `exec`, which may in turn be waiting for the caller.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The threads that may be looking at once.
-static LOOKS: Semaphore = Semaphore::const_new(4);
+/// The threads that may be looking at once. A look takes as long as its caller likes, so each user has a share.
+static LOOKS: Semaphore = Semaphore::const_new(64);
+static SHARES: Shares = Shares::of(2);
 
 /// Fails if `caller` may be relying on a lock on one of the files `lost`, which are on `mount`.
 pub(crate) async fn require_none_held(
@@ -33,8 +34,9 @@ pub(crate) async fn require_none_held(
     mount: &'static MountEntry,
 ) -> Result<()> {
     let look = async {
-        let (permit, lost) = (LOOKS.acquire().await, lost.clone());
-        let look = move || (is_clear(caller.thread, &lost, mount), permit).0;
+        let (places, lost) =
+            ((SHARES.take(caller.thread).await, LOOKS.acquire().await), lost.clone());
+        let look = move || (is_clear(caller.thread, &lost, mount), places).0;
         blocking::Thread::wait_for_one().await.run(look).await
     };
     let is_clear = timeout(PATIENCE, look).await.ok().flatten();
