@@ -14,9 +14,7 @@ With four ids and stalled writes, another user's `write` after the close of a du
 
 **Cost.** The daemon can have 1,024 more threads. While precautions get no thread, an open after a change of owner takes 250 ms, and a call on that descriptor that needs a capability can get `ESTALE` once.
 
-**What is left.** Eight ids with 512 stalled writes can fill the threads for open files. A write stalls before it sends any request, so nothing shows that it has the lock, and no call only tries for that lock.
-Lately `chown_common` waits with `inode_lock_killable`, so a process that can be killed could wait in place of a thread. On 6.6 it could not, and that has not been tried.
-A call that keeps one inode locked while it waits for a stalled one, such as a `rename`, should be able to fill the other threads likewise.
+**What was left.** Eight ids with 512 stalled writes could fill the threads for open files. A write stalls before it sends any request, so nothing shows that it has the lock, and no call only tries for that lock.
+That has [a fix of its own](stalled-writes-of-many-ids-fail-calls-on-open-files.md).
 
 **Test.** `stalled-listing-takes-the-owners-share`, `stalled-listings-of-many-ids-fail-others-calls`, `stalled-listings-of-many-directories-take-no-share` and `stalled-writes-of-many-ids-fail-others-writes`.
-`stalled-writes-of-many-ids-fail-calls-on-open-files` shows what is left.

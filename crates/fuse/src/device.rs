@@ -40,6 +40,8 @@ pub(crate) enum Errand {
     LockingOpenFile,
     /// The same for any inode, if no request needs that call.
     Precaution,
+    /// The same for one that has had no other thread, and soon gives up.
+    Attempt,
     ManyCalls,
     Notification,
     /// A notification that needs a directory's lock.
@@ -51,13 +53,14 @@ pub(crate) enum Errand {
 impl Errand {
     /// The name of its threads, and the places that are free for them.
     fn threads(self) -> (&'static str, &'static Semaphore) {
-        static PLACES: [Semaphore; 9] = [const { Semaphore::const_new(THREADS_MAX) }; 9];
+        static PLACES: [Semaphore; 10] = [const { Semaphore::const_new(THREADS_MAX) }; 10];
         let name = match self {
             Self::Lock
             | Self::Call
             | Self::LockingCall
             | Self::LockingOpenFile
-            | Self::Precaution => "own-call",
+            | Self::Precaution
+            | Self::Attempt => "own-call",
             Self::ManyCalls => "own-calls",
             Self::Notification | Self::LockingNotification | Self::Raising => "notification",
         };

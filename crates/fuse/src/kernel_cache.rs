@@ -284,6 +284,8 @@ impl KernelCache {
             }
             let latest = self.nodes.copy(node, |copy| copy.changes());
             if let Some(reply) = self.nodes.copy(node, |copy| copy.unconditional_before(latest)) {
+                // This may have the node's turn, which the task needs, and would not be polled meanwhile.
+                imposing.set(self.impose(node, caller).fuse());
                 // The task is spawned so that it goes on if this request gives up, since giving up
                 // may be what frees the lock that the task waits for.
                 let _ = tokio::spawn(self.outlast(reply, node, caller)).await;

@@ -9,18 +9,21 @@
 //! mounts it again privately. Any other daemon starts from a directory or file that the request's
 //! caller has open.
 
+mod attempt;
 mod target;
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, open, statx};
 use tarn_format::Time;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
 
+use self::attempt::attempt;
 pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
@@ -37,8 +40,9 @@ static LOCK_SHARES: Shares = Shares::of(128);
 static IMPOSING_SHARES: Shares<(Errand, Option<u32>)> = Shares::of(64);
 /// One thread waits for each such lock, however many requests do.
 static IMPOSING_TURNS: Shares<NodeId> = Shares::of(1);
-/// How long a precaution waits for a thread, before it is done without.
-const PRECAUTION_PATIENCE: Duration = Duration::from_millis(250);
+/// How long such a call waits for a thread. A precaution is then done without, and any other is only attempted.
+const THREAD_PATIENCE: Duration = Duration::from_millis(250);
+const DOUBLINGS_MAX: u32 = 8;
 
 pub(crate) struct OwnCalls {
     pub(crate) mount: MountEntry,
@@ -115,19 +119,45 @@ impl OwnCalls {
         caller: Option<Thread>,
         owner: Option<u32>,
     ) {
-        let turn = IMPOSING_TURNS.take_for(target.node()).await;
-        let start = async {
-            let place = IMPOSING_SHARES.take_for((errand, owner)).await;
-            let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
-            Some(self.start(errand, target, caller, None, make).await)
-        };
-        let call = match errand {
-            Errand::Precaution => timeout(PRECAUTION_PATIENCE, start).await.ok().flatten(),
-            _ => start.await,
-        };
-        if let Some(call) = call {
-            let _ = call.await;
+        let turn = Arc::new(IMPOSING_TURNS.take_for(target.node()).await);
+        // Attempts on a stalled caller's inodes grow rarer, and so leave room for the others.
+        for patience in (0..).map(|round| THREAD_PATIENCE * (1 << u32::min(round, DOUBLINGS_MAX))) {
+            let start = async {
+                let (place, turn) = (IMPOSING_SHARES.take_for((errand, owner)).await, turn.clone());
+                let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
+                self.start(errand, target.clone(), caller, None, make).await
+            };
+            if let Ok(call) = timeout(patience, start).await {
+                let _ = call.await;
+                return;
+            }
+            if errand == Errand::Precaution
+                || self.try_imposing(target.clone(), caller, turn.clone()).await
+            {
+                return;
+            }
         }
+    }
+
+    /// The same, but returns false if the lock is not to be had soon.
+    async fn try_imposing(
+        &'static self,
+        target: Target,
+        caller: Option<Thread>,
+        turn: Arc<OwnedSemaphorePermit>,
+    ) -> bool {
+        let node = target.node();
+        let make = move |inode: BorrowedFd<'_>| {
+            let (mut process, _turn) = (None, turn);
+            let enrol = || {
+                _ = self.running.insert(*process.insert(Thread::current()), Call::on(node, None))
+            };
+            // SAFETY: it makes one system call.
+            let has_ended = unsafe { attempt(enrol, || _ = touch(inode)) };
+            self.running.remove(&process?);
+            Some(has_ended)
+        };
+        self.start(Errand::Attempt, target, caller, None, make).await.await == Ok(true)
     }
 
     /// Makes the kernel ask for the attributes, and returns whether it kept the reply. Either way,

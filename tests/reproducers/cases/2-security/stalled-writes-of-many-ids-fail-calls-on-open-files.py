@@ -1,8 +1,6 @@
-"""Under a daemon in a container, somebody with eight user ids and 512 stalled writes can make another user's `stat` of an open file fail with ESTALE.
+"""Under a daemon in a container, somebody with many user ids and stalled writes cannot make another user's `stat` fail, whether or not the file is open.
 
-That takes a file whose attributes this mount has set, and another has changed since. A file that is not open is spared.
-Cause: only a thread that takes the file's lock can then prove the kernel's copy right, and one that waits for a stalled write cannot be called back.
-Fix: wait in a process that can be killed, on kernels whose wait allows that (journal/bugs/stalled-callers-take-the-threads.md).
+This mount has set the file's mode, and another has changed it since.
 """
 import ctypes
 import os
