@@ -79,9 +79,10 @@ impl Inodes {
         self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
     }
 
-    /// Keeps other mounts from `ino` for a moment, for a change that is about to be tried again.
-    pub async fn reserve(&self, ino: Ino) -> Option<Reservation> {
-        self.context.mount.reserve(ino).await
+    /// Keeps other mounts from changing `ino` for a moment, for a call that is about to be tried again. If that
+    /// is `to_change` its attributes, they cannot read them either.
+    pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
+        self.context.mount.reserve(ino, to_change).await
     }
 
     /// A symbolic link's target.

@@ -19,7 +19,7 @@ mod referrals;
 mod reservations;
 mod right;
 
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
@@ -51,8 +51,6 @@ pub(crate) struct Check {
     pub(crate) caller: Caller,
     /// The nodes that the request names. Its caller holds their locks exclusively.
     locked: [NodeId; 2],
-    /// The inode whose attributes it has asked to change.
-    changed: OnceLock<Ino>,
     doubts: Mutex<Doubts>,
 }
 
@@ -60,6 +58,8 @@ pub(crate) struct Check {
 #[derive(Default)]
 struct Doubts {
     nodes: Vec<NodeId>,
+    /// Those that must not change meanwhile, each with whether the call itself changes it.
+    kept: BTreeMap<NodeId, bool>,
     referrals: Vec<Referral>,
 }
 
@@ -74,7 +74,7 @@ impl Checks {
 
     /// A request that names only one node gives it twice. Pass its outcome to [`Check::end`].
     pub(crate) fn begin(&'static self, caller: Caller, locked: [NodeId; 2]) -> Check {
-        Check { checks: self, caller, locked, changed: OnceLock::new(), doubts: Mutex::default() }
+        Check { checks: self, caller, locked, doubts: Mutex::default() }
     }
 }
 
@@ -85,12 +85,13 @@ impl Check {
         self.end_reservation();
         if let Err(errno) = &outcome {
             let doubts = std::mem::take(&mut *self.doubts.lock());
-            if let Some(ino) = self.changed.get()
-                && *errno == Errno(libc::ESTALE)
-                && !doubts.nodes.is_empty()
-                && let Some(reservation) = Box::pin(cache.filesystem.inodes.reserve(*ino)).await
-            {
-                reservations.keep((self.locked[0], self.caller.user), reservation);
+            for (node, to_change) in doubts.kept {
+                let (inodes, ino) = (&cache.filesystem.inodes, cache.nodes.ino(node));
+                if *errno == Errno(libc::ESTALE)
+                    && let Some(reservation) = Box::pin(inodes.reserve(ino, to_change)).await
+                {
+                    reservations.keep((node, self.caller.user), reservation);
+                }
             }
             for node in doubts.nodes {
                 cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
@@ -107,10 +108,10 @@ impl Check {
         outcome
     }
 
-    /// Lets other mounts have the inode, if it has been kept for this call.
+    /// Lets other mounts have the inodes that have been kept for this call.
     pub(crate) fn end_reservation(&self) {
-        if self.changed.get().is_some() {
-            self.checks.reservations.end((self.locked[0], self.caller.user));
+        for node in self.locked {
+            self.checks.reservations.end((node, self.caller.user));
         }
     }
 
@@ -126,7 +127,9 @@ impl Check {
         if right.is_checked_once() && self.was_fetched_for(right, inode) {
             return Ok(true);
         }
-        self.doubts.lock().nodes.extend(self.nodes_of(inode.ino));
+        let mut doubts = self.doubts.lock();
+        doubts.nodes.extend(self.nodes_of(inode.ino));
+        doubts.kept.extend(self.nodes_of(inode.ino).take(1).map(|it| (it, !right.is_for_names())));
         Err(Errno(libc::ESTALE))
     }
 
@@ -268,7 +271,6 @@ impl Permissions for Check {
     }
 
     fn set_attributes(&self, inode: &Stat, changes: AttributeChanges) -> Result<AttributeChanges> {
-        self.changed.get_or_init(|| inode.ino);
         let AttributeChanges { mut mode, uid, gid, size, accessed, modified, .. } = changes;
         if let Some(user) = uid {
             self.require(Right::GiveToUser(user, gid), inode)?;
@@ -299,7 +301,6 @@ impl Permissions for Check {
     /// The other names are guarded by capabilities that do not depend on the inode. And the kernel
     /// removes a file's capabilities on behalf of anybody who writes to it.
     fn change_xattr(&self, inode: &Stat, name: &[u8], is_removal: bool) -> Result<()> {
-        self.changed.get_or_init(|| inode.ino);
         if name.starts_with(b"user.") {
             if inode.attributes.kind == Kind::Directory && inode.attributes.mode & STICKY != 0 {
                 self.require(Right::AnnotateSticky, inode)?;

@@ -16,17 +16,22 @@ pub struct Reservation {
 }
 
 impl Mount {
-    /// Keeps other mounts from `ino` for a moment, if this mount can write. Only progress may rest on that.
+    /// Keeps other mounts from changing `ino` for a moment, if this mount can write, and from reading it if this
+    /// one is `to_change` it. Only progress may rest on that.
     ///
     /// It asks the steward even if it has the lease, so that it comes after the mounts that are waiting.
-    pub async fn reserve(&self, ino: Ino) -> Option<Reservation> {
+    pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
         let shared = &self.shared;
-        let lease = Lease { range: Key::first_of(ino).alone(), mode: Mode::Exclusive };
+        let mode = if to_change { Mode::Exclusive } else { Mode::Shared };
+        let lease = Lease { range: Key::first_of(ino).alone(), mode };
         let asked = shared.with_state(|state| {
             let may_write = shared.setup.may_store && state.lapse.is_none() && state.is_valid();
-            may_write.then(|| state.ask_for(vec![lease], &[]))
+            let asked = may_write.then(|| state.ask_for(vec![lease], &[]));
+            let Some(Lack::Grant { request, granted, .. }) = asked else { return None };
+            state.session.as_mut()?.requests.get_mut(&request)?.is_reservation = true;
+            Some((request, granted))
         });
-        let Some(Lack::Grant { request, granted, .. }) = asked else { return None };
+        let (request, granted) = asked?;
         let reservation = Reservation { shared: shared.clone(), request };
         let _waiting = shared.waiting();
         // The sender is dropped at the grant, or with the link to the steward.

@@ -415,9 +415,18 @@ impl State {
             return Lack::ReadLease;
         };
         let lacks = |lease: &Lease| !session.holdings.covers(&lease.range, lease.mode);
+        // A reservation counts as its pin, or it would queue behind the mounts that wait for that.
+        let is_needed = |claim: &Claim| leases.iter().any(|it| overlap(&claim.needed, &it.range));
+        let reserved = Vec::from_iter(session.requests.values().filter(|request| {
+            request.is_reservation
+                && self.now < request.pinned_until
+                && request.claims.iter().any(is_needed)
+                && leases.iter().any(lacks)
+        }));
         let pinned = || {
             pins.iter()
                 .filter_map(|pin| session.requests.get(&pin.request))
+                .chain(reserved.iter().copied())
                 .flat_map(|request| &request.claims)
         };
         // Two operations that each kept a shared lease pinned while asking to write the same key
@@ -453,7 +462,12 @@ impl State {
         session.sender.send(&ToSteward::Acquire { request, claims: claims.clone(), turn });
         session.requests.insert(
             request,
-            Request { claims, granted: Some(granted), pinned_until: Moment::default() },
+            Request {
+                claims,
+                granted: Some(granted),
+                pinned_until: Moment::default(),
+                is_reservation: false,
+            },
         );
         Lack::Grant { request, granted: grant, continues }
     }

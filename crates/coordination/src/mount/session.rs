@@ -32,6 +32,8 @@ pub(super) struct Request {
     pub(super) claims: Vec<Claim>,
     pub(super) granted: Option<oneshot::Sender<()>>,
     pub(super) pinned_until: Moment,
+    /// Its operation is yet to be made, and may be any that needs these keys (`reservation.rs`).
+    pub(super) is_reservation: bool,
 }
 
 impl Session {

@@ -119,6 +119,11 @@ impl Right {
         matches!(self, Self::Touch)
     }
 
+    /// Whether it is needed over a directory for a change of its names, which leaves its attributes alone.
+    pub(super) fn is_for_names(self) -> bool {
+        matches!(self, Self::ChangeNames | Self::Bind | Self::InheritSetGroup)
+    }
+
     pub(super) fn refusal(self) -> Errno {
         match self {
             Self::ChangeNames | Self::Bind | Self::Write | Self::Touch | Self::Annotate => {

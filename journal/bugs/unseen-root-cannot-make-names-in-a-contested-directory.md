@@ -1,0 +1,14 @@
+# Under a daemon that could not see it, root's `mkdir`, `rmdir` and `link` lost races with a `chown`
+
+**How it showed.** Another mount kept changing the owner of the directory, or of the file to be linked. Over a third of root's calls gave `ESTALE`.
+
+**Cause.** An inode was [kept for a call's second try](unseen-root-loses-races.md) only if the call set its attributes. And a second try that needed any other lease, such as a name's,
+queued for it behind the very `chown` that was waiting for the pin. It then ran 300 ms later, just after that `chown`.
+
+**Fix.** Whatever inode a call is sent back over is kept. For a change of its names a directory needs only a shared lease, so other mounts go on reading it and making names in it (`fuse/src/permissions.rs`).
+An operation that needs a reserved key treats the reservation as its own pin, and so asks only for the rest, ahead of the queue (`State::ask_for`).
+
+**Cost.** A request to the steward for each such call that is sent back. If no second try comes, another mount's change of the directory's attributes, or its look at the linked file, waits about 300 ms.
+No format or protocol changed.
+
+**Test.** `unseen-root-cannot-make-names-in-a-contested-directory`.
