@@ -9,3 +9,6 @@
 **Cost.** An outage of under 5 s may pass unnoticed by such a command, which may then replace a steward that was about to renew.
 
 **Test.** `command-never-starts-on-a-slow-store`.
+
+**Attacked.** With 3 s for each read and swap of the head, `tarn gc` took 39 s after a crash, and 8 s beside a live steward, which kept its office. With 4.5 or 6 s it said after 4 s that the store does not answer.
+It never hung.

@@ -16,3 +16,6 @@ newer kernels, and also for its writes to other filesystems, so it gives no more
 **Cost.** A search of the caller's queue at the start of each queued write of 1 MiB or more.
 
 **Test.** `killed-aio-or-32-bit-write-is-torn`. `killed-unseen-write-is-torn` shows what is left.
+
+**Attacked.** Two adjoining writes in one `io_submit`, plain, vectored and direct, were killed in the first and in the second. Each was whole or absent.
+Two appends in one `io_submit` are still torn, since either could be a piece's (`killed-batch-of-aio-appends-is-torn`, expected to fail).

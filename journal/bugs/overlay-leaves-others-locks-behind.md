@@ -9,3 +9,6 @@
 **Cost.** An overlay that a user lays over somebody else's directory may go on showing a moved directory at its old path. Linux leaves that undefined, and the other users' locks come first.
 
 **Test.** `overlay-leaves-others-locks-behind`.
+
+**Attacked.** With the daemon in a container and not, a user asked as root of a namespace, asked about a world-writable sticky directory, and marked a directory of their own through which
+the victim's was then moved. The lock always followed. The owner of a directory above it can still keep it from doing so, as the fix allows.

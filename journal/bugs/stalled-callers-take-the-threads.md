@@ -18,3 +18,6 @@ With four ids and stalled writes, another user's `write` after the close of a du
 That has [a fix of its own](stalled-writes-of-many-ids-fail-calls-on-open-files.md).
 
 **Test.** `stalled-listing-takes-the-owners-share`, `stalled-listings-of-many-ids-fail-others-calls`, `stalled-listings-of-many-directories-take-no-share` and `stalled-writes-of-many-ids-fail-others-writes`.
+
+**Attacked.** A directory was listed and had its times and names changed on one mount, while another opened and shut it 2,442 times. No check went by an old mode. With every thread taken, two threads
+made 130 writes of 5 MiB beside closes. All were whole, and another mount saw no part of one. Reading showed that a request could keep an inode's turn while it waited for a task that needed it. That is mended, though a stress run never met it.

@@ -10,3 +10,5 @@ it lets the others go first before it takes the office back, so one that could t
 **Cost.** None. The other mounts recover as from a crash once they can.
 
 **Test.** `steward-unmount-loops`.
+
+**Attacked.** With five mounts whose swaps were lost, the unmount took 8 s. With four of those and a healthy one it took 0.1 s, and with three whose swaps came 2 s late, 2 s. Every name was there afterwards, and every mount could write.
