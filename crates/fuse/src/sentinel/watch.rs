@@ -1,12 +1,13 @@
 //! The sentinel's process. Its standard input is the connection, and its standard output the abort file.
 
 use std::fs::File;
+use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::{env, io, mem, process, ptr};
 
-use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, c_int};
+use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM, c_int};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 use super::sweep::{HoldUps, Sweep};
@@ -41,12 +42,13 @@ pub fn serve_if_sentinel() {
     process::exit(0);
 }
 
-/// Has the end of the parent's thread send SIGUSR1, and blocks that and the signals that ask for an orderly end.
+/// Has the end of the parent's thread send SIGCONT, and blocks that and the signals that ask for an orderly end.
+/// No other signal would wake a sentinel that has been stopped, and that keeps the connection open.
 pub(super) fn listen_for_death() -> io::Result<()> {
-    let blocked = set_of(&[SIGHUP, SIGINT, SIGTERM, SIGUSR1]);
+    let blocked = set_of(&[SIGHUP, SIGINT, SIGTERM, SIGCONT]);
     // SAFETY: it reads one whole set.
     unsafe { libc::sigprocmask(libc::SIG_BLOCK, &blocked, ptr::null_mut()) };
-    Ok(set_parent_process_death_signal(Some(Signal::USR1))?)
+    Ok(set_parent_process_death_signal(Some(Signal::CONT))?)
 }
 
 /// Calls `on_alarm` whenever `timer` goes off, until `daemon` dies.
@@ -54,7 +56,7 @@ fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
     // The kernel forgets the request when it runs a program that has capabilities of its own.
     listen_for_death()?;
     // SAFETY: it reads one whole set, and the descriptor that it returns is new.
-    let death = match unsafe { libc::signalfd(-1, &set_of(&[SIGUSR1]), 0) } {
+    let death = match unsafe { libc::signalfd(-1, &set_of(&[SIGCONT]), libc::SFD_NONBLOCK) } {
         -1 => return Err(io::Error::last_os_error()),
         // SAFETY: see above.
         number => unsafe { OwnedFd::from_raw_fd(number) },
@@ -62,7 +64,7 @@ fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
     while getppid() == Some(daemon) {
         let mut events = [PollFd::new(&death, PollFlags::IN), PollFd::new(timer, PollFlags::IN)];
         retry_on_intr(|| poll(&mut events, None))?;
-        if !events[0].revents().is_empty() {
+        if !events[0].revents().is_empty() && take_signal(&death)? == Some(daemon) {
             break;
         }
         // There is nothing to read if the daemon has just put the timer off.
@@ -71,6 +73,18 @@ fn watch(daemon: Pid, timer: &File, on_alarm: impl Fn()) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Takes a signal that is waiting, and returns its sender.
+fn take_signal(signals: &OwnedFd) -> io::Result<Option<Pid>> {
+    let mut info = [0; size_of::<libc::signalfd_siginfo>()];
+    match rustix::io::read(signals, &mut info) {
+        // Being stopped again has discarded it.
+        Err(Errno::AGAIN) => return Ok(None),
+        outcome => outcome?,
+    };
+    let sender = info[offset_of!(libc::signalfd_siginfo, ssi_pid)..].first_chunk();
+    Ok(sender.and_then(|bytes| Pid::from_raw(i32::from_ne_bytes(*bytes))))
 }
 
 fn set_of(signals: &[c_int]) -> libc::sigset_t {
