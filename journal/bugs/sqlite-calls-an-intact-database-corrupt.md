@@ -14,3 +14,5 @@ bytes that are really damaged still give `EIO`.
 **Cost.** Another program that reads a file with such a name gets `ENOLCK` too, where it got `EIO`.
 
 **Test.** `sqlite-calls-an-intact-database-corrupt` and `sigterm-makes-sqlite-call-its-database-corrupt`.
+
+**Attacked.** Reads that were throttled or cut short for 40 s, and new connections, integrity checks and rollbacks after a lapse and a rejoin, gave no word of corruption. [Refused keys and `ATTACH` did](sqlite-calls-an-unreadable-database-corrupt.md).

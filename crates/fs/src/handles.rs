@@ -132,10 +132,9 @@ impl Handles {
         }
     }
 
-    /// Whether this mount is lapsed, or has lapsed since `handle` was opened.
-    pub fn has_met_lapse(&self, handle: Handle) -> bool {
-        let open = self.context.open.handle(handle);
-        open.is_ok_and(|open| self.context.mount.has_lapsed_since(open.life))
+    /// Whether a read has found the file of `handle` damaged, and not only out of reach.
+    pub fn is_damaged(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|it| it.file.is_damaged.load(Ordering::Relaxed))
     }
 
     /// Begins the close of a handle that is open for writing. That close answers for other mounts'

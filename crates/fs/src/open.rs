@@ -45,6 +45,8 @@ pub(crate) struct OpenFile {
     /// What it adds to the volume. The lock of `staged` comes first.
     pub(crate) account: Mutex<Account>,
     pub(crate) nameless: Mutex<Option<Arc<Nameless>>>,
+    /// Whether a read has found bytes of it damaged or missing.
+    pub(crate) is_damaged: AtomicBool,
 }
 
 pub(crate) struct OpenHandle {
@@ -182,6 +184,7 @@ impl OpenFiles {
                 rewriter: Mutex::default(),
                 account: Mutex::default(),
                 nameless: Mutex::default(),
+                is_damaged: AtomicBool::new(false),
             })
         };
         tables.handles_issued += 1;

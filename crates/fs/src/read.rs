@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rangemap::RangeSet;
 use tarn_chunks::ReadError;
-use tarn_coordination::{ChunkSource, Generation, Transaction, Use};
+use tarn_coordination::{ChunkSource, Generation, Transaction, Unavailable, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
 use tokio::sync::Semaphore;
 use tokio::task::coop::consume_budget;
@@ -186,15 +186,26 @@ impl Reads {
     /// `None` if a compaction has moved or deleted a chunk since `plan` was made, or staged writes have been discarded.
     async fn carry_out(&self, plan: Plan) -> Result<Option<Bytes>> {
         let Plan { ino, generation, .. } = plan;
+        let note_damage = || {
+            if let Some(file) = self.context.open.file(ino) {
+                file.is_damaged.store(true, Ordering::Relaxed);
+            }
+        };
         match self.context.mount.await_fetch(pin!(self.assemble(plan))).await? {
             Ok(bytes) => Ok(Some(bytes)),
             Err(Failure::Discarded) => Ok(None),
             Err(Failure::Read(error)) => {
-                self.context.mount.recover_from(&error, generation).await?;
+                let recovery = self.context.mount.recover_from(&error, generation).await;
+                if recovery == Err(Unavailable::Unreadable) && !matches!(error, ReadError::Store(_))
+                {
+                    note_damage();
+                }
+                recovery?;
                 Ok(None)
             }
             Err(Failure::Chunk(chunk, damage)) => {
                 tracing::error!("{chunk:?} of inode {ino} is damaged: {damage}");
+                note_damage();
                 Err(Errno(libc::EIO))
             }
         }

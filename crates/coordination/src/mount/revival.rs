@@ -26,11 +26,6 @@ impl Mount {
         is_current.then_some(()).ok_or(Unavailable::Lapsed)
     }
 
-    /// Whether the locks and the right to write that this mount had in `life` are lost.
-    pub fn has_lapsed_since(&self, life: Life) -> bool {
-        self.shared.with_state(|state| state.lapse.is_some() || state.life != life)
-    }
-
     /// The files on which locks from before a lapse have yet to be given up.
     pub fn lost_locks(&self) -> BTreeSet<Ino> {
         self.shared.in_use.lost_locks()

@@ -26,7 +26,6 @@ const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
-    cache: &'static KernelCache,
     filesystem: &'static Filesystem,
     nodes: &'static Nodes,
     files: &'static OpenFiles,
@@ -35,7 +34,7 @@ pub(super) struct Sqlite {
 impl Sqlite {
     pub(super) fn new(cache: &'static KernelCache, files: &'static OpenFiles) -> Self {
         let KernelCache { filesystem, nodes, .. } = cache;
-        Self { cache, filesystem, nodes, files }
+        Self { filesystem, nodes, files }
     }
 
     /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
@@ -46,17 +45,20 @@ impl Sqlite {
     }
 
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
-    /// as a corrupt database, which many programs then delete. A lapse, an outage or an unmount damages nothing.
+    /// as a corrupt database, which many programs then delete, so only real damage may give that.
+    ///
+    /// A new connection reads a database's header before it takes a lock, so any handle of one counts. A journal
+    /// is read only under that lock.
     pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
-        let is_sqlites = |file: &OpenFile| {
-            file.is_database.load(Ordering::Relaxed)
-                || self.nodes.dentry_of(file.ino.into()).is_some_and(|it| may_be_journal(&it.name))
+        let is_sqlites = |ino: Ino| {
+            let dentry = self.nodes.dentry_of(ino.into());
+            let is_journal = dentry.is_some_and(|it| may_be_journal(&it.name));
+            let is_database = |file: &OpenFile| file.is_database.load(Ordering::Relaxed);
+            self.files.find(|file| is_database(file) && (is_journal || file.ino == ino)).is_some()
         };
         let would_mislead = error == Errno(libc::EIO)
-            && self.files.get(handle).is_ok_and(|file| is_sqlites(&file))
-            && (self.filesystem.handles.has_met_lapse(handle)
-                || self.filesystem.is_in_outage()
-                || self.cache.is_stopping());
+            && self.files.get(handle).is_ok_and(|file| is_sqlites(file.ino))
+            && !self.filesystem.handles.is_damaged(handle);
         if would_mislead { Errno(libc::ENOLCK) } else { error }
     }
 
