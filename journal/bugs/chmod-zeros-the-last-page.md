@@ -15,3 +15,5 @@ last page, padded with zeros, after it has been dropped. So that page would have
 caller has let go. Later kernels splice from a direct handle without pages, which ends it. In Linux 7.3, `fuse_splice_read` still calls `filemap_splice_read` for every handle that is not passed through to another file.
 
 **Test.** `chmod-zeros-the-last-page` shows it every time. `kernel_cache/pages.rs` allows no zeros to a reader that cannot have the padded page. `sendfile-zeros-in-last-page` is expected to fail, rarely.
+
+**Attacked.** 850 synced appends, each followed by a `sendfile` on another mount, beside loops of `futimens` and `fchown` there. No zeros, and no old size.

@@ -10,3 +10,5 @@ that thread asleep, but looked for it under an id that this `/proc` did not use.
 **Cost.** None.
 
 **Test.** `contained-mount-hangs-on-a-grown-file`.
+
+**Attacked.** With a pause in place of the cut, so that the sentinel took the page. The fault ended with the new bytes.

@@ -13,3 +13,5 @@ lease without limit.
 **What is left.** If the lapse does take back the program's bytes, which needs a deferred close just before, the error is still `ENOEXEC`. The program is then gone.
 
 **Test.** `exec-enoexec-on-lapse`.
+
+**Attacked.** A loop ran a program and set its times, through a pause, a lapse and a rejoin. All 362 runs succeeded.

@@ -11,3 +11,5 @@
 **Cost.** An explicit unlock can take longer than 40 s, unless [its program is killed](waiting-unlock-cannot-be-killed.md).
 
 **Test.** `failed-unlock-frees-a-lock-in-use`. `unlock-outwaits-deadline` shows the cost, and is expected to fail.
+
+**Attacked.** An unlock of a `flock` with unsaved writes, in an outage of 98 s, with a handled signal every second. It returned only afterwards, and the writes were stored.

@@ -11,3 +11,5 @@ Files that the mount has just made are private, and a mount that is alone waits 
 
 **Test.** `io-uring-read-false-end`. The checker no longer excuses old pages after a deferred close. The case's other half, on a mount that is cut off,
 [has no fix](stale-pages-after-stall.md).
+
+**Attacked.** Deferred closes of appends, and truncations to a larger size, against a reader whose mount was idle and had no pages. Every read at the old end found the new bytes.

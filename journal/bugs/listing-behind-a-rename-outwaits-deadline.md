@@ -9,3 +9,5 @@
 **Cost.** Those calls too can fail early, if they happen to come within half a second of such a failure.
 
 **Test.** `listing-behind-a-rename-outwaits-deadline`.
+
+**Attacked.** A listing, a `link` into its directory and a rename out of it, all in one outage. Each failed after 40 s.

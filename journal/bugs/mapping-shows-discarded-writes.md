@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `mapping-shows-discarded-writes`, and `mapping-shows-refused-writes`, which needs no outage.
+
+**Attacked.** A private mapping of writes that were staged under a lock, through a pause that lost both, and a rejoin. It gave `SIGBUS`, and not those bytes.

@@ -12,3 +12,5 @@ a welcome. A mount catches up with all its open files whenever its read lease is
 **Cost.** After an outage, a mount that does not answer holds up such closes for 1.6 s more. No message has changed.
 
 **Test.** `the_wait_for_a_kernel_does_not_run_out_while_the_store_is_down` and `a_mount_that_joins_again_must_still_tell_its_kernel`, in `steward/tests.rs`.
+
+**Attacked.** An fsync waited out outages of 1.2 to 5 s, and the reader had pages or none. A `sendfile` from the old end always found the new bytes.

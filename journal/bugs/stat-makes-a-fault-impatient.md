@@ -11,3 +11,5 @@ and so the daemon forgot that its pages had been taken away. The fault was then 
 **Cost.** None.
 
 **Test.** `stat-makes-a-fault-impatient`.
+
+**Attacked.** The daemon was paused as an outage of 98 s began, so that its sentinel took the page, beside a loop of `fstat` and `open`. The fault waited, and its program lived.

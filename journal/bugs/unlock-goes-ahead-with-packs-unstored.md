@@ -9,3 +9,5 @@
 **Cost.** The lock stays for as long as the packs are refused.
 
 **Test.** `unlock-goes-ahead-with-packs-unstored`.
+
+**Attacked.** With an open file description's lock, whose program was killed 44 s into the unlock. The next holder got the lock once the packs were taken, and found all 12 MiB.
