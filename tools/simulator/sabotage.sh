@@ -240,7 +240,7 @@ without "an unmount answers for a lost unlock" has_taken_an_unlock \
 without "an fsync doubts a file that it carried" only_if_the_file_survives \
     coordination 's/if self.shared.in_use.is_in_doubt(open.ino) {/if false {/'
 without "fix for a stuck successor" names_a_stuck_successor \
-    coordination 's/self.has_failed && candidates/false \&\& &/'
+    coordination 's/self.failures >= if candidates/false \&\& &/'
 without "a successor waits out long read leases" gives_no_stale_answer \
     coordination 's/read_lease.max(head.long_read_lease())/read_lease/'
 exit $missed
