@@ -16,7 +16,8 @@ Reporting the walk itself as a write would have needed no restart, but a `mkdir 
 **Attacked.** Callers outside the daemon's pid namespace count as one thread, so two of three such callers' files still landed in the moved directory. They are now told apart by the last name
 in their paths, and each name is sent twice. Of two that use the same name, only the first is protected.
 
-**Test.** `resumed-move-overtakes-a-path`, `resumed-swap-overtakes-a-path`, `resumed-move-overtakes-an-unseen-path`.
+**Test.** `resumed-move-overtakes-a-path`, `resumed-swap-overtakes-a-path`, `resumed-move-overtakes-an-unseen-path`. The last failed one run in ten on a busy machine, by its own
+mistake: one walk's restart had the kernel detach the mount in which another was held up, and that one's file was made there. It now looks there too.
 
 **Not covered.** `bind` (`resumed-move-overtakes-a-bind`, which is expected to fail). `unix_bind_bsd` in `net/unix/af_unix.c` hands `ESTALE` to its program and does not walk again. The request
 looks the same as one from a program that works inside the moved directory, which must not fail.

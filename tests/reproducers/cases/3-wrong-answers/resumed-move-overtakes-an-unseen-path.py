@@ -44,4 +44,7 @@ def overtake(rig):
     with contextlib.suppress(OSError):
         (a / "afterwards").write_text("")
     rig.resume("other")
-    return {name for name, maker in makers.items() if maker.wait() == 0 and not (b / "dir" / name).exists()}
+    # The first walk to find the new `dir` has the kernel detach the mount below the old one. A walk that is still
+    # in that mount finds no parent, and so makes its file on the other volume, without coming back to this one.
+    places = b / "dir", other
+    return {name for name, maker in makers.items() if maker.wait() == 0 and not any((place / name).exists() for place in places)}
