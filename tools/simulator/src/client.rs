@@ -167,13 +167,15 @@ impl Client {
             made.push(edit.clone());
             let stage = async move |client: Self| {
                 let began = chronicle::position();
+                let is_removal = matches!(edit, Edit::Punch(..) | Edit::Truncate(_));
                 client.stage(file, edit).await?;
                 // A removal takes effect before it waits to work out what room it has freed.
                 let removal = format!("staged a removal from {ino:?}");
                 let (ended, now) = chronicle::position_of(client.process.id, &removal, began.0)
                     .unwrap_or_else(chronicle::position);
-                // A write that has given up waiting goes by what its mount knew when it began.
-                let _ = staged.send(if now - began.1 < Writes::PATIENCE { ended } else { began.0 });
+                // A write that has given up waiting goes by what its mount knew when it began. No removal gives up.
+                let has_looked = is_removal || now - began.1 < Writes::PATIENCE;
+                let _ = staged.send(if has_looked { ended } else { began.0 });
                 Ok(Answer::Done)
             };
             self.submit_edits(file, Call::Stage(ino), &made[..made.len() - 1], stage).await?;
