@@ -14,7 +14,7 @@ use crate::timing::{LONG_READ_LEASE_MAX, READ_LEASE, SLOW_REQUEST, drift_over};
 const SWAPS_PER_READ_LEASE: u32 = 3;
 
 pub(super) struct LongReadLeases {
-    /// How long the last two swaps took. One slow swap is more likely a pause or an outage.
+    /// How long the last two swaps took. One slow swap is more likely an outage.
     took: [Duration; 2],
     /// How long a read lease the last swap gives.
     current: Duration,
@@ -28,12 +28,17 @@ impl LongReadLeases {
         let inherited = head.long_read_lease();
         let end = sent + inherited + drift_over(inherited);
         let mut leases = Self { took: [inherited; 2], current: READ_LEASE, end };
-        leases.note_swap(head, sent, now);
+        leases.note_latency(now - sent);
+        leases.note_swap(head, sent);
         leases
     }
 
-    pub(super) fn note_swap(&mut self, head: &Head, sent: Moment, now: Moment) {
-        self.took = [self.took[1], now - sent];
+    /// Notes how long the store took over a swap.
+    pub(super) fn note_latency(&mut self, took: Duration) {
+        self.took = [self.took[1], took];
+    }
+
+    pub(super) fn note_swap(&mut self, head: &Head, sent: Moment) {
         self.current = self.needed().min(head.long_read_lease()).max(READ_LEASE);
         if self.current > READ_LEASE {
             self.end = self.end.max(sent + self.current + drift_over(self.current));

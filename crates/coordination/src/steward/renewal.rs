@@ -126,7 +126,11 @@ impl Renewal {
             self.restart_graces(now);
         }
         self.latency = (self.latency * 3 + (now - sent).min(timing::TRIP)) / 4;
-        self.long_read_leases.note_swap(&current.head, sent, now);
+        // A steward that keeps stalling is the last that should make the others wait longer for it.
+        if self.awake_since <= sent {
+            self.long_read_leases.note_latency(now - sent);
+        }
+        self.long_read_leases.note_swap(&current.head, sent);
         self.committed = current;
         self.in_flight = None;
         self.renewed_at = sent;

@@ -130,3 +130,54 @@ fn long_read_leases_end_with_the_slow_spell() {
         assert_sound(&outcome);
     }
 }
+
+/// How long an idle mount's first change takes, if the steward's programs work through some `trouble`, and it then stalls.
+fn wait_for_steward_after(seed: u64, trouble: impl AsyncFnOnce(&World, &Client)) -> Duration {
+    let mut waited = Duration::ZERO;
+    let outcome = simulate(&Plan::calm(), seed, async |world| {
+        let (steward, other) = (mount(world).await, mount(world).await);
+        let ino = make_file(&other, "file").await;
+        chronicle::record(steward.process.id, Fact::Harmed);
+        sleep(Duration::from_secs(5)).await;
+        tokio::select! {
+            biased;
+            () = trouble(world, &steward) => steward.process.pause(),
+            _ = keep_looking(&steward, ino, Duration::MAX) => {}
+        }
+        let began = Instant::now();
+        other.call(Call::SetMode(ino, 0o600)).await.unwrap();
+        waited = began.elapsed();
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    waited
+}
+
+/// It runs so briefly that each of its swaps spans a pause.
+#[test]
+fn a_steward_that_keeps_stalling_does_not_take_the_store_for_slow() {
+    for seed in 0..40 {
+        wait_for_steward_after(seed, async |world, steward| {
+            for _ in 0..8 {
+                steward.process.pause();
+                sleep(Duration::from_millis(1200)).await;
+                steward.process.resume();
+                sleep(Duration::from_millis(1 + seed)).await;
+                assert_eq!(world.head().await.long_read_lease_ms, 0, "seed {seed}");
+            }
+        });
+    }
+}
+
+/// The other mount is idle, and so does not find out that it would do better.
+#[test]
+#[should_panic(expected = "the other mount waited")]
+fn a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer() {
+    for seed in 0..40 {
+        let waited = wait_for_steward_after(seed, async |world, steward| {
+            world.bucket.outages.lock().push((Some(steward.process.id), Outage::Crawling));
+            sleep(Duration::from_secs(12)).await;
+        });
+        assert!(waited.as_millis() <= 2500, "seed {seed}: the other mount waited for {waited:?}");
+    }
+}

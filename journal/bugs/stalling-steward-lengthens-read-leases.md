@@ -1,0 +1,15 @@
+# A steward that kept stalling took the store for slow
+
+**How it showed.** In the simulator. The steward's process was paused again and again, for over a second each time, while the other mount was idle. The head got format 8 on a healthy store, and
+when the steward stalled for good, the other mount waited for 4.9 s.
+
+**Cause.** [Long read leases](slow-store-serves-nothing.md) go by how long the last two swaps took, and that included the steward's own pauses.
+
+**Fix.** A swap during which the steward was paused is not counted.
+
+**Cost.** A mount that is paused for over 1.6 s during every swap serves nothing until it runs for long enough to finish one.
+
+**Still open.** A steward whose own route to the store is slow cannot tell that from a slow store. A mount that is in use replaces it, but an idle one does not notice. If the steward then fails,
+that mount waits for up to 10 s (9.2 s was measured). Waking the idle mounts would have each of them read the head of a store that may already be overloaded.
+
+**Test.** `a_steward_that_keeps_stalling_does_not_take_the_store_for_slow`, and `a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer`, which is expected to fail.
