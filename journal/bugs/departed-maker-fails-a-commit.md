@@ -11,3 +11,6 @@ its batches had survived.
 **Cost.** None. If the steward changes after the maker has been dismissed, nobody knows, and the commit still fails.
 
 **Test.** `a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left`.
+
+**Attacked.** Seed 880107255 met the case that remains, with a steward that changed after the maker had left. It is now
+`a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward`, which is expected to fail.

@@ -15,4 +15,9 @@ That counts towards a call's 40 s, so after a cut of over 10 s a call can fail, 
 **Still open.** A mount whose port refuses connections is taken for dead, and is not waited for. So the file can still go if a firewall begins to reject the steward at that moment.
 Waiting for it too would add 30 s to every such stall beside a crash, and giving it up would lapse it though nothing conflicts.
 
+**Tried, and undone.** Waiting for such a mount too does make that test pass. But on real mounts, an `fsync` after a cut of 5 s in which the steward was killed then took 36 s instead of 5 s, and
+after a cut of 10 s it would fail. That is a far likelier pair of faults. What is left to try is to have the steward's own open wait until another mount has heard of it, and to wait only if there was no other.
+
 **Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the two that follow it in `tools/simulator/src/tests/witnesses.rs`.
+
+**Attacked.** On real mounts, a mount that was cut off with a removal while the steward was killed did not wait for the dead one. 25,000 fresh seeds of the simulator showed no fault in this wait.

@@ -17,3 +17,7 @@ makes today. So it traded one wrong answer for the same one, and moved the times
 **Still open.** A `symlink` or `link` after an `unlink` does not wait (`make-misses-a-link-that-is-made-anew`, which is expected to fail). Programs use those pairs as locks, many times a second.
 
 **Test.** `make-misses-old-times-put-in-place`, and `resumed-move-keeps-an-old-output-old` for what the first attempt broke. The cases that need such a rename to be lost now defer their closes.
+
+**Attacked.** Three mounts swapped links, files and directories in two watched directories for 20 s, and no call took over 0.4 s. With a store of 50 ms, git, `npm ci`, `cargo build` and `sed -i` took no longer.
+An `rsync -a` that replaced 30 files took 4.9 s instead of 3.4 s, and 1.8 s instead of 0.2 s under `tarn batch`, which does not defer this wait. The kernel holds its locks throughout. So if the store
+refuses every segment but takes the head, listings of both directories, and other moves between directories, wait with the rename for up to 40 s (`waiting-rename-holds-up-listings`, which is expected to fail).

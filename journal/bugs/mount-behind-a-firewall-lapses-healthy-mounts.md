@@ -12,3 +12,6 @@ A mount that advertises the same host as the steward, but runs elsewhere, still 
 
 **Test.** `mount-behind-a-firewall-lapses-healthy-mounts`, and `a_newcomer_on_another_machine_replaces_a_steward_that_has_died_but_not_one_behind_a_firewall`.
 The simulator's other mounts now share one host name, so that its seeds go on taking the hasty way.
+
+**Attacked.** In the simulator, 25 machines mounted together from 0 to 12 s after a crash of every mount. All succeeded, within 8 s of the crash or 1.4 s of starting. 400 random plans
+passed with every mount on a host of its own.

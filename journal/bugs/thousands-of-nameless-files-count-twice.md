@@ -17,3 +17,6 @@ and each keeps about 50 bytes for it. Under a quota, a read-only mount now has i
 A mount that starts after a steward has stalled does not count what only that one holds, until it is back.
 
 **Test.** `thousands-of-nameless-files-count-twice`, `quota-evaded-by-reading-on-a-read-only-mount` and `nameless-files-count-through-failures`.
+
+**Attacked.** In 1,000 runs of the simulator, two mounts held a removed file while mounts and stewards stalled, lost their links, left, died and were replaced. Every mount counted it once
+(`tools/simulator/src/tests/holders.rs`). In 5 runs it still counted 5 s after it was let go, and in none after 40 s. The one that was traced had a suspended steward that could not say what it held.

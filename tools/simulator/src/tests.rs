@@ -5,6 +5,7 @@ mod commits;
 mod fast_log;
 mod forks;
 mod handovers;
+mod holders;
 mod joins;
 mod limits;
 mod newcomers;

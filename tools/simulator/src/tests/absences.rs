@@ -304,6 +304,17 @@ fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
 /// The maker has stored its change, has changed the file again, and has been struck from the head.
 #[test]
 fn a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left() {
+    commit_after_maker_has_left(false);
+}
+
+/// Only the steward that dismissed the maker knew how far its batches went.
+#[test]
+#[should_panic(expected = "the commit was refused")]
+fn a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward() {
+    commit_after_maker_has_left(true);
+}
+
+fn commit_after_maker_has_left(is_steward_replaced: bool) {
     let mut committed = Ok(());
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (steward, maker, writer) = (mount(world).await, mount(world).await, mount(world).await);
@@ -321,6 +332,10 @@ fn a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left() {
             world.leave(&world.node(maker.process.id).unwrap()).await;
             sleep(Duration::from_secs(15)).await;
             assert_eq!(world.head().await.members.len(), 2);
+            if is_steward_replaced {
+                world.leave(&world.node(steward.process.id).unwrap()).await;
+                mount(world).await;
+            }
             world.bucket.outages.lock().clear();
             world.switch.break_connections(writer.process.id, 1.0);
             world.switch.mend(cut);
