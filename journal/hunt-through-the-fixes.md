@@ -15,7 +15,7 @@ No confirmed byte was lost or changed, and no daemon panicked. After the sequenc
 
 They found [two ways to leave a living directory dead on one mount](bugs/removal-kills-a-directory-that-was-moved-away.md), [a stall in a moved directory](bugs/moved-directory-stalls-a-create-behind-a-rename.md),
 [appends that failed after `sendfile`](bugs/sendfile-fails-the-next-unseen-append.md) and [a `truncate` that returned too soon](bugs/truncate-outruns-other-mounts-mappings.md).
-`link-fails-beside-an-unlink` and `constant-moves-starve-calls-in-a-directory` are open, and no fix has been tried. The code before these fixes passes both.
+`link-fails-beside-an-unlink` is open, and no fix has been tried. [Constant moves](bugs/constant-moves-starve-calls-in-a-directory.md) starved calls. The code before these fixes passes both.
 
 These differences were left alone:
 

@@ -11,6 +11,9 @@ The thread's stack in the kernel tells it from a check during the walk.
 
 **Cost.** None.
 
-**What is left.** A daemon without root cannot read that stack. And a check during the walk still waits for as long as moves outrun the daemon (`constant-moves-starve-calls-in-a-directory`).
+**What is left.** A daemon without root cannot read that stack.
 
 **Test.** `moved-directory-stalls-a-create-behind-a-rename`.
+
+**Attacked.** `bind` and `setxattr` check a directory under its lock too, and were left out. They stalled it for 10 s and failed with `ESTALE`. They are now answered in the same way
+(`bind-beside-a-rename-in-a-moved-directory-stalls`). With the stack hidden from the daemon, they still do.

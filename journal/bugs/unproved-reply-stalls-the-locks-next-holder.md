@@ -14,3 +14,6 @@ put it there. One with news waits for the proof, for 250 ms at most, so that not
 
 **Test.** `bind-beside-a-directory-chmod-stalls`, `unseen-directory-chmod-deadlock`, `fsetxattr-stalls-behind-a-spinner`, `unseen-makers-file-stalls-calls`, `unseen-unprivileged-link-stalls`
 and `unprivileged-link-by-descriptor-stalls`.
+
+**Attacked.** Four or five processes set times, owners and extended attributes, and made links and directories, while another mount changed the mode or size and this one checked it at once: under an ordinary daemon, one in a container,
+one without `CAP_DAC_READ_SEARCH`, and one with both limits. No answer was stale. In a container, a `chown` of a directory still stalls it (`unseen-chown-of-a-directory-stalls-calls`), and `fsetxattr` beside links, new times and a watch failed once in each of two runs. Both did before.

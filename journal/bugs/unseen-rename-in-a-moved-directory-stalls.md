@@ -16,3 +16,6 @@ and they then wait without any lock. That is done once for each move. If it does
 that was turned back has ended, and one that comes again so late that it is taken for the next. Callers that cannot be seen cannot be told apart.
 
 **Test.** `mkdir-beside-a-rename-in-a-moved-directory-stalls`.
+
+**Attacked.** Up to ten processes made, renamed and listed names in a directory that another mount moved, exchanged and filled two to five times a second, also with watches: under an ordinary daemon, one in a container, and one
+that could neither open nodes by number nor read stacks. No call ran twice. The longest wait fell from 16 s and more to 0.7 s, except behind [a `bind`](moved-directory-stalls-a-create-behind-a-rename.md). In a container, one `bind` and one `fstat` gave `ESTALE`.

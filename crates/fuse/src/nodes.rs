@@ -24,7 +24,7 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
-pub(crate) use self::directories::{LIMBO, Position};
+pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -73,6 +73,8 @@ struct Node {
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
     position: Position,
+    /// How often a call has found the directory in its true parent.
+    confirmations: u32,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
     /// The kernel takes the directory for removed, though it is not.

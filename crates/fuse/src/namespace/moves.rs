@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Entry, Namespace, UNANSWERED};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::{LIMBO, Position};
+use crate::nodes::{LIMBO, Position, Standing};
 use crate::own_calls::{NAME_BYTES, node_of, step};
 use crate::threads::{OwnThread, Shares, Thread};
 
@@ -92,12 +92,16 @@ pub(super) struct Route {
     pub(super) arrival: Option<Vec<u8>>,
     /// The name at which lookups then find it. Without one, the kernel is made to drop the other.
     pub(super) goal: Option<Vec<u8>>,
+    /// The node's standing from before `parent` was found true. While that lasts, the node may go there
+    /// even though the directory has moved on.
+    pub(super) since: Option<Standing>,
 }
 
 /// One attempt to put `node` at `dentry`.
 struct Move {
     node: NodeId,
     from: Position,
+    since: Option<Standing>,
     dentry: Dentry,
     /// The thread of ours that makes the lookup.
     thread: OnceLock<Thread>,
@@ -125,8 +129,12 @@ impl Namespace {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
             let _waiting = self.moves.lookups.clone();
-            let route =
-                Route { parent: dentry.directory, arrival: None, goal: Some(dentry.name.clone()) };
+            let route = Route {
+                parent: dentry.directory,
+                arrival: None,
+                goal: Some(dentry.name.clone()),
+                since: None,
+            };
             let _ = timeout(LOOKUP_PATIENCE, self.bring(caller, node, route)).await;
         }
     }
@@ -157,7 +165,7 @@ impl Namespace {
         &'static self,
         caller: Thread,
         node: NodeId,
-        Route { parent, mut arrival, goal }: Route,
+        Route { parent, mut arrival, goal, since }: Route,
     ) -> Outcome {
         let goal = goal.map(|name| Dentry { directory: parent, name });
         let (_pinned, mut looks) = (self.nodes.pin(node).ok_or(Obstacle::Overtaken)?, 0);
@@ -166,8 +174,9 @@ impl Namespace {
             if goal.as_ref().is_some_and(|goal| self.nodes.is_at(node, goal)) {
                 return Ok(());
             }
-            let attempt =
-                self.begin_attempt(node, parent, arrival.clone()).ok_or(Obstacle::Overtaken)?;
+            let attempt = self
+                .begin_attempt(node, parent, arrival.clone(), since)
+                .ok_or(Obstacle::Overtaken)?;
             let _abandon = Abandon(&attempt);
             // Once the kernel has been shown the node, the record must be kept whoever is waiting.
             let work = self.attempt(caller, attempt.clone(), goal.clone());
@@ -231,14 +240,13 @@ impl Namespace {
         }
         let (node, mark) = (attempt.node, self.nodes.mark());
         let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
+        let is_true =
+            dentry.directory == LIMBO || stat.attributes.parent == self.nodes.ino(dentry.directory);
+        let since = attempt.since.filter(|_| !is_true);
         let mut left = attempt.left.lock();
         // If this was only to check a name that the kernel had, it asks once more.
-        if left.is_none()
-            && !attempt.is_abandoned.load(SeqCst)
-            && (dentry.directory == LIMBO
-                || stat.attributes.parent == self.nodes.ino(dentry.directory))
-        {
-            *left = self.nodes.begin_move(node, attempt.from);
+        if left.is_none() && !attempt.is_abandoned.load(SeqCst) && (is_true || since.is_some()) {
+            *left = self.nodes.begin_move(node, attempt.from, since);
         }
         left.as_ref().ok_or(UNANSWERED)?;
         let is_contradicted = self.nodes.introduce_again(node, &stat, mark);
@@ -285,13 +293,23 @@ impl Namespace {
         node: NodeId,
         parent: NodeId,
         name: Option<Vec<u8>>,
+        since: Option<Standing>,
     ) -> Option<Arc<Move>> {
         let (from, is_cleared) = (self.nodes.position(node)?, name.is_none().into());
         let dentry =
             Dentry { directory: parent, name: name.unwrap_or_else(|| self.make_up_name(parent)) };
         let (thread, left, is_abandoned, is_stuck) = Default::default();
-        let attempt =
-            Arc::new(Move { node, from, dentry, thread, is_cleared, left, is_abandoned, is_stuck });
+        let attempt = Arc::new(Move {
+            node,
+            from,
+            since,
+            dentry,
+            thread,
+            is_cleared,
+            left,
+            is_abandoned,
+            is_stuck,
+        });
         self.moves.under_way.lock().insert(node, attempt.clone());
         Some(attempt)
     }

@@ -4,6 +4,9 @@
 //! that the caller may search that directory, for which it sends a GETATTR. **That is answered only once the
 //! kernel has the directory in its true parent.** If that is out of our reach, the directory is put in
 //! [`LIMBO`] instead. Work inside it then goes on, and only a path that leaves it by `..` fails.
+//!
+//! Any parent is true enough that the directory has had since the GETATTR came. Otherwise moves could outrun
+//! every try. But the node never goes back to an older parent than one on which another call has relied.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use tokio::time::sleep;
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::LIMBO;
+use crate::nodes::{LIMBO, Standing};
 use crate::own_calls::NAME_BYTES;
 use crate::threads::Thread;
 
@@ -49,7 +52,9 @@ impl Namespace {
     pub(super) fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
         let is_true = |parent| parent != LIMBO && self.nodes.ino(parent) == stat.attributes.parent;
         directory == NodeId::ROOT
-            || self.nodes.position(directory).is_none_or(|position| is_true(position.parent))
+            || self.nodes.position(directory).is_none_or(|position| {
+                is_true(position.parent) && self.nodes.confirm_position(directory, position.parent)
+            })
     }
 
     async fn follow_parent(
@@ -61,16 +66,19 @@ impl Namespace {
         self.contests.turn_back_if_queued(caller, directory)?;
         let call = caller.waiting_call().await;
         let is_rename = call.map(|call| call.renames());
-        let changes_names = call.is_some_and(|call| call.changes_names());
+        let takes_lock = call.is_some_and(|call| {
+            call.changes_names() || call.checks_under_lock() || call.number == libc::SYS_bind
+        });
         // Such calls keep nothing of a stand-in, so the main node may still take its place.
         if !call.is_some_and(|call| call.renames() || call.only_looks()) {
             self.nodes.promote(directory);
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
         let (mut unreachable_tries, may_turn_back) = (0, !self.contests.has(directory));
+        let mut since = None;
         while !self.is_in_parent(directory, &stat) {
             tries += 1;
-            let mut outcome = self.bring_to_parent(caller, directory, &stat).await;
+            let mut outcome = self.bring_to_parent(caller, directory, &stat, since).await;
             if outcome == Err(Obstacle::Unreachable) {
                 if self.nodes.position(directory).is_some_and(|it| it.parent == LIMBO) {
                     break;
@@ -90,7 +98,7 @@ impl Namespace {
                 // A rename asks while it holds such a lock, and it has walked its paths by then.
                 (Err(Obstacle::Lock), Some(true)) => break,
                 // Any other change asks again with the directory's own lock, for which a rename may be waiting.
-                _ if changes_names && caller.has_walked_path() => break,
+                _ if takes_lock && caller.has_walked_path() => break,
                 (Err(Obstacle::Lock), None) if !self.moves.has_waiting_lookup() => {
                     unseen_tries += 1;
                     if may_turn_back && unseen_tries == TRIES_BEFORE_TURNING_BACK {
@@ -114,7 +122,10 @@ impl Namespace {
                 _ if tries >= TRIES_MAX => return Err(Errno(libc::ESTALE)),
                 _ => sleep(RETRY_INTERVAL).await,
             }
+            let (standing, parent) = (self.nodes.standing(directory), stat.attributes.parent);
             stat = self.filesystem.inodes.stat(stat.ino).await?;
+            // An old place shows in `getcwd`, so only a directory that has outrun a try is put in one.
+            since = (since.is_some() || stat.attributes.parent != parent).then_some(standing);
         }
         match self.is_in_parent(directory, &stat) {
             true => self.contests.end(directory),
@@ -132,7 +143,14 @@ impl Namespace {
         caller: Thread,
         directory: NodeId,
         stat: &Stat,
+        since: Option<Standing>,
     ) -> Outcome {
+        // It may be gone from that parent by the time we get there.
+        let early_name = match since {
+            Some(_) => self.name_of(stat).await.ok(),
+            None => None,
+        };
+        let since = since.filter(|_| early_name.is_some());
         let path = self.path_to(stat.attributes.parent).await.map_err(|_| Obstacle::Unreachable)?;
         let (mut parent, mut pinned) = (NodeId::ROOT, Vec::new());
         for name in path {
@@ -142,6 +160,7 @@ impl Namespace {
         let is_main = self.nodes.main_node(stat.ino) == Some(directory);
         let name = match stat.attributes.links {
             0 => self.nodes.last_name_of(directory),
+            _ if early_name.is_some() => early_name,
             _ => self.name_of(stat).await.ok(),
         };
         let dentry = name.map(|name| Dentry { directory: parent, name });
@@ -149,14 +168,18 @@ impl Namespace {
         let (mut arrival, goal) = (None, dentry.clone().filter(|_| keeps_name));
         if let Some(goal) = &goal {
             // This makes a stand-in, which takes the name from whatever the kernel has there.
-            pinned.push(self.nodes.withhold(self.introduce_directory(goal).await?));
+            match self.introduce_directory(goal).await {
+                Ok(stand_in) => pinned.push(self.nodes.withhold(stand_in)),
+                Err(_) if since.is_some() => {}
+                Err(obstacle) => return Err(obstacle),
+            }
         }
         if let Some(dentry) = dentry
             && self.may_take_name(directory, &dentry).await == Ok(true)
         {
             arrival = Some(dentry.name);
         }
-        let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name) };
+        let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name), since };
         self.bring(caller, directory, route).await?;
         if let Some(goal) = goal {
             // `..` is right already. This is for `getcwd`.
@@ -175,7 +198,12 @@ impl Namespace {
         let _pinned = self.nodes.withhold(LIMBO);
         self.show(caller, &dentry).await?;
         self.try_longest_name(caller).await?;
-        self.bring(caller, directory, Route { parent: LIMBO, arrival: None, goal: None }).await
+        self.bring(
+            caller,
+            directory,
+            Route { parent: LIMBO, arrival: None, goal: None, since: None },
+        )
+        .await
     }
 
     /// Has the kernel drop the names that it still has in the `removed` directory, and so on down. `getcwd`

@@ -46,6 +46,10 @@ pub(crate) struct Position {
     pub(super) replies: u32,
 }
 
+/// A node's parent, and how often that has been found true. While it lasts, no call relies on a newer parent.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing(NodeId, u32);
+
 impl Nodes {
     /// The inode that `node` stands for.
     pub(crate) fn ino(&self, node: NodeId) -> Ino {
@@ -189,18 +193,34 @@ impl Nodes {
         self.nodes.get(&directory).map(|node| node.position)
     }
 
-    /// Takes `directory` from its dentry, which it returns, unless its position is no longer `position`.
+    pub(crate) fn standing(&self, directory: NodeId) -> Standing {
+        self.with(directory, |node| node.standing())
+    }
+
+    /// Notes that `parent` is the true one of `directory`. Returns false if its node has left that.
+    pub(crate) fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
+        self.with(directory, |node| {
+            let is_there = node.position.parent == parent;
+            node.confirmations = node.confirmations.wrapping_add(is_there.into());
+            is_there
+        })
+    }
+
+    /// Takes `directory` from its dentry, which it returns, unless it has lost its `position` or its `standing`.
     pub(crate) fn begin_move(
         &self,
         directory: NodeId,
         position: Position,
+        standing: Option<Standing>,
     ) -> Option<Option<Dentry>> {
         let directories = &mut self.directories.lock();
         let dentry = self.with(directory, |node| {
-            (node.position == position).then(|| {
-                node.position.parent = NodeId::default();
-                node.lose_dentry()
-            })
+            (node.position == position && standing.is_none_or(|it| it == node.standing())).then(
+                || {
+                    node.position.parent = NodeId::default();
+                    node.lose_dentry()
+                },
+            )
         })?;
         dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
         Some(dentry)
@@ -287,6 +307,10 @@ impl Nodes {
 }
 
 impl Node {
+    fn standing(&self) -> Standing {
+        Standing(self.position.parent, self.confirmations)
+    }
+
     fn lose_dentry(&mut self) -> Option<Dentry> {
         let dentry = self.dentry.take()?;
         Some(*self.last_name.insert(dentry).clone())

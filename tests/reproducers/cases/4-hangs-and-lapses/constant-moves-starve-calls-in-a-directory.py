@@ -1,8 +1,4 @@
-"""Calls in a directory can wait for seconds, and fail with ESTALE, while another mount moves it from parent to parent without a pause.
-
-Cause: a check of permissions is answered only once the kernel has the directory in its true parent, and each attempt to bring it there is given up if it has moved again.
-Possible fix: accept any parent that the directory has had since the call began.
-"""
+"""Calls in a directory neither stall nor fail while another mount moves it from parent to parent without a pause."""
 import os
 import threading
 import time
