@@ -125,9 +125,9 @@ impl OwnCalls {
             let start = async {
                 let (place, turn) = (IMPOSING_SHARES.take_for((errand, owner)).await, turn.clone());
                 let make = move |inode: BorrowedFd<'_>| (touch(inode), place, turn).0;
-                self.start(errand, target.clone(), caller, None, make).await
+                Some(self.start(errand, target.clone(), caller, None, make).await)
             };
-            if let Ok(call) = timeout(patience, start).await {
+            if let Ok(Some(call)) = timeout(patience, start).await {
                 let _ = call.await;
                 return;
             }
