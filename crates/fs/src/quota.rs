@@ -205,7 +205,7 @@ impl Quotas {
             // Two mounts can each use the room of a file's old bytes. If they write to different places,
             // both are kept and the file doubles. A commit must not fail for that, so it ends here.
             let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
-            let is_in_place = is_in_place(committed, former, (position, length));
+            let is_in_place = is_in_place(staged, committed, former, (position, length));
             require(is_in_place || !after.is_far_over(after.utmost()), libc::EDQUOT)?;
             if let Some(limit) = count.quota.bytes.filter(|_| bytes > entitlement) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);

@@ -229,13 +229,14 @@ pub(super) fn bytes_after(
     if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
 }
 
-/// Whether a write lies within the first `former` bytes of a file that has no holes. However many mounts
-/// make such writes, they leave the file no larger than that.
+/// Whether a write lies within the first `former` bytes of a file that has no holes, or is being emptied.
+/// However many mounts make such writes, they leave the file no larger than that.
 pub(super) fn is_in_place(
+    staged: &Staged,
     committed: &Attributes,
     former: u64,
     (position, length): (Position, u64),
 ) -> bool {
     let (Position::At(offset) | Position::InDoubt(offset)) = position else { return false };
-    offset + length <= former && committed.allocated == committed.size
+    offset + length <= former && (committed.allocated == committed.size || staged.cut == Some(0))
 }
