@@ -15,3 +15,6 @@ Races can take a volume whose limit was lowered to twice its old size. The last 
 
 **Test.** `close-fails-at-twice-the-quota`, `quota-evaded-by-merging-rewrites`, `quota-evaded-by-merging-appends-and-holes`, and in `life_cycle/quotas.rs`,
 `any_rewrite_fits_under_a_limit_that_was_set_far_too_low`.
+
+**Attacked.** Three mounts overwrote, emptied and moved one sparse file at once, in random orders. No close failed, and the file stopped at twice the limit. But the new rule refused [rewrites of files with holes](full-quota-empties-a-rewritten-sparse-file.md)
+on a volume that one crash had left over its limit, which emptied them. That is fixed in part.

@@ -11,3 +11,6 @@ compared with an empty file, and refused as growth.
 **Cost.** See there.
 
 **Test.** `full-quota-empties-a-rewritten-file`, and in `life_cycle/quotas.rs`, `the_room_of_a_truncated_file_is_not_given_out_twice`.
+
+**Attacked.** With redirections, `dd`, `truncate`, `sed -i`, git and SQLite on two mounts, at the limit and with the limit lowered to a quarter of the use. Nothing failed that had worked before the fix.
+After a crash had left the volume over its limit, [a file with holes was emptied](full-quota-empties-a-rewritten-sparse-file.md).

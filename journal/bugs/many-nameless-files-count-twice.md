@@ -11,3 +11,5 @@
 **What was left.** Files beyond those still counted once for each mount, until [the steward took the lists over](thousands-of-nameless-files-count-twice.md).
 
 **Test.** `many-nameless-files-count-twice`.
+
+**Attacked.** Three mounts held 300 files that lost one name to `unlink` and the other to `rename`, and let go in turn. Each file counted once, until the last had let go.

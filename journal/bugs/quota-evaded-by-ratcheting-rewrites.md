@@ -10,3 +10,6 @@ with a truncation of an idle file before each. That stored 45 MB under a quota o
 **Cost.** See there.
 
 **Test.** `quota-evaded-by-ratcheting-rewrites`.
+
+**Attacked.** With the bound on leeways taken out of `regrowth.rs`, that case still held, since truncating an empty file no longer sets a level. `quota-evaded-by-shaving-an-idle-file` cuts off a byte each time.
+It stores 45 MB without the bound, and holds with it.

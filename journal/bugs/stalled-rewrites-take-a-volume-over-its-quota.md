@@ -14,3 +14,5 @@ A firewall that rejects connections makes a mount look crashed, and its room can
 **Test.** `stalled-rewrites-take-a-volume-over-its-quota`, `stalled-writes-take-a-volume-over-its-quota`, and `quota-follows-a-model`, which takes another seed from `SEED`.
 
 **Attacked.** That model found that a crashed mount's room was taken again if the steward changed within 30 s, since the next did not know of the crash.
+Crashes of a lone mount and of a peer freed their room within 2 s, and dead machines and long stalls within 33 s, be that the steward's or not. Each new steward begins that wait anew,
+so a dead machine's writes go on counting while mounts of under 30 s follow each other without a pause.

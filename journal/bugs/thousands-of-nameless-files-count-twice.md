@@ -17,3 +17,6 @@ and each keeps about 50 bytes for it. Under a quota, a read-only mount now has i
 A mount that starts after a steward has stalled does not count what only that one holds, until it is back.
 
 **Test.** `thousands-of-nameless-files-count-twice`, `quota-evaded-by-reading-on-a-read-only-mount` and `nameless-files-count-through-failures`.
+
+**Attacked.** A read-only holder was killed, stopped, stalled past its lease and resumed, and held 10,000 files three times over. The count was exact each time, and went back to nothing.
+A file that three other mounts had only cached could be removed and written again at once, 40 times, in a quota with room for one copy.

@@ -17,3 +17,6 @@ A wholesale hole changes the volume's format, as a truncation does.
   but one that is undone half-way would leave its commit too much to list, and lose the writes before it. It takes fragments of under four bytes to meet this with a write.
 
 **Test.** `wholesale-truncation-fails-beside-an-append`, `fragmented-file-refuses-changes`, and in `posix/limits.rs`, `a_removal_of_very_many_fragments_keeps_what_another_mount_adds`.
+
+**Attacked.** In a build with a limit of 512 fragments, three mounts made 395 random series of holes, truncations, writes, appends, mapped stores and reads, each on a fragmented file and on a solid one.
+They differed only by the documented `EIO` and `EFBIG`. So did removals whose mount stalled beside a rival. At the real limit, a volume that two earlier builds and this one had written in turn merged rightly, and the count showed in no `st_rdev`, export or `tarn fsck`.

@@ -66,7 +66,7 @@ pub struct Attributes {
     pub modified: Time,
     /// The change time. A directory's also depends on its tallies.
     pub changed: Time,
-    /// A device's number. For a regular file, how often its version's count of rewrites has wrapped.
+    /// A device's number. For a regular file, two counts of its commits, which readers ignore.
     pub device: u32,
     /// A directory's parent (the root is its own); otherwise inode 0.
     pub parent: Ino,
