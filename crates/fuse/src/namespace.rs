@@ -189,7 +189,7 @@ impl Namespace {
         Ok(entry)
     }
 
-    fn entry(&self, thread: Thread, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
+    fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
         if is_contradicted {
             // A reply that overtook this one showed other attributes. Its caller is already
             // running, and must not meet the older ones, so the kernel is told to discard them.
@@ -197,6 +197,8 @@ impl Namespace {
         }
         self.cache.keep_size_for_setattr(&stat);
         self.cache.keep_stamp(thread, node, &stat);
+        // No `stat` shows this count.
+        stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
         Entry { node, stat }
     }
 

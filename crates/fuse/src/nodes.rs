@@ -30,6 +30,7 @@ pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::staleness::Staleness;
 pub(crate) use self::twins::Twins;
+pub(crate) use self::unlinked::Unlinking;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -90,6 +91,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
+    /// Its count of links when an [`Unlinking`] began, or else zero.
+    links_before_unlink: u32,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.

@@ -55,12 +55,13 @@ impl InodeAttributes {
         if self.own_calls.node_of(thread).is_some() {
             self.namespace.refuse_restart(thread)?;
             let mark = self.nodes.mark();
-            let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
+            let mut stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await?;
             self.nodes.tell_since(node, &stat, mark);
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
             self.cache.keep_size_for_setattr(&stat);
             self.cache.keep_stamp(thread, node, &stat);
+            stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
             return Ok(stat);
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
@@ -90,6 +91,9 @@ impl InodeAttributes {
             self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
+        if self.nodes.is_ahead_of_unlink(&stat) {
+            self.notifier.void_replies(node);
+        }
         Ok(stat)
     }
 

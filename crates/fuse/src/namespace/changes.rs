@@ -6,7 +6,7 @@ use tarn_fs::{NewNode, RenameMode, Result, Stat};
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
 use crate::dentry::{Dentry, NodeId};
-use crate::nodes::{Unconditional, Unsent};
+use crate::nodes::{Unconditional, Unlinking, Unsent};
 use crate::notifier::Holding;
 use crate::permissions::Check;
 use crate::threads::Thread;
@@ -66,6 +66,7 @@ impl Namespace {
         let _changing = self.changing(dentry.directory);
         self.confirm_paths(check, [&dentry]).await?;
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
+        let _unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.sightings.note_removed(&dentry);
         self.store_change_of(lock_file).await;
@@ -114,6 +115,10 @@ impl Namespace {
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         let lock_file = self.own_lock_file(thread, from).await;
+        let _unlinking = match mode {
+            RenameMode::Replace => self.begin_unlinking(to).await,
+            _ => None,
+        };
         let names = &self.filesystem.names;
         let renamed = loop {
             match names.rename_if(check, source, target, mode, is_locked, may_move).await? {
@@ -130,6 +135,11 @@ impl Namespace {
         self.store_change_of(lock_file.or(renamed.antedated)).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
+    }
+
+    /// Notes that the file at `dentry`, if there is one, is about to lose that name.
+    async fn begin_unlinking(&self, dentry: &Dentry) -> Option<Unlinking<'_>> {
+        self.nodes.begin_unlinking(&Box::pin(self.find(dentry)).await.ok()?)
     }
 
     /// Deals with the directory that the kernel has at a name which a call has removed or replaced.

@@ -1,9 +1,4 @@
-"""`link` can give ENOENT for a file that exists, if the only other name of that file is being removed on the same mount.
-
-Cause: the lookup gives the kernel the new count of links. The kernel then takes one off for the `unlink`, and refuses to link an inode whose count is 0.
-That is rare, but the removal of a lock file waits for the store between the two.
-Possible fix: show the old count until the `unlink` is known to have returned.
-"""
+"""`link` succeeds while the removal of its file's only other name waits for the store on the same mount."""
 import os
 import threading
 
