@@ -138,7 +138,11 @@ impl Namespace {
     ) -> Result<Entry> {
         let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, dentry.clone(), found);
-        let stat = self.find(dentry).await.inspect_err(|_| note(None))?;
+        let found = self.find(dentry).await;
+        if !found.as_ref().is_ok_and(|stat| stat.attributes.kind == Kind::Directory) {
+            self.nodes.note_no_directory_at(dentry);
+        }
+        let stat = found.inspect_err(|_| note(None))?;
         if stat.attributes.kind == Kind::Directory {
             note(None);
         } else {

@@ -78,6 +78,8 @@ struct Node {
     is_stand_in: bool,
     /// The kernel takes the directory for removed, though it is not.
     is_dead: bool,
+    /// The last lookup of its dentry found no directory, so a call on that name leaves this one alone.
+    is_missed: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.

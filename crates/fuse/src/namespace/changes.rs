@@ -79,7 +79,7 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
-        let doomed = self.nodes.directory_at(&dentry);
+        let doomed = self.nodes.directory_found_at(&dentry);
         self.confirm_paths(check, [&dentry]).await?;
         self.filesystem
             .names
@@ -100,7 +100,7 @@ impl Namespace {
         let locked = self.sightings.note_rename(thread, [from, to]);
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
-        let doomed = self.nodes.directory_at(to).filter(|_| mode == RenameMode::Replace);
+        let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
         self.confirm_paths(check, [from, to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));

@@ -93,6 +93,18 @@ impl Nodes {
         self.directories.lock().by_dentry.get(dentry).copied()
     }
 
+    /// Like [`Self::directory_at`], unless a lookup has told the kernel that no directory is there any more.
+    pub(crate) fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
+        self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.is_missed))
+    }
+
+    /// Notes a lookup that has found nothing at `dentry`, or something other than a directory.
+    pub(crate) fn note_no_directory_at(&self, dentry: &Dentry) {
+        if let Some(directory) = self.directories.lock().by_dentry.get(dentry) {
+            self.with(*directory, |node| node.is_missed = true);
+        }
+    }
+
     /// The node that a lookup of `dentry` will show if it finds `stat`, unless it has to make a new one.
     pub(crate) fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
         let first = NodeId::from(stat.ino);
@@ -136,6 +148,7 @@ impl Nodes {
         if let Some(mut node) =
             self.nodes.get_mut(&first).filter(|it| it.dentry.as_deref() == Some(dentry))
         {
+            node.is_missed = false;
             return (first, action(&mut node));
         }
         let directories = &mut self.directories.lock();
@@ -271,7 +284,7 @@ impl Nodes {
 
     fn put(&self, directories: &mut Directories, directory: NodeId, dentry: Dentry) {
         self.with(directory, |node| {
-            node.position.parent = dentry.directory;
+            (node.position.parent, node.is_missed) = (dentry.directory, false);
             node.position.replies = node.position.replies.wrapping_add(1);
             node.dentry = Some(Box::new(dentry.clone()));
         });

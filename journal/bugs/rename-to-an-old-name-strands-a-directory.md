@@ -1,0 +1,13 @@
+# A rename to a moved directory's old name left its lock behind
+
+**How it showed.** One mount ran `mv build old`, and another then `mv new build`. On that second mount, a process inside the old directory was told that its path was deleted,
+and a second process could take a `flock` that the first held.
+
+**Cause.** A rename [retires the node that it replaces](removal-kills-a-directory-that-was-moved-away.md), if that directory is still alive. It went by where the node had last been shown.
+But the rename's own lookup had found nothing there, so the kernel replaced nothing, and the node could have followed its directory.
+
+**Fix.** A lookup that finds no directory at a name notes that on the node which was there, until that is shown again. Only a node without that note is retired.
+
+**Cost.** One look into the table of directories for each lookup that finds none.
+
+**Test.** `rename-to-an-old-name-strands-a-directory`.
