@@ -202,8 +202,13 @@ fn permissions(root: &Path, step: u32) -> Result<(), Wrong> {
 /// A program whose name has been dropped from the kernel's cache would seem to have been deleted.
 fn execs(root: &Path, step: u32) -> Result<(), Wrong> {
     let program = root.join(format!("steps/program-{step}"));
-    let output =
-        Command::new(&program).args(["-c", "sleep 0.1; readlink /proc/$$/exe"]).output()?;
+    let output = Command::new(&program).args(["-c", "sleep 0.1; readlink /proc/$$/exe"]).output();
+    // The kernel gives ENOEXEC for any failure to read a program's headers, so only a look at the mount can
+    // say whether the daemon has died. On one that lives, that error is wrong.
+    if output.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENOEXEC)) {
+        fs::metadata(root)?;
+    }
+    let output = output?;
     fs::metadata(root)?;
     let expected = format!("{}\n", program.display());
     require(output.stdout == expected.as_bytes(), || format!("{output:?}"))
