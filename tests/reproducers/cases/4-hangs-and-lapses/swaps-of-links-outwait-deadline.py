@@ -1,0 +1,31 @@
+"""In an outage, a rename waits for over 40 s if it is queued behind another program's swap of a link. Each further swap adds 40 s.
+
+Cause: a swap waits until it is stored, under the kernel's one rename lock, and then succeeds even though its time has run out.
+Only a request that fails makes those that were queued behind it share its deadline.
+"""
+import contextlib
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+
+def run(rig):
+    rig.start(latency="5")
+    a = rig.mount("a")
+    for directory in "staging", "live":
+        (a / directory).mkdir()
+        for name in "012":
+            os.symlink(directory, a / directory / name)
+    (a / "synced").write_text("so far")
+
+    def swap(name):
+        began = time.time()
+        with contextlib.suppress(OSError):
+            os.rename(a / "staging" / name, a / "live" / name)
+        return time.time() - began
+    rig.control(down=True)
+    swaps = ThreadPoolExecutor().map(swap, "012")
+    time.sleep(50)
+    rig.control(down=False)
+    longest = max(swaps)
+    rig.expect(longest < 43, f"a rename waited for {longest:.0f} s")
