@@ -30,6 +30,7 @@ pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::staleness::Staleness;
 pub(crate) use self::twins::Twins;
+pub(crate) use self::unlinked::Unlinking;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -79,6 +80,8 @@ struct Node {
     is_stand_in: bool,
     /// The kernel takes the directory for removed, though it is not.
     is_dead: bool,
+    /// The last lookup of its dentry found no directory, so a call on that name leaves this one alone.
+    is_missed: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
@@ -92,6 +95,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
+    /// Its count of links when an [`Unlinking`] began, or else zero.
+    links_before_unlink: u32,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.
