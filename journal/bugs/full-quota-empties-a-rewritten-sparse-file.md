@@ -6,9 +6,12 @@
 
 **Fix.** A file that is being emptied counts as one without holes (`fs/src/quota/charges.rs`). Its writes lie within its first bytes, so any number of them still leave it no larger.
 
+A copy that skips the file's holes (`full-quota-empties-a-sparse-copy`) writes where the committed file has data. Any number of such writes leave it no larger either, so they are accepted too.
+One of each kind, on two mounts, can double a file with holes. So the second kind ends once the volume is far over without counting overwrites, and the last such race begins at no more than twice the limit.
+
 **Cost.** None.
 
-**What is left.** A rewrite that skips holes or appends is still refused there (`full-quota-empties-a-sparse-copy`), where it was accepted before that rule. It is the very call with which
+**What is left.** A rewrite that appends, or writes in other places, is still refused there (`full-quota-empties-a-file-refilled-by-appends`), where it was accepted before that rule. It is the very call with which
 `quota-evaded-by-merging-rewrites` doubles a file, and its mount cannot know in time that another has staged an overwrite. The other way to bound that is to fail a `close`, which loses accepted writes.
 
-**Test.** `full-quota-empties-a-rewritten-sparse-file`.
+**Test.** `full-quota-empties-a-rewritten-sparse-file`, `full-quota-empties-a-sparse-copy`, and for the bound, `quota-evaded-by-merging-sparse-rewrites`.

@@ -24,7 +24,7 @@ use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
 pub(crate) use self::charges::{Account, Allowance, Removal};
-use self::charges::{bytes_after, is_in_place};
+use self::charges::{bytes_after, is_in_place, is_over_data};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use self::regrowth::Regrowths;
@@ -205,8 +205,15 @@ impl Quotas {
             // Two mounts can each use the room of a file's old bytes. If they write to different places,
             // both are kept and the file doubles. A commit must not fail for that, so it ends here.
             let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
-            let is_in_place = is_in_place(staged, committed, former, (position, length));
-            require(is_in_place || !after.is_far_over(after.utmost()), libc::EDQUOT)?;
+            if after.is_far_over(after.utmost())
+                && !is_in_place(staged, committed, former, (position, length))
+            {
+                // Beside a rewrite in place these can double a file with holes, but not from far over.
+                require(!after.is_far_over(after.expected()), libc::EDQUOT)?;
+                let is_over_data =
+                    is_over_data(transaction, (file.ino, committed), (position, length))?;
+                require(is_over_data, libc::EDQUOT)?;
+            }
             if let Some(limit) = count.quota.bytes.filter(|_| bytes > entitlement) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
                 let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };

@@ -240,3 +240,14 @@ pub(super) fn is_in_place(
     let (Position::At(offset) | Position::InDoubt(offset)) = position else { return false };
     offset + length <= former && (committed.allocated == committed.size || staged.cut == Some(0))
 }
+
+/// Whether a write lies only where the committed file has data, as those of a copy that skips the same holes do.
+pub(super) fn is_over_data(
+    transaction: &mut Transaction<'_>,
+    (ino, committed): (Ino, &Attributes),
+    (position, length): (Position, u64),
+) -> Result<bool> {
+    let (Position::At(offset) | Position::InDoubt(offset)) = position else { return Ok(false) };
+    let range = offset..offset + length;
+    Ok(range.end <= committed.size && bytes_in(transaction, (ino, committed), range)? == length)
+}

@@ -1,8 +1,4 @@
-"""On a volume that a crash has left over its quota, a rewrite that skips holes, as `cp` does, gets EDQUOT and leaves the file cut short.
-
-Near twice the limit only writes to a file's first bytes are accepted, since two mounts could otherwise double it again and again
-(journal/bugs/full-quota-empties-a-rewritten-sparse-file.md).
-"""
+"""On a volume that a crash has left over its quota, a file can be rewritten by a program that skips its holes, as `cp` does."""
 import os
 
 SIZE = 8 << 20
