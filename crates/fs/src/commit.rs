@@ -128,6 +128,11 @@ impl Commits {
         self.context.open.handle(handle).is_ok_and(|open| open.has_staged())
     }
 
+    /// Whether [`Self::commit_inode`] would have anything to do.
+    pub fn is_unsaved(&self, ino: Ino) -> bool {
+        self.context.open.has_staged(ino)
+    }
+
     /// Commits the file's staged writes if that gives appends their place, be they this mount's or
     /// another's. The caller sees to it that no `write()` call is half-way through.
     pub async fn anchor_appends(&self, handle: Handle) -> Result<()> {

@@ -45,7 +45,12 @@ pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
 
 /// Whether `name` could be that of a SQLite database's rollback journal or write-ahead log.
 pub(crate) fn may_be_journal(name: &[u8]) -> bool {
-    name.ends_with(JOURNAL_SUFFIX) || name.ends_with(WAL_SUFFIX)
+    database_name(name).is_some()
+}
+
+/// The name of that database, if it could.
+pub(crate) fn database_name(journal: &[u8]) -> Option<&[u8]> {
+    journal.strip_suffix(JOURNAL_SUFFIX).or_else(|| journal.strip_suffix(WAL_SUFFIX))
 }
 
 /// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
@@ -132,6 +137,8 @@ struct Open {
     has_appended: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
+    /// Whether such a call was without `O_APPEND`, so that only the kernel's size tells where its writes belong.
+    may_write_in_doubt: bool,
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
@@ -469,8 +476,17 @@ impl Nodes {
         }
     }
 
-    pub(crate) fn note_unseen_writer(&self, ino: Ino) {
-        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.has_unseen_writer = true));
+    pub(crate) fn note_unseen_writer(&self, ino: Ino, appends: bool) {
+        self.with(ino, |node| {
+            if let Some(open) = &mut node.open {
+                open.has_unseen_writer = true;
+                open.may_write_in_doubt |= !appends;
+            }
+        });
+    }
+
+    pub(crate) fn may_be_written_in_doubt(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.may_write_in_doubt))
     }
 
     /// Whether a plain write that cannot be inspected could be taken for an append at an earlier size.

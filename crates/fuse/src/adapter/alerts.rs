@@ -71,7 +71,9 @@ async fn heed(cache: &'static KernelCache, open: &OpenFiles, listings: &Listings
     // A lapse takes nothing from a running program's file without changing its version.
     let lost = if alert.files.is_some() { &files } else { &open.being_read() };
     lost.iter().filter(|_| alert.is_loss).for_each(|ino| cache.nodes.note_loss(*ino));
-    let being_read = files.into_iter().filter(|ino| cache.nodes.is_open_to_read(*ino));
+    let (being_read, others): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|ino| cache.nodes.is_open_to_read(*ino));
+    let in_doubt = others.into_iter().filter(|ino| cache.nodes.may_be_written_in_doubt(*ino));
     let given_away = alert.given_away.iter().flat_map(|ino| {
         let file = cache.nodes.may_be_open(*ino).then_some(NodeId::from(*ino));
         listings.open_nodes_of(*ino).into_iter().chain(file)
@@ -82,7 +84,8 @@ async fn heed(cache: &'static KernelCache, open: &OpenFiles, listings: &Listings
     };
     tokio::join!(
         join_all(unheard_of.into_iter().map(|node| cache.impose_missed_owner(node))),
-        join_all(being_read.map(|ino| tell_kernel(cache, ino, alert.files.is_some()))),
+        join_all(being_read.into_iter().map(|ino| tell_kernel(cache, ino, alert.files.is_some()))),
+        join_all(in_doubt.map(|ino| tell_size(cache, ino))),
         join_all(given_away.map(|node| cache.impose_owner(node))),
     );
     drop(alert);
@@ -98,4 +101,10 @@ async fn tell_kernel(cache: &'static KernelCache, ino: Ino, has_changed: bool) {
         }
         let _ = join(cache.raise_size(ino, 0..0), catching_up).await;
     }
+}
+
+/// Once the kernel has the new size, a write at the old one is known to be no append. If this takes too long,
+/// such a write stays in doubt, which is safe.
+async fn tell_size(cache: &'static KernelCache, ino: Ino) {
+    let _ = timeout(CATCHING_UP_PATIENCE, tokio::spawn(cache.catch_up(ino.into(), None))).await;
 }

@@ -189,7 +189,7 @@ impl Handles {
         if access.writes
             && !open.caller.thread.waiting_call().await.is_some_and(|call| call.opens_file())
         {
-            self.nodes.note_unseen_writer(ino);
+            self.nodes.note_unseen_writer(ino, open.flags & libc::O_APPEND != 0);
         }
         let opened = self.open_handle(ino, open, (&write_calls, &bypass), proof).await;
         let (handle, stat) =

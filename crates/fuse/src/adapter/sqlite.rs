@@ -8,13 +8,13 @@
 
 use std::sync::atomic::Ordering;
 
-use tarn_format::{Ino, LockFamily};
+use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{Errno, Filesystem, Handle, LockRequest, Result};
 
 use super::open_files::{OpenFile, OpenFiles};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, may_be_journal};
+use crate::nodes::{Nodes, SHARED_MEMORY_SUFFIX, WAL_SUFFIX, database_name, may_be_journal};
 use crate::write_calls::Proof;
 
 /// Every connection has a shared lock on this byte.
@@ -72,10 +72,9 @@ impl Sqlite {
         self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))
     }
 
-    /// Commits the open journals and write-ahead logs, if `request` ends a transaction on the database `file`.
+    /// Commits the journal or write-ahead log of the database `file`, if `request` ends a transaction on it.
     /// SQLite need not have synced or closed them: it may have committed by emptying its journal, which the
-    /// next holder would roll back, or have been killed with work that only its journal can undo. The
-    /// database's name is not known, but no journal minds being committed early.
+    /// next holder would roll back, or have been killed with work that only its journal can undo.
     pub(super) async fn commit_journals(
         &'static self,
         file: &OpenFile,
@@ -90,14 +89,26 @@ impl Sqlite {
         if !ends_transaction {
             return Ok(());
         }
-        for file in self.files.writers() {
-            let dentry = self.nodes.dentry_of(file.ino.into());
-            if dentry.is_some_and(|it| may_be_journal(&it.name)) {
-                let commit = self.filesystem.commits.commit_inode(file.ino);
-                self.files.committing(&file, proof, commit).await?;
+        for journal in self.files.writers() {
+            if self.is_unsaved_journal(journal.ino, file.ino).await? {
+                let commit = self.filesystem.commits.commit_inode(journal.ino);
+                self.files.committing(&journal, proof, commit).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether `ino` has staged writes, and is where the next user of `database` will look for its journal or log.
+    async fn is_unsaved_journal(&self, ino: Ino, database: Ino) -> Result<bool> {
+        let Some(dentry) = self.nodes.dentry_of(ino.into()) else { return Ok(false) };
+        let name = database_name(&dentry.name).filter(|_| self.filesystem.commits.is_unsaved(ino));
+        let Some(name) = name else { return Ok(false) };
+        match self.filesystem.names.lookup(self.nodes.ino(dentry.directory), name).await {
+            // Before 3.10, SQLite kept a journal beside the link by which it had opened the database.
+            Ok(found) => Ok(found.ino == database || found.attributes.kind == Kind::Symlink),
+            Err(errno @ Errno(libc::EIO)) => Err(errno),
+            Err(_) => Ok(false),
+        }
     }
 
     /// Commits a database and its log, if `unlock` gives up the byte that a connection holds for as

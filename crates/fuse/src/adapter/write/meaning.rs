@@ -62,7 +62,7 @@ impl Writes {
             false => Intent::of(sought, searches_queues).await,
         };
         if piece.may_append && !appends && piece.intent.placement == Placement::Unknown {
-            self.nodes.note_unseen_writer(ino);
+            self.nodes.note_unseen_writer(ino, appends);
         }
         let position = match piece.intent.placement {
             _ if appends => Position::End,

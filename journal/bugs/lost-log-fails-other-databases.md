@@ -1,0 +1,13 @@
+# One file named like a journal failed every SQLite database on its mount
+
+**How it showed.** After a lapse with `--rejoin`, an idle program still had a `-wal` file open whose writes had been lost. Every transaction with a rollback journal on that mount then failed with
+`SQLITE_IOERR_RDLOCK`. And with no fault at all, a transaction published half a copy of some other `-wal` file. ae38934 did neither.
+
+**Cause.** The end of a transaction [committed all open journals and logs](killed-sqlite-leaves-half-a-transaction.md), whoever's they were, and failed with the first that failed.
+
+**Fix.** It commits only a file that is where the database's next user will look: its name, without the suffix, must lead to that database (`Sqlite::is_unsaved_journal`).
+A symbolic link there counts too, for old versions of SQLite.
+
+**Cost.** One lookup for each unsaved file with such a name, at the end of a transaction.
+
+**Test.** `lost-log-fails-other-databases`.

@@ -1,0 +1,15 @@
+# Under a daemon in a container, a write failed after another mount had extended its file
+
+**How it showed.** A program had its output redirected with `>`. Another mount added a line and closed the file. However much later the program next wrote, it got `EINTR`,
+which shells and stdio do not repeat. ae38934 gave no error.
+
+**Cause.** A write is [in doubt](rwf-append-overwrites.md) at the size that its kernel knows. Other mounts' commits were passed on to the kernel only for files that are open for reading,
+so for a write-only one that size stayed as it was.
+
+**Fix.** They are also passed on for a file that a program which cannot be seen has opened for writing without `O_APPEND`. An append then comes at the new size, and a write at the old one is plain.
+
+**Cost.** A close waits for those kernels too, for up to 0.3 s, as it does for readers'. If one is not told by then, the write fails as before.
+
+**What is left.** A write that comes [while the other mount is closing](unseen-writes-at-the-end-fail.md).
+
+**Test.** `unseen-write-after-growth-fails`.
