@@ -11,3 +11,5 @@ likewise asks whether a call on that inode returned while the mount had the batc
 **Cost.** A lookup in a small map, which is nearly always empty, for each key that an operation uses.
 
 **Test.** `a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown`.
+
+**Attacked.** In the simulator the commit was still refused once a `stat` or a lookup had shown the lost change, and was accepted with each of 40 seeds if nothing had.

@@ -15,5 +15,9 @@ A mount that [polls](../../docs/architecture.md#failure) takes no leases, so it 
 **What is left.** The guard is lost to a mount that reads the file while it is blank or ends in an append, to another that writes beyond its end, and by the suspension of a holder that is not the steward. Word of reads then decides, as before
 (`crash-fails-a-write-to-a-followed-log`). To do better, every read of a new record would have to wait for the store.
 
-A mount that has polled, and stalls or ends before it has joined a steward, leaves no sign anywhere, since its keys cannot write (`append-moves-after-its-poller-has-gone`). That was so already if the silent steward came back,
-and is now so if it is replaced. It takes a volume whose head has stood still for 2.6 s. To allow for it would refuse these writes after most crashes again, on volumes that have no such mount.
+A mount that has polled, and stalls or ends before it has joined a steward, leaves no sign anywhere, since its keys cannot write (`append-moves-after-its-poller-has-gone`). That was so already if the silent steward came back.
+If it is replaced, [only a mount that had never joined](polled-append-moves-under-a-new-steward.md) goes unnoticed. It takes a volume whose head has stood still for 2.6 s. To allow for it would refuse these writes after most crashes again, on volumes that have no such mount.
+
+**Attacked.** Four mounts appended, read and wrote beyond the ends of two logs for 80 s, with pauses of up to 5 s. No call took over 5.5 s, no mount lapsed, and with one such writer for each log none of 2,624 records was lost.
+With four, one of 1,716 was overwritten. We did not trace that, but a size from `lseek` does not count as a read, so a record can move to where another writer is about to write.
+The guard [did hide a poller's read](polled-append-moves-under-a-new-steward.md), which is mended.

@@ -12,3 +12,5 @@
 
 **What is left.** Nothing keeps a layout's chunks in the store (`read-across-a-compaction-mixes-two-commits`). The call must last for seconds, and its file be both rewritten and compacted meanwhile. To prevent
 that, a stalled program would have to be able to hold up the deletion of garbage for as long as it liked.
+
+**Attacked.** Reads of 48 MiB met no error and no zeros while their file was emptied and rewritten 25 times, half of them before the last had been synced.

@@ -9,6 +9,10 @@ still staged, so the next holder found nothing to roll back. Journals were [comm
 **Fix.** They are committed before any end of a writer's lock on a database, by a downgrade, an unlock or a close, and so are write-ahead logs (`Sqlite::commit_journals`).
 That includes the reserved lock of a transaction that never wrote to the database, whose journal could otherwise land on the next holder's.
 
-**Cost.** The open `-wal` files of a mount's other databases are committed at those moments too, in the same PUT.
+**Cost.** None.
 
 **Test.** `killed-sqlite-leaves-half-a-transaction`.
+
+**Attacked.** Other databases' logs [failed transactions and were published early](lost-log-fails-other-databases.md), so now only the database's own are committed. On three mounts, 732 programs were killed
+amid 1,615 commits in WAL mode with `synchronous=NORMAL`, and none of those was lost.
+With pauses as well, three consecutive ones were lost on a mount that had lapsed. That setting does not sync a commit, so a lapse is to it what a power cut is to a disk.

@@ -19,3 +19,5 @@ Nor do the process's counts of written bytes or `IN_MODIFY` tell them apart, sin
 in now leaves part of its call, unless [the page comes soon after](killed-write-outlives-its-thread.md).
 
 **Test.** `many-failed-buffers-take-a-write-back` and `stuck-buffers-slow-other-writes`. `spoilt-buffer-takes-a-write-back` shows what is left.
+
+**Attacked.** With 30 programs, with buffers that stalled after 1 or 3 MiB or in the middle of a piece or were not aligned, and with programs that then exited or killed themselves, every file had what its call had returned.

@@ -10,3 +10,5 @@ a store of the value that a byte had already would otherwise become a zero.
 **Cost.** None.
 
 **Test.** `mapped-rewrite-fills-other-mounts-hole`.
+
+**Attacked.** 400 random mixes of single and dense stores into a file that had been emptied or shortened, with another mount's writes and holes between them, agreed with a model before the commit and after it.

@@ -17,3 +17,7 @@ A truncation with filler before it has no rival. And no step of staging stores w
 
 **What is left** are the bounds on memory. Filler is tracked for about 110 MiB of a file's pages. Beyond that it used to replace another mount's bytes, and now fails the commit if there are any (`filler-of-a-huge-mapping-overwrites`). A savepoint serves for as many, and until stores have cut what the call displaced into
 about 50,000 pieces. And a page whose twin is a hash still needs the file, to tell its stores at all (`munmap-of-a-huge-mapping-waits-out-an-outage`).
+
+**Attacked.** Mappings of 320 MiB of a program, 352 MiB of sparse stores that were then cut short, and 1 GiB were written on one mount with no error, and another saw nothing of them before the close.
+LMDB wrote 230,000 rows through its mapping. Refills of a million stores kept both sides beside another mount's stream of appends, this mount's own, a write beyond the end and large reads.
+The case for `munmap` held three times of three on an overloaded machine.

@@ -13,3 +13,6 @@ and fails only for bytes that are or may be appends (`Spares`, in `fs/src/write/
 Other [plain writes at the end](unseen-writes-at-the-end-fail.md) still fail, such as a `>` that races with a `>>`, or the `cp` that makes a file.
 
 **Test.** `unseen-rewrites-fail-each-other`.
+
+**Attacked.** The cost is real: of two records with `RWF_APPEND` through two such descriptors, the first is lost with no error, as with ae38934 (`unseen-append-after-o-trunc-overwrites`, which is expected to fail).
+The two cases make the same requests, so only one can hold. We know of no program that appends like that, and every shell rewrites like that, so the fix stays.

@@ -12,3 +12,7 @@ the same requests in both cases, and must give one answer. An error that loses n
 Failing each such write once with `EINTR`, to see where it comes the second time, would break every program that extends a file and does not retry.
 
 **Test.** `unseen-writes-at-the-end-fail`, which is expected to fail.
+
+**Attacked.** The kernel's source bears this out, and `fuse_direct_write_iter` asks for no attributes first. But a write-only descriptor also failed with no race at all, [which is mended](unseen-write-after-growth-fails.md).
+In true races 11 of 120 `>` beside a `>>` still fail, 5 of 60 pairs of `cp` that make one file, and 55 of 60 such pairs of `dd conv=notrunc`. To take a file's maker for a rewriter would end the second, but let more appends overwrite.
+To move the other mount's record behind the write would end the first, but is in the wrong order whenever that mount's close has given up waiting for this one.

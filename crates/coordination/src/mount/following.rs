@@ -136,6 +136,7 @@ impl Shared {
             }
             ToMount::Unheard { writer: reader, keys, may_have_polled } => {
                 state.reporting.count_report();
+                state.reporting.knows_of_poller |= may_have_polled;
                 // This mount knows what it has read itself.
                 let keys = if reader == writer.id { &[] } else { &keys[..] };
                 let held = if may_have_polled { &Holdings::default() } else { &session.holdings };

@@ -118,7 +118,11 @@ impl Shared {
         let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
         let has_missed = state.reporting.resume(welcome.next_report, joining.hosts_steward);
         let missed = has_missed.then(Key::everything);
-        self.in_use.note_unheard(missed.as_slice(), retained.unwrap_or(&last_holdings));
+        let held = match state.reporting.knows_of_poller {
+            true => &Holdings::default(),
+            false => retained.unwrap_or(&last_holdings),
+        };
+        self.in_use.note_unheard(missed.as_slice(), held);
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),

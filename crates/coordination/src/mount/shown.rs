@@ -65,6 +65,9 @@ pub(super) struct Reporting {
     is_host: bool,
     /// The leases that such a mount held until a successor suspended it.
     last_holdings: Holdings,
+    /// A mount with read-only keys has joined. While there is no steward it reads without leases, and may
+    /// never say so. Then no guard makes up for missed reports.
+    pub(super) knows_of_poller: bool,
     /// When this mount last spoke of each inode, until it knows that the steward has passed that on.
     unconfirmed: BTreeMap<Ino, Moment>,
 }

@@ -171,6 +171,12 @@ impl Steward {
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
         reports.into_iter().for_each(|report| self.peers[writer].defer(report));
+        // Every mount must know that one may poll, before there is no steward to say so.
+        let poller = self.peers.iter().find(|peer| !peer.may_store).map(|peer| peer.record.writer);
+        if let Some(writer) = poller {
+            let report = ToMount::Unheard { writer, keys: Vec::new(), may_have_polled: true };
+            self.reports.send(&report, &mut self.peers);
+        }
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);
         }

@@ -123,7 +123,7 @@ impl Steward {
             true => self.table.keys_of(seat),
             false => vec![Key::everything()],
         };
-        let report = ToMount::Unheard { writer, keys, may_have_polled: false };
+        let report = ToMount::Unheard { writer, keys, may_have_polled: !peer.may_store };
         self.reports.send(&report, &mut self.peers);
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);
