@@ -24,12 +24,13 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
-pub(crate) use self::directories::{LIMBO, Position};
+pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::staleness::Staleness;
 pub(crate) use self::twins::Twins;
+pub(crate) use self::unlinked::Unlinking;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -78,10 +79,14 @@ struct Node {
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
     position: Position,
+    /// How often a call has found the directory in its true parent.
+    confirmations: u32,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
     /// The kernel takes the directory for removed, though it is not.
     is_dead: bool,
+    /// The last lookup of its dentry found no directory, so a call on that name leaves this one alone.
+    is_missed: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
@@ -95,6 +100,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
+    /// Its count of links when an [`Unlinking`] began, or else zero.
+    links_before_unlink: u32,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.
