@@ -17,3 +17,6 @@ Both are worse than the made-up name, which lasts for about a millisecond and re
 (`getcwd-below-a-left-behind-directory-shows-a-made-up-name`). So it keeps a made-up name, as does a removed directory whose last name is taken in its new parent.
 
 **Test.** `getcwd-during-a-move-shows-a-made-up-name`, `getcwd-below-a-layer-shows-a-made-up-name` and `inotify-shows-a-made-up-name`.
+
+**Attacked.** A locked directory was moved, exchanged, moved over a vacated name and moved back, with a mount on it or below it, also under a daemon in a container. `..`, its path and its mounts followed each time.
+The directory whose name it took lost the mounts below it, as it did before nodes were moved at all. `git` and `make` ran inside a directory that was moved every second, and failed only on its old paths.

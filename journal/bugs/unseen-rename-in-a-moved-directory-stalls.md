@@ -18,4 +18,4 @@ that was turned back has ended, and one that comes again so late that it is take
 **Test.** `mkdir-beside-a-rename-in-a-moved-directory-stalls`.
 
 **Attacked.** Up to ten processes made, renamed and listed names in a directory that another mount moved, exchanged and filled two to five times a second, also with watches: under an ordinary daemon, one in a container, and one
-that could neither open nodes by number nor read stacks. No call ran twice. The longest wait fell from 16 s and more to 0.7 s, except behind [a `bind`](moved-directory-stalls-a-create-behind-a-rename.md). In a container, one `bind` and one `fstat` gave `ESTALE`.
+that could neither open nodes by number nor read stacks. No call ran twice. The longest wait fell from 16 s and more to 0.7 s, except behind [a `bind`](moved-directory-stalls-a-create-behind-a-rename.md). In a container, one `bind` and one `fstat` gave `ESTALE`. The latter is open (`unseen-fstat-fails-in-a-moved-directory`), and was so before this fix. Its request is the same as the rename's, and to let both through would give the old parent as `..`.
