@@ -11,10 +11,10 @@ const CATCHING_UP: Time = 3 * SECOND;
 pub(super) fn set_aside(timeline: &Timeline, operations: &mut Vec<&Operation>) {
     operations.retain(|read| {
         let since = read.start - CATCHING_UP;
-        // A mount that is cut off has no pages, but a read that begins at the old end needs none.
+        // A mount that is paused or cut off has no pages, but a read that begins at the old end needs none.
         let began_at_end = pieces_read(read).is_some_and(<[_]>::is_empty);
         let may_be_old = || {
-            timeline.was_paused(since, read) || began_at_end && timeline.was_cut_off(since, read)
+            began_at_end && (timeline.was_paused(since, read) || timeline.was_cut_off(since, read))
         };
         !read.action.is_blind() || !may_be_old()
     });

@@ -37,12 +37,21 @@ fn a_log_never_shrinks_on_one_mount() {
 }
 
 #[test]
-fn a_blind_read_may_be_old_only_on_a_mount_that_is_paused() {
+fn a_blind_read_on_a_mount_that_is_paused_may_find_nothing_but_no_old_bytes() {
     assert_breaks(&[Visible], |story, wrong| {
         let (old, _) = (story.done(0, "f", OVERWRITE), story.done(0, "f", OVERWRITE));
+        story.fault(FaultKind::Pause, 1, 5);
+        let found = Outcome::Contents(if wrong { vec![whole(old)] } else { Vec::new() });
+        story.add(1, "f", Action::Read(Manner::SplicedBlindly), found);
+    });
+}
+
+#[test]
+fn a_pause_of_another_mount_excuses_no_blind_read() {
+    assert_breaks(&[Visible], |story, wrong| {
+        story.done(0, "f", OVERWRITE);
         story.fault(FaultKind::Pause, if wrong { 2 } else { 1 }, 5);
-        let blindly = Action::Read(Manner::SplicedBlindly);
-        story.add(1, "f", blindly, Outcome::Contents(vec![whole(old)]));
+        story.add(1, "f", Action::Read(Manner::SplicedBlindly), Outcome::Contents(Vec::new()));
     });
 }
 
