@@ -8,7 +8,14 @@
 
 **Cost.** One more look after each such change, if files are open.
 
-**What is left.** Until that look, the mapping is out of date although the writer's close has returned. The reader cannot write, so no writer can know of it, and the kernel [asks nobody](stale-pages-after-daemon-ends.md) about a page that it has.
-The only cure is blind: give pages a term from each look, and have every new steward's closes wait that term out. Every resume of every volume would then stall for 1.6 s at its first change to an existing file, whether or not it has such a reader. We have not built that.
+**Second fix.** Until that look, the mapping was out of date although the writer's close had returned, and for good if the reader was cut off. No writer can know of a reader that cannot write, so the cure is blind.
+Each look gives the pages the term of a read lease, and they are [revoked](stale-pages-after-stall.md) as it ends. A steward that resumes a paused volume ends no round about an older file until that term is over (`steward/unknown_readers.rs`).
+An inode's number tells who made it, so newer files do not wait. A snapshot's pages have no term.
 
-**Test.** `polling-mount-keeps-old-pages`. `stale-pages-without-a-steward` is expected to fail.
+**Its cost.** For 1.65 s after every resume, a close, fsync, unlock or truncation that changes an older file in place waits, as do the closes behind it. Mounting is no slower. The steward has one more message.
+A polling mount that is in use, or has a mapping, looks every 0.6 s and not every second. Its faults wait while it is cut off.
+
+**What is left.** A mount also polls while its steward is silent. A successor that waited for it would hold the others up for 2.75 s after a crash, where 2.5 s is promised, so it does not. Nor does a steward that wakes.
+The pages are then old for at most 1.6 s. A look that takes over half a second gives a longer term than anybody waits, since each page would otherwise go before the next had come.
+
+**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`.

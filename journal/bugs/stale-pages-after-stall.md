@@ -21,8 +21,8 @@ and nothing is left to say so. So the only other answer would be bytes that may 
 Revoking stays, since old bytes went unnoticed on any file after 2 s, while this needs a removed file and 30 s, and is noticed.
 A mount that is cut off just after the removal does not even know of it, so only keeping every file's pages would do, and `stale-pages-after-stall` forbids that.
 
-**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `old-end-on-a-cut-off-mount`,
-`stale-pages-without-a-steward` and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.
+**Test.** `stale-pages-after-stall`, `cut-off-mount-keeps-no-page`, `outage-spares-mappings` and `waiting-fault-holds-up-sigterm`. `old-end-on-a-cut-off-mount`
+and `long-cut-kills-mapper-of-a-removed-file` are expected to fail.
 
 **Attacked.** A program, a shared library, git's packs, SQLite with mappings, LMDB and private copies went through cuts of 5 s and 45 s, an outage of 60 s, a lapse and a rejoin. No rewrite was published half-way.
 That found [lost stores](outage-loses-revoked-stores.md), [programs that could not be killed](waiting-fault-cannot-be-killed.md), [too slow a revocation](many-mappings-outlive-the-read-lease.md) and the removed file above.

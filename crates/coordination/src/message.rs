@@ -317,6 +317,11 @@ pub(crate) enum ToMount {
     },
     /// The same as [`ToSteward::Held`], of all the other mounts together.
     HeldElsewhere(Vec<(Ino, u64)>),
+    /// Read-only mounts that have not joined may have pages of the files before this one. `None` says that
+    /// they no longer can, as does a welcome.
+    UnknownReaders {
+        first_new_file: Option<Ino>,
+    },
 }
 
 /// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.

@@ -58,6 +58,10 @@ impl Relatives {
         self.fixed_head.get_or_init(OnceLock::new);
     }
 
+    pub(crate) fn is_head_fixed(&self) -> bool {
+        self.fixed_head.get().is_some()
+    }
+
     fn connect(&self, url: &str) -> Result<Arc<dyn Backend>, String> {
         let (_, connect) = self.reach.get().ok_or(format!("this program has no way to {url}"))?;
         connect(url)

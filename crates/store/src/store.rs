@@ -310,6 +310,11 @@ impl Store {
         self.relatives.fix_head();
     }
 
+    /// Whether [`Self::fix_head`] has been called.
+    pub fn is_head_fixed(&self) -> bool {
+        self.relatives.is_head_fixed()
+    }
+
     /// Gives, for each object of `volume`, the id under which a shared cache should keep it.
     ///
     /// Relatives agree on the ids of the objects that they have in common, and on no others.

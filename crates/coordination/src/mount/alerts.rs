@@ -12,7 +12,8 @@
 //! owner waits in the same way. Only an inode that no other mount can ever have opened is exempt.
 //!
 //! No close waits for a silent mount beyond its read lease. So a mount keeps a read lease while its
-//! kernel has pages of an open file, and takes them away before that lease runs out.
+//! kernel has pages of an open file, and takes them away before that lease runs out. For a mount that
+//! polls, each look stands in for a read lease.
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tarn_format::Ino;
 use tokio::sync::{mpsc, oneshot};
 
 use super::listeners::Alert;
+use super::polling::has_looked;
 use super::shared::Mount;
 use super::state::State;
 
@@ -41,7 +43,7 @@ impl Mount {
 
     /// For how much longer other mounts' closes would wait, if this mount fell silent now.
     pub fn read_lease_left(&self) -> Duration {
-        self.shared.liveness.lock().read_lease_end() - self.shared.setup.host.now()
+        self.shared.liveness.lock().pages_term_end() - self.shared.setup.host.now()
     }
 
     /// Has the read lease renewed for the next few seconds, as an operation does.
@@ -51,15 +53,22 @@ impl Mount {
 
     /// Ends once the read lease is longer than it is at this call. It does not ask for that.
     pub fn next_renewal(&self) -> impl Future<Output = ()> {
-        let end = || self.shared.liveness.lock().read_lease_end();
+        let end = || self.shared.liveness.lock().pages_term_end();
         let known = end();
         self.shared.until(move |_| (end() > known).then_some(()))
     }
 
     /// Waits, for however long it takes, until this mount can read.
     pub async fn outlast_silence(&self) {
-        let is_over = |state: &State| state.is_valid() || state.polling.is_some();
-        if !self.shared.with_state(|state| is_over(state)) {
+        let mut look = None;
+        let mut is_over = |state: &mut State| {
+            let has_term = || state.now < self.shared.liveness.lock().pages_term_end();
+            state.is_valid() || state.polling.is_some() && has_term() || {
+                let look = *look.get_or_insert(state.next_look());
+                has_looked(&self.shared, state, look)
+            }
+        };
+        if !self.shared.with_state(&mut is_over) {
             let _waiting = self.shared.waiting();
             self.shared.until(|state| is_over(state).then_some(())).await;
         }

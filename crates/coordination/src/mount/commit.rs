@@ -134,7 +134,7 @@ impl Mount {
     /// has given `ino`, but not until those are durable. Free if there is nobody to tell.
     pub async fn await_alerts(&self, ino: Ino) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if state.is_alone() {
+            if state.is_alone_with(ino) {
                 return Ok(None);
             }
             let is_changing =
@@ -156,7 +156,7 @@ impl Mount {
         self.shared.with_state(|state| {
             let writer = state.writer.as_ref().filter(|it| it.changed_files.contains(&ino));
             let due_at = writer.and_then(|writer| writer.outbox.close_at);
-            let Some(due_at) = due_at.filter(|_| !state.is_alone()) else { return };
+            let Some(due_at) = due_at.filter(|_| !state.is_alone_with(ino)) else { return };
             self.shared.close_batch(state);
             let closed = state.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut());
             closed.last().into_iter().for_each(|pending| pending.due_at = due_at);
@@ -410,9 +410,11 @@ impl State {
             })
     }
 
-    /// Whether there is no other mount whose kernel could be told anything.
-    fn is_alone(&self) -> bool {
-        self.roster.members.len() == 1 && !self.roster.has_strays
+    /// Whether there is no other mount whose kernel could have `ino` open.
+    fn is_alone_with(&self, ino: Ino) -> bool {
+        self.roster.members.len() == 1
+            && !self.roster.has_strays
+            && self.first_new_file.is_none_or(|first| ino >= first)
     }
 
     /// Whether another mount would need a lease from this one to read `directory`'s times. That

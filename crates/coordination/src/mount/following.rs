@@ -118,6 +118,7 @@ impl Shared {
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::UnknownReaders { first_new_file } => state.first_new_file = first_new_file,
             ToMount::Used { absent, uses } if absent == writer.id => {
                 writer.outbox.redo.meanwhile.note_uses(uses)
             }

@@ -28,6 +28,8 @@ pub(super) struct Liveness {
     revision: Option<(u64, Moment)>,
     /// When the last read lease ends, on whichever link it came. The others wait for that long.
     read_lease_end: Moment,
+    /// Until when the kernel may keep pages on the strength of a look (see `polling.rs`).
+    look_term_end: Moment,
     /// When a wait last ran out, and the end of the last read lease to come after a time without one.
     gave_up_at: Option<Moment>,
     regained_at: Moment,
@@ -59,6 +61,7 @@ impl Liveness {
             answered_at: now,
             revision: None,
             read_lease_end: Moment::default(),
+            look_term_end: Moment::default(),
             gave_up_at: None,
             regained_at: Moment::default(),
         }
@@ -231,8 +234,13 @@ impl Liveness {
         self.renewed_at.is_none()
     }
 
-    pub(super) fn read_lease_end(&self) -> Moment {
-        self.read_lease_end
+    pub(super) fn note_look_term(&mut self, end: Moment) {
+        self.look_term_end = self.look_term_end.max(end);
+    }
+
+    /// Until when no close returns without this mount's kernel having been told.
+    pub(super) fn pages_term_end(&self) -> Moment {
+        self.read_lease_end.max(self.look_term_end)
     }
 
     pub(super) fn renewed_at(&self) -> Option<Moment> {

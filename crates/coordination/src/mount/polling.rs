@@ -5,12 +5,15 @@
 //! reads the lanes that the head lists, and then checks that the head is unchanged. That shows all
 //! that is durable and nothing else, whether the lanes' writers are dead or not. Polling ends as
 //! soon as a look finds a different head.
+//!
+//! The kernel serves its pages without asking. So a look gives them the term of a read lease, which
+//! whoever resumes the volume waits out (`steward/unknown_readers.rs`).
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tarn_format::{Head, Key, Seat, WriterId};
-use tarn_host::Task;
+use tarn_host::{Moment, Task};
 use tarn_upkeep::Tails;
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +26,7 @@ use crate::election::Event;
 use crate::head::{self, Precedence};
 use crate::lease::{Lease, Mode};
 use crate::message::{Roster, Watermark};
-use crate::timing::{COMPLAINT, EXCHANGE, LOOKOUT, RESPITE};
+use crate::timing::{COMPLAINT, EXCHANGE, HICCUP, LOOKOUT, READ_LEASE, RENEWAL, RESPITE};
 
 impl State {
     /// The first look that will begin from now on.
@@ -82,6 +85,7 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
     let (mut tails, mut shown, mut complaint) = (Tails::of(&head), None, String::new());
     loop {
         let look = next_wanted_look(&shared).await;
+        let began = shared.setup.host.now();
         let stands = match take_look(&shared, &head, &mut tails).await {
             Ok(stands) => stands,
             Err(why) => {
@@ -107,21 +111,35 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
                 show(&shared, state, &head, &tails);
             }
             shared.liveness.lock().note_renewal(state.now);
+            if !shared.setup.store.is_head_fixed() {
+                shared.liveness.lock().note_look_term(term_end(began, state.now));
+            }
             shared.progress.notify_waiters();
         });
     }
 }
 
+/// Until when pages may rest on a look that `began` and has `ended`.
+///
+/// On a slow store that is longer than any steward waits. Otherwise each page would go before the next had
+/// come, and a program that needs two at once would never run.
+fn term_end(began: Moment, ended: Moment) -> Moment {
+    let took = ended - began;
+    if took < HICCUP { began + READ_LEASE } else { ended + READ_LEASE + 2 * took }
+}
+
 /// Waits until an operation or a feed needs a look, so that an idle read-only mount makes no
 /// requests. Open files need one now and then, since a new steward would reclaim them unless this
-/// mount joined it.
+/// mount joined it. Their pages need one before the last one's term ends.
 async fn next_wanted_look(shared: &Shared) -> Look {
     let is_awaited =
         |state: &State| state.polling.as_ref().is_some_and(|it| it.awaited > it.confirmed_by);
     let is_followed = |state: &State| state.taps.iter().any(Tap::is_open);
     let is_wanted = |state: &State| is_awaited(state) || is_followed(state);
     loop {
-        if timeout(LOOKOUT, shared.until(|state| is_wanted(state).then_some(()))).await.is_ok() {
+        let is_in_use = shared.liveness.lock().is_in_use(shared.setup.host.now());
+        let interval = if is_in_use { RENEWAL } else { LOOKOUT };
+        if timeout(interval, shared.until(|state| is_wanted(state).then_some(()))).await.is_ok() {
             let _ = timeout(EXCHANGE, shared.until(|state| is_awaited(state).then_some(()))).await;
             break;
         } else if shared.in_use.has_open() {

@@ -38,6 +38,8 @@ pub(super) struct State {
     /// What the last steward to welcome this mount said of its read leases, and its epoch.
     pub(super) read_lease_max: Option<(Epoch, Duration)>,
     pub(super) roster: Roster,
+    /// Set while mounts that the roster cannot list may have pages of the files before this one.
+    pub(super) first_new_file: Option<Ino>,
     pub(super) uses: Uses,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
@@ -103,6 +105,7 @@ impl State {
             epoch: head.epoch,
             read_lease_max: None,
             roster: Roster::default(),
+            first_new_file: None,
             uses: Uses::default(),
             shares_lane: false,
             changed_at: None,

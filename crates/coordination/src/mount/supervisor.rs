@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::polling;
 use super::shared::{Shared, Signal};
 use crate::MountError;
-use crate::election::{Action, Answer, Claim, Election, Event, Facts};
+use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
@@ -186,11 +186,16 @@ impl Supervisor {
         });
     }
 
-    fn take_office(&mut self, claim: Claim, current: Versioned, sent: Moment) {
+    fn take_office(&mut self, mut claim: Claim, current: Versioned, sent: Moment) {
         let (shared, epoch) = (&self.shared, current.head.epoch);
         let signals = shared.signals.clone();
         let ended = move || _ = signals.send(Signal::Election(Event::TermEnded(epoch)));
         let shares_lane = shared.with_state(|state| state.shares_lane);
+        // A steward that resumed the volume may have handed over before its wait was over.
+        if claim.succession == Succession::Vacancy {
+            let inherited = shared.with_state(|state| state.first_new_file);
+            claim.first_new_file = claim.first_new_file.or(inherited);
+        }
         let term = Term { claim, current, sent, shares_lane };
         let steward =
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);

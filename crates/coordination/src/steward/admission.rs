@@ -174,6 +174,9 @@ impl Steward {
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);
         }
+        if let first_new_file @ Some(_) = self.unknown_readers.first_new_file() {
+            self.peers[writer].send(&ToMount::UnknownReaders { first_new_file });
+        }
         self.holders.welcome(writer, &mut self.peers);
         self.peers[writer].send_uses();
         let others = self.peers.iter().filter(|peer| peer.record.writer != writer);

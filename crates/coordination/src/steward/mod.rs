@@ -9,7 +9,7 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, and the [`holders`] of nameless files |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, and the [`unknown_readers`] of a volume that was paused |
 //! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
@@ -48,6 +48,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod unknown_readers;
 mod witnesses;
 
 use std::collections::VecDeque;
@@ -74,6 +75,7 @@ use self::rounds::Rounds;
 use self::status::Evictions;
 use self::table::LeaseTable;
 use self::traffic::Traffic;
+use self::unknown_readers::UnknownReaders;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
 use crate::previews::Previews;
@@ -133,6 +135,7 @@ struct Steward {
     strays_until: Moment,
     /// Whether the roster that was last sent said that there may be strays.
     has_strays: bool,
+    unknown_readers: UnknownReaders,
     retirement: Option<Retirement>,
     handover: Handover,
 
@@ -173,6 +176,7 @@ impl Steward {
                 false => Moment::default(),
             },
             has_strays: false,
+            unknown_readers: UnknownReaders::new(now, claim),
             retirement: None,
             handover: Handover::new(claim, luck),
             peers: Peers::new(claim.writer),

@@ -120,9 +120,12 @@ impl Steward {
         if self.next_round_at().is_some_and(|at| self.now >= at) {
             self.rounds.begin(self.now, &mut self.peers, &self.table);
         }
+        if self.unknown_readers.advance(self.now) {
+            self.peers.broadcast(&ToMount::UnknownReaders { first_new_file: None });
+        }
         // A stray cannot be told any news, so it has to be waited out.
         if self.now >= self.strays_until {
-            self.rounds.finish(self.now, &mut self.peers, &self.renewal);
+            self.rounds.finish(self.now, &mut self.peers, &self.renewal, &self.unknown_readers);
         }
     }
 

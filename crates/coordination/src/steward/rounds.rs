@@ -13,6 +13,7 @@ use super::peer::{Peer, Standing};
 use super::peers::Peers;
 use super::renewal::Renewal;
 use super::table::LeaseTable;
+use super::unknown_readers::UnknownReaders;
 use crate::message::{Message, ToMount};
 use crate::previews::{News, UNAWAITED};
 use crate::timing;
@@ -150,16 +151,23 @@ impl Rounds {
     }
 
     /// Ends the rounds that wait for nobody, and tells the writers whose news they carried.
-    pub(super) fn finish(&mut self, now: Moment, peers: &mut Peers, renewal: &Renewal) {
+    pub(super) fn finish(
+        &mut self,
+        now: Moment,
+        peers: &mut Peers,
+        renewal: &Renewal,
+        unknown_readers: &UnknownReaders,
+    ) {
         // A mount needs a read lease to find out what to tell its kernel. So it is not given up for
         // the time in which it could get none.
         let has_had_time = renewal.has_served_for(now, timing::READ_LEASE);
         let is_over = |round: &Round, peers: &Peers| {
-            round.awaited.iter().all(|(writer, until)| {
-                let is_present =
-                    peers.get(*writer).is_some_and(|it| it.standing == Standing::Present);
-                now >= *until && (has_had_time || !round.alerts.has_alerts() || !is_present)
-            })
+            !unknown_readers.may_have_any_of(&round.alerts.files)
+                && round.awaited.iter().all(|(writer, until)| {
+                    let is_present =
+                        peers.get(*writer).is_some_and(|it| it.standing == Standing::Present);
+                    now >= *until && (has_had_time || !round.alerts.has_alerts() || !is_present)
+                })
         };
         while let Some(round) = self.open.pop_front_if(|round| is_over(round, peers)) {
             if !round.awaited.is_empty() {

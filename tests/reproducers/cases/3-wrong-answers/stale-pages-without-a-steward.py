@@ -1,8 +1,4 @@
-"""On a read-only mount that found no steward, a mapping shows a file's old bytes after a writer has arrived, rewritten it and closed it.
-
-Such a mount has no read lease, and cannot record that it exists, so no close waits for it. Its pages stay until it next looks at the head.
-A fix: give it pages only for a time after each look, and have a new steward's first closes wait that time out, which would slow every resume.
-"""
+"""On a read-only mount that found no steward, a mapping shows a file's new bytes once a writer has arrived, rewritten it and closed it."""
 import mmap
 import os
 
