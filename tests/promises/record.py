@@ -1,6 +1,7 @@
 """Starts a store, mounts and their programs, injects one fault after another, and writes down what it did in `events`."""
 import contextlib
 import ctypes
+import errno
 import itertools
 import json
 import os
@@ -18,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import client
-from rig import Rig
+from rig import Rig, sh
 
 # shared: contends for everything. apart: writes only in its own directories. beside: also makes its own names in shared ones.
 # quiet: changes things and never syncs. reader: holds no write lease.
@@ -49,10 +50,28 @@ PROFILES = {
                 "flaky:8&last:sqlite:kill last:removal:pause&handover last:unlock:pause&kill:steward",
     "aimed": "cut:reader:6:both cut:shared:8:both cut:apart:8:peers pause:apart:8&handover pause:beside:8&handover pause:apart:8&term:steward "
              "pause:shared:5 kill:steward clients flaky:10 outage:8",
+    "rough": "pause:reader:6 pause:steward:6 pause:shared+reader:8 kill:reader term:reader walled:drop walled:reject slow:20:700 slow:20:1700 slow:20:1700&kill:steward "
+             "last:killed_sqlite:kill last:killed_sqlite:pause last:killed_sqlite:cut quota:pause quota:cut quota:pause quota:cut",
     "races": "clients handover rest:30",
     "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
-                 "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause",
+                 "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill quota:pause",
 }
+AIMED = ("aimed", "rough", "self-test")
+REWRITER = """
+import errno, os, sys
+path, how = sys.argv[1:]
+file = open(path, "wb")
+if how == "duplicate":  # as a shell does
+    os.close(os.dup(file.fileno()))
+written = file.write(b"r" * (4 << 20) * (how == "half"))
+print(flush=True)
+sys.stdin.read()
+try:
+    with file:
+        file.write(b"r" * ((8 << 20) - written))
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
 
 
 class Node:
@@ -177,8 +196,8 @@ class Run:
         if self.options.profile == "load" and node.role != "reader":
             writers = sum(other.role not in ("reader", "quiet") for other in self.nodes)
             programs |= dict(churn=1850 / writers, create=140 / writers, probe=230 / writers)
-        if self.options.profile == "aimed":
-            programs |= dict(reside=8, date=15) | (dict(roam=1, stamp=2) if node in self.racers else {}) | (dict(shuffle=20) if node.role in ("apart", "beside") else {})
+        if self.options.profile in AIMED:
+            programs |= dict(reside=8, date=15, relink=8) | (dict(roam=1, stamp=2) if node in self.racers else {}) | (dict(shuffle=20) if node.role in ("apart", "beside") else {})
             programs |= {"overwrite-bulk": 1.5, "overwrite-page": 4} if node.number == 1 else dict(gulp=4, stare=20)
         if self.options.profile == "lapses":
             programs |= dict(execute=30) | (dict(lock=30) if node in self.racers else {})
@@ -450,6 +469,57 @@ class Run:
             hold(seconds)
             for store in self.stores:
                 self.rig.control(store, **dict.fromkeys(rates, 0))
+
+    def slow(self, seconds, milliseconds):
+        """Like a flaky store, a slow one excuses waits and no error."""
+        with self.fault("flaky", latency=milliseconds) as hold:
+            for store in self.stores:
+                self.rig.control(store, latency_ms=milliseconds)
+            hold(seconds)
+            for store in self.stores:
+                self.rig.control(store, latency_ms="20-80")
+
+    def walled(self, verdict):
+        """A machine whose firewall drops or rejects all connections with the mounts tries to mount and to clean up. That excuses nothing."""
+        rig, mounts = self.rig, "10.200.0.2-10.200.0.254"
+        sh(*rig.host("walled"), "nft", f"""table ip wall {{
+            chain i {{ type filter hook input priority 0; iifname eth0 ip saddr {mounts} tcp flags syn / syn,ack {verdict}; }}
+            chain o {{ type filter hook output priority 0; oifname eth0 ip daddr {mounts} tcp flags syn / syn,ack {verdict}; }}
+        }}""")
+        with self.fault("walled", how=verdict):
+            with contextlib.suppress(RuntimeError):
+                rig.mount("walled")
+                rig.umount("walled")
+                rig.kill("walled")
+            rig.tarn("gc", rig.url, prefix=rig.host("walled"))
+        rig.heal("walled")
+
+    def quota(self, blow):
+        """On a small volume of its own, a mount stalls in a rewrite while another tries to take the file's room. The file is then finished."""
+        def outcome(work, *args):
+            try:
+                work(*args)
+            except OSError as error:
+                return errno.errorcode[error.errno]
+        rig, url, names = self.rig, f"{self.rig.url}-quota{next(self.numbers)}", self.random.sample(["rewriter", "filler", "bystander"], 3)
+        limit, data, how = 10 << 20, b"o" * (8 << 20), self.random.choice(["open", "duplicate", "half"])
+        rig.tarn("create", url, "--quota", limit, check=True)
+        points = {name: rig.mount(name, url=url) for name in names}  # the first is the steward
+        (points["rewriter"] / "file").write_bytes(data)
+        # In a process of its own, since every program that this one starts would close a copy of the descriptor, and so commit the file.
+        rewriter = subprocess.Popen([sys.executable, "-BSc", REWRITER, points["rewriter"] / "file", how], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        rewriter.stdout.readline()
+        time.sleep(1)
+        getattr(rig, blow)("rewriter")
+        time.sleep(self.random.uniform(0, 5))
+        filled = outcome((points["filler"] / "other").write_bytes, data)
+        (rig.resume if blow == "pause" else rig.heal)("rewriter")
+        rewritten = rewriter.communicate()[0].decode().strip() or None
+        self.event("quota", how=how, blow=blow, steward=names[0], limit=limit, filled=filled, rewritten=rewritten,
+                   whole=(points["bystander"] / "file").read_bytes() == b"r" * len(data), used=sum(path.stat().st_size for path in points["bystander"].iterdir()))
+        for name in names:
+            rig.umount(name)
+            rig.kill(name)
 
     # What goes on beside the faults, and after them.
 

@@ -11,7 +11,9 @@ import os
 import random
 import sqlite3
 import struct
+import subprocess
 import sys
+import threading
 import time
 from os import O_CREAT, O_RDWR, O_TRUNC, O_WRONLY
 
@@ -27,6 +29,18 @@ CHANGES = {
     "chmod": (lambda top: os.chmod(f"{top}/dir/file", 0o600), {"dir/file": "old (private)"}),
     "move": (lambda top: (os.rename(f"{top}/dir", f"{top}/aside"), os.mkdir(f"{top}/dir")), None),
 }
+# Commits one update, and stays in the middle of another. With so small a cache, pages go to the database before the transaction ends.
+UPDATER = """
+import sqlite3, sys, time
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+logs = [open(f"{sys.argv[1]}.{number}.log", "wb", buffering=0) for number in range(4)]  # which are closed between the database and its journal
+database.executescript(f"{sys.argv[2]}; pragma cache_size = 5; update t set id = 1; begin; update t set id = 2")
+for log in logs:
+    log.write(b"half-way")
+print(flush=True)
+time.sleep(600)
+"""
+ROWS = 200
 
 
 def sql(path, statement):
@@ -93,6 +107,25 @@ class Scene:
         self.tell("strike")
         with witness.step():
             witness.call("sqlite", sql, f"{witness.top}/db", "select * from t")
+
+    def killed_sqlite(self):
+        """A program is killed in the middle of a transaction, for which the witness is waiting. Only the transaction before it stays."""
+        def start():
+            updaters.append(subprocess.Popen([sys.executable, "-c", UPDATER, f"{guest.top}/db", settings], stdout=subprocess.PIPE))
+            if not updaters[0].stdout.readline():
+                raise Failed(f"STATUS{updaters[0].wait()}")
+        guest, witness, updaters = self.guest, self.witness, []
+        journal = self.random.choice(["delete", "truncate", "persist", "wal"])
+        settings = "pragma locking_mode = exclusive; " * (journal == "wal") + f"pragma journal_mode = {journal}; pragma synchronous = {self.random.choice(['off', 'off', 'normal', 'full'])}"
+        with witness.step():
+            witness.call("sqlite", sql, f"{witness.top}/db", f"create table t as with n(i) as (select 1 union all select i + 1 from n where i < {ROWS}) select 0 id, randomblob(1000) from n")
+        with guest.step("promise", how="killed-sqlite", step=settings, expect={"db": [1] * ROWS}, partly=True):
+            guest.call("sqlite", start)
+        threading.Timer(.5, updaters[0].kill).start()
+        with witness.step("scene"):
+            witness.note(answer={"db": [id for id, in witness.call("sqlite", sql, f"{witness.top}/db", "select id from t")]})
+        updaters[0].wait()
+        self.tell("strike")
 
     def unlock(self):
         """A change to another file is made under an exclusive lock, which is then given up, made shared, or closed."""
