@@ -24,12 +24,13 @@ use tarn_fs::{Author, Stat, Tenure};
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 use self::directories::Directories;
-pub(crate) use self::directories::{LIMBO, Position};
+pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::staleness::Staleness;
 pub(crate) use self::twins::Twins;
+pub(crate) use self::unlinked::Unlinking;
 use crate::bypass::Bypass;
 use crate::dentry::{Dentry, NodeId};
 use crate::sharded::{Sharded, sharded};
@@ -45,7 +46,12 @@ pub(crate) const WAL_SUFFIX: &[u8] = b"-wal";
 
 /// Whether `name` could be that of a SQLite database's rollback journal or write-ahead log.
 pub(crate) fn may_be_journal(name: &[u8]) -> bool {
-    name.ends_with(JOURNAL_SUFFIX) || name.ends_with(WAL_SUFFIX)
+    database_name(name).is_some()
+}
+
+/// The name of that database, if it could.
+pub(crate) fn database_name(journal: &[u8]) -> Option<&[u8]> {
+    journal.strip_suffix(JOURNAL_SUFFIX).or_else(|| journal.strip_suffix(WAL_SUFFIX))
 }
 
 /// The name of an LMDB database's data, if `name` could be its lock file's (see `adapter/lmdb.rs`).
@@ -73,10 +79,14 @@ struct Node {
     /// like SQLite's shared memory.
     dentry: Option<Box<Dentry>>,
     position: Position,
+    /// How often a call has found the directory in its true parent.
+    confirmations: u32,
     /// It was made because the directory's main node is elsewhere, and no program has used it.
     is_stand_in: bool,
     /// The kernel takes the directory for removed, though it is not.
     is_dead: bool,
+    /// The last lookup of its dentry found no directory, so a call on that name leaves this one alone.
+    is_missed: bool,
     /// overlayfs has been seen to use the directory.
     is_layer: bool,
     /// The latest names under which the kernel may have cached a file, if it needs to be told them.
@@ -90,6 +100,8 @@ struct Node {
     is_fifo: bool,
     /// What it counts for against the quota, once it has no name.
     charge: Option<Arc<dyn Any + Send + Sync>>,
+    /// Its count of links when an [`Unlinking`] began, or else zero.
+    links_before_unlink: u32,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.
@@ -132,6 +144,8 @@ struct Open {
     has_appended: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
+    /// Whether such a call was without `O_APPEND`, so that only the kernel's size tells where its writes belong.
+    may_write_in_doubt: bool,
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
@@ -469,8 +483,17 @@ impl Nodes {
         }
     }
 
-    pub(crate) fn note_unseen_writer(&self, ino: Ino) {
-        self.with(ino, |node| node.open.iter_mut().for_each(|open| open.has_unseen_writer = true));
+    pub(crate) fn note_unseen_writer(&self, ino: Ino, appends: bool) {
+        self.with(ino, |node| {
+            if let Some(open) = &mut node.open {
+                open.has_unseen_writer = true;
+                open.may_write_in_doubt |= !appends;
+            }
+        });
+    }
+
+    pub(crate) fn may_be_written_in_doubt(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.may_write_in_doubt))
     }
 
     /// Whether a plain write that cannot be inspected could be taken for an append at an earlier size.

@@ -46,6 +46,10 @@ pub(crate) struct Position {
     pub(super) replies: u32,
 }
 
+/// A node's parent, and how often that has been found true. While it lasts, no call relies on a newer parent.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing(NodeId, u32);
+
 impl Nodes {
     /// The inode that `node` stands for.
     pub(crate) fn ino(&self, node: NodeId) -> Ino {
@@ -93,6 +97,18 @@ impl Nodes {
         self.directories.lock().by_dentry.get(dentry).copied()
     }
 
+    /// Like [`Self::directory_at`], unless a lookup has told the kernel that no directory is there any more.
+    pub(crate) fn directory_found_at(&self, dentry: &Dentry) -> Option<NodeId> {
+        self.directory_at(dentry).filter(|node| !self.with(*node, |node| node.is_missed))
+    }
+
+    /// Notes a lookup that has found nothing at `dentry`, or something other than a directory.
+    pub(crate) fn note_no_directory_at(&self, dentry: &Dentry) {
+        if let Some(directory) = self.directories.lock().by_dentry.get(dentry) {
+            self.with(*directory, |node| node.is_missed = true);
+        }
+    }
+
     /// The node that a lookup of `dentry` will show if it finds `stat`, unless it has to make a new one.
     pub(crate) fn likely_node(&self, dentry: &Dentry, stat: &Stat) -> NodeId {
         let first = NodeId::from(stat.ino);
@@ -136,6 +152,7 @@ impl Nodes {
         if let Some(mut node) =
             self.nodes.get_mut(&first).filter(|it| it.dentry.as_deref() == Some(dentry))
         {
+            node.is_missed = false;
             return (first, action(&mut node));
         }
         let directories = &mut self.directories.lock();
@@ -189,18 +206,34 @@ impl Nodes {
         self.nodes.get(&directory).map(|node| node.position)
     }
 
-    /// Takes `directory` from its dentry, which it returns, unless its position is no longer `position`.
+    pub(crate) fn standing(&self, directory: NodeId) -> Standing {
+        self.with(directory, |node| node.standing())
+    }
+
+    /// Notes that `parent` is the true one of `directory`. Returns false if its node has left that.
+    pub(crate) fn confirm_position(&self, directory: NodeId, parent: NodeId) -> bool {
+        self.with(directory, |node| {
+            let is_there = node.position.parent == parent;
+            node.confirmations = node.confirmations.wrapping_add(is_there.into());
+            is_there
+        })
+    }
+
+    /// Takes `directory` from its dentry, which it returns, unless it has lost its `position` or its `standing`.
     pub(crate) fn begin_move(
         &self,
         directory: NodeId,
         position: Position,
+        standing: Option<Standing>,
     ) -> Option<Option<Dentry>> {
         let directories = &mut self.directories.lock();
         let dentry = self.with(directory, |node| {
-            (node.position == position).then(|| {
-                node.position.parent = NodeId::default();
-                node.lose_dentry()
-            })
+            (node.position == position && standing.is_none_or(|it| it == node.standing())).then(
+                || {
+                    node.position.parent = NodeId::default();
+                    node.lose_dentry()
+                },
+            )
         })?;
         dentry.as_ref().map(|dentry| directories.by_dentry.remove(dentry));
         Some(dentry)
@@ -271,7 +304,7 @@ impl Nodes {
 
     fn put(&self, directories: &mut Directories, directory: NodeId, dentry: Dentry) {
         self.with(directory, |node| {
-            node.position.parent = dentry.directory;
+            (node.position.parent, node.is_missed) = (dentry.directory, false);
             node.position.replies = node.position.replies.wrapping_add(1);
             node.dentry = Some(Box::new(dentry.clone()));
         });
@@ -287,6 +320,10 @@ impl Nodes {
 }
 
 impl Node {
+    fn standing(&self) -> Standing {
+        Standing(self.position.parent, self.confirmations)
+    }
+
     fn lose_dentry(&mut self) -> Option<Dentry> {
         let dentry = self.dentry.take()?;
         Some(*self.last_name.insert(dentry).clone())
