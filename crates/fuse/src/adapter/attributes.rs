@@ -156,9 +156,10 @@ impl InodeAttributes {
         // No close follows a truncation by name, which must therefore wait by itself.
         let is_chown = changes.uid.or(changes.gid).is_some();
         let is_announced = is_chown || is_truncation && handle.is_none();
+        let mut made = None;
         if is_announced {
-            let holding = self.notifier.holding(node);
-            Box::pin(set()).await?;
+            let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
+            made = Some((Box::pin(set()).await?, mark));
             drop(holding);
             check.end_reservation();
             match is_truncation {
@@ -170,9 +171,11 @@ impl InodeAttributes {
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
         let mark = self.nodes.mark();
         let stat = match is_own || is_announced || is_truncation && changes.size.is_none() {
-            true => self.filesystem.inodes.stat(ino).await?,
-            false => set().await?,
+            true => self.filesystem.inodes.stat(ino).await,
+            false => set().await,
         };
+        // A change that has been made must not be said to have failed, though its wait has used up the deadline.
+        let (stat, mark) = stat.map(|stat| (stat, mark)).or_else(|error| made.ok_or(error))?;
         // GNU ld makes its output executable only after closing it. If a crash lost that, `make` would
         // find a program that is up to date and cannot run, so such a `chmod` counts as part of the close.
         let may_run = changes.mode.is_some_and(|mode| mode & 0o111 != 0);

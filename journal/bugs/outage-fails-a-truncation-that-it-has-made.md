@@ -1,0 +1,11 @@
+# `truncate` and `chown` gave `EIO` for a change that they had made
+
+**How it showed.** An outage began just before a `truncate` or a `chown` of a file that another mount had open. The call failed after 40 s, and yet every mount later saw the change.
+
+**Cause.** Both calls make their change, [wait for the other mounts' kernels](truncate-outruns-other-mounts-mappings.md), and then read the attributes again for their reply. The wait gave up quietly at the deadline, but that read failed.
+
+**Fix.** If it does, the reply shows the attributes that the change itself returned. Other mounts' read leases have ended by then, or this mount has been suspended and the change is an unsaved one like any other.
+
+**Cost.** None.
+
+**Test.** `outage-fails-a-truncation-that-it-has-made`.
