@@ -330,9 +330,9 @@ impl KernelCache {
     }
 
     /// Has a thread of ours make a `call` on `target`. A daemon without privilege reaches a file through the root's
-    /// lock, which the `link` that waits for this may hold. But that call keeps the file's own name cached, or has a
-    /// descriptor of it, and neither needs a lock. So those ways are tried too if the first is slow.
-    async fn reach<T, Call: Future<Output = Option<T>>>(
+    /// lock, which a `link`, `rename` or `unlink` that waits for this may hold. But that call keeps the file's own name cached,
+    /// or has a descriptor of it, and neither needs a lock. So those ways are tried too if the first is slow.
+    pub(crate) async fn reach<T, Call: Future<Output = Option<T>>>(
         &'static self,
         node: NodeId,
         target: Target,

@@ -34,7 +34,8 @@ use self::unfinished::Unfinished;
 use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::device::Errand;
-use crate::own_calls::{FileLock, OwnCalls};
+use crate::kernel_cache::KernelCache;
+use crate::own_calls::FileLock;
 use crate::threads::Thread;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(2);
@@ -189,13 +190,8 @@ impl WriteCalls {
 
     /// Keeps the call of `piece` from going on, now that it has been committed and synced. Its caller
     /// must still be waiting for our reply.
-    pub(crate) async fn cut_synced(
-        &self,
-        piece: Piece,
-        own_calls: &'static OwnCalls,
-        node: NodeId,
-    ) {
-        self.expect_return(own_calls, node, piece.writer.thread).await;
+    pub(crate) async fn cut_synced(&self, piece: Piece, cache: &'static KernelCache, node: NodeId) {
+        self.expect_return(cache, node, piece.writer.thread).await;
         let mut turn = self.progress.lock().await;
         if !matches!(*turn, Progress::Stopped) {
             *turn = Progress::Synced(piece);
@@ -210,13 +206,13 @@ impl WriteCalls {
     pub(crate) async fn watch_if_cuttable(
         &self,
         (piece, appends): (Piece, bool),
-        own_calls: &'static OwnCalls,
+        cache: &'static KernelCache,
         node: NodeId,
     ) {
         if matches!(piece.sequel, Sequel::Unknown)
             && !piece.is_surely_last()
             && (appends || self.returns.get().is_some() || Errand::Lock.is_crowded())
-            && Box::pin(self.expect_return(own_calls, node, piece.writer.thread)).await
+            && Box::pin(self.expect_return(cache, node, piece.writer.thread)).await
             && let Progress::After(last) | Progress::CutAfter(last) =
                 &mut *self.progress.lock().await
         {
@@ -227,12 +223,12 @@ impl WriteCalls {
     /// Returns whether the kernel will say when the call that `writer` is making has returned.
     async fn expect_return(
         &self,
-        own_calls: &'static OwnCalls,
+        cache: &'static KernelCache,
         node: NodeId,
         writer: Thread,
     ) -> bool {
         if self.returns.get().is_none() {
-            Returns::watch(own_calls, node, writer).await.map(|it| self.returns.set(it));
+            Returns::watch(cache, node, writer).await.map(|it| self.returns.set(it));
         }
         self.returns.get().map(Returns::expect).is_some()
     }

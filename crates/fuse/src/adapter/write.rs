@@ -163,12 +163,10 @@ impl Writes {
         if syncing == Syncing::Piece {
             self.sync(handle, thread).await?;
             if piece.may_have_sequel() {
-                Box::pin(file.write_calls.cut_synced(piece, &self.cache.own_calls, ino.into()))
-                    .await;
+                Box::pin(file.write_calls.cut_synced(piece, self.cache, ino.into())).await;
             }
         } else if piece.may_have_sequel() {
-            let own_calls = &self.cache.own_calls;
-            file.write_calls.watch_if_cuttable((piece, appends), own_calls, ino.into()).await;
+            file.write_calls.watch_if_cuttable((piece, appends), self.cache, ino.into()).await;
             // This comes last, since an address can go bad while the piece waits to be staged.
             Box::pin(file.write_calls.look_ahead(piece)).await;
         }

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
@@ -15,7 +15,8 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, Reader, WatchFlags};
 use tokio::time::{sleep, timeout};
 
 use crate::dentry::NodeId;
-use crate::own_calls::{OwnCalls, Target};
+use crate::kernel_cache::KernelCache;
+use crate::own_calls::Target;
 use crate::threads::Thread;
 
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
@@ -39,7 +40,7 @@ pub(super) struct Returns {
 impl Returns {
     /// Watches a file that `writer` is writing to, if there is a way to.
     pub(super) async fn watch(
-        own_calls: &'static OwnCalls,
+        cache: &'static KernelCache,
         node: NodeId,
         writer: Thread,
     ) -> Option<Self> {
@@ -50,14 +51,17 @@ impl Returns {
                 EVENTS.get_or_init(|| made)
             }
         };
-        let call = own_calls.on_inode(Target::File(node), writer, move |inode| {
+        let watch = move |inode: BorrowedFd<'_>| {
             let path = format!("/proc/thread-self/fd/{}", inode.as_raw_fd());
             // A second watch on the inode would have the first one's number, and end with it.
             let watch =
                 inotify::add_watch(events, path, WatchFlags::MODIFY | WatchFlags::MASK_CREATE);
             Some(Self { events, watch: watch.ok()? })
-        });
-        timeout(WATCH_PATIENCE, call).await.ok()?
+        };
+        let call = |target| cache.own_calls.on_inode(target, writer, watch);
+        timeout(WATCH_PATIENCE, cache.reach(node, Target::File(node), Some(writer), call))
+            .await
+            .ok()?
     }
 
     /// Forgets the calls that have returned so far. Call it while the next one waits for our reply.
