@@ -138,7 +138,11 @@ impl Namespace {
     ) -> Result<Entry> {
         let mark = self.nodes.mark();
         let note = |found| self.sightings.note(thread, dentry.clone(), found);
-        let stat = self.find(dentry).await.inspect_err(|_| note(None))?;
+        let found = self.find(dentry).await;
+        if !found.as_ref().is_ok_and(|stat| stat.attributes.kind == Kind::Directory) {
+            self.nodes.note_no_directory_at(dentry);
+        }
+        let stat = found.inspect_err(|_| note(None))?;
         if stat.attributes.kind == Kind::Directory {
             note(None);
         } else {
@@ -189,7 +193,7 @@ impl Namespace {
         Ok(entry)
     }
 
-    fn entry(&self, thread: Thread, node: NodeId, stat: Stat, is_contradicted: bool) -> Entry {
+    fn entry(&self, thread: Thread, node: NodeId, mut stat: Stat, is_contradicted: bool) -> Entry {
         if is_contradicted {
             // A reply that overtook this one showed other attributes. Its caller is already
             // running, and must not meet the older ones, so the kernel is told to discard them.
@@ -197,6 +201,8 @@ impl Namespace {
         }
         self.cache.keep_size_for_setattr(&stat);
         self.cache.keep_stamp(thread, node, &stat);
+        // No `stat` shows this count.
+        stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
         Entry { node, stat }
     }
 

@@ -118,6 +118,7 @@ impl Shared {
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
             ToMount::Roster(roster) => self.handle_roster(state, roster),
+            ToMount::UnknownReaders { first_new_file } => state.first_new_file = first_new_file,
             ToMount::Used { absent, uses } if absent == writer.id => {
                 writer.outbox.redo.meanwhile.note_uses(uses)
             }
@@ -136,6 +137,7 @@ impl Shared {
             }
             ToMount::Unheard { writer: reader, keys, may_have_polled } => {
                 state.reporting.count_report();
+                state.reporting.knows_of_poller |= may_have_polled;
                 // This mount knows what it has read itself.
                 let keys = if reader == writer.id { &[] } else { &keys[..] };
                 let held = if may_have_polled { &Holdings::default() } else { &session.holdings };
