@@ -10,7 +10,7 @@ use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Result, Timing};
 use tokio::runtime::{EnterGuard, Handle};
 use zerocopy::IntoBytes;
 
@@ -149,10 +149,11 @@ impl Dispatcher {
         let stopwatch = self.meter.start(operation);
         let KernelCache { filesystem, nodes, .. } = self.adapter.cache;
         let arrival = filesystem.begin_waiting();
-        let mut work = Box::pin(match heading.is_part_of_call {
-            true => self.queues.start_of(heading, arrival, nodes).run(work).left_future(),
-            // A write-back that fails loses its stores, so it is not hurried.
-            false => work.right_future(),
+        // A write-back that fails loses its stores, so it is not hurried.
+        let began = heading.is_part_of_call.then(|| self.queues.start_of(heading, arrival, nodes));
+        let mut work = Box::pin(match began {
+            Some(began) => began.run(work).left_future(),
+            None => work.right_future(),
         });
         if let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return outcome.map(|value| Some(value.into()));
@@ -163,8 +164,12 @@ impl Dispatcher {
             let outcome = work.await.map(T::into);
             drop((stopwatch, call));
             // SQLite's reads time out with ENOLCK.
-            if matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK))) && filesystem.is_in_outage()
-            {
+            let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
+            // A change of a name that waits to be stored succeeds even if its time runs out.
+            let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
+            let is_overdue =
+                matches!(operation, Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
+            if (has_failed || is_overdue) && filesystem.is_in_outage() {
                 self.queues.note_failure(heading, arrival);
             }
             self.answer_late(Answer(heading.id, outcome));

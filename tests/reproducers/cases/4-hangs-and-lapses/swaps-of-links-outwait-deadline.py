@@ -1,8 +1,4 @@
-"""In an outage, a rename waits for over 40 s if it is queued behind another program's swap of a link. Each further swap adds 40 s.
-
-Cause: a swap waits until it is stored, under the kernel's one rename lock, and then succeeds even though its time has run out.
-Only a request that fails makes those that were queued behind it share its deadline.
-"""
+"""In an outage, a rename that is queued behind other programs' swaps of links waits for no more than 40 s."""
 import contextlib
 import os
 import time
