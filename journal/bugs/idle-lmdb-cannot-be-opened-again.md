@@ -11,3 +11,5 @@ that have changed count as stores, and setting up a file that is already as new 
 **Cost.** None: that downgrade already committed the file.
 
 **Test.** `idle-lmdb-cannot-be-opened-again`.
+
+**Attacked.** Databases of 230,000 rows went back and forth between two mounts. [On a full volume](full-volume-keeps-lmdb-on-one-mount.md) the bug remained, which is mended.

@@ -24,7 +24,7 @@ use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
 pub(crate) use self::charges::{Account, Allowance, Removal};
-use self::charges::{bytes_after, is_in_place};
+use self::charges::{bytes_after, is_in_place, only_replaces};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use self::regrowth::Regrowths;
@@ -207,12 +207,17 @@ impl Quotas {
             let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
             let is_in_place = is_in_place(staged, committed, former, (position, length));
             require(is_in_place || !after.is_far_over(after.utmost()), libc::EDQUOT)?;
-            if let Some(limit) = count.quota.bytes.filter(|_| bytes > entitlement) {
+            // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it.
+            let is_refusable = count.quota.bytes.is_some_and(|limit| after.space().bytes > limit);
+            let grows = bytes > entitlement
+                && !(is_refusable
+                    && only_replaces(transaction, file.ino, staged, (position, length))?);
+            if let Some(limit) = count.quota.bytes.filter(|_| grows) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
                 let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };
                 require(self.regrowths.admit(regrowth, used, limit, step(limit)), libc::EDQUOT)?;
             }
-            if bytes > entitlement {
+            if grows {
                 staged.allowance.grow(committed, bytes);
             }
             account.set_charge(&self.charges, charge);

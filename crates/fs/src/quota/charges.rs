@@ -229,6 +229,23 @@ pub(super) fn bytes_after(
     if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
 }
 
+/// Whether a write lies wholly on committed bytes, of which nothing that is `staged` has freed the room.
+pub(super) fn only_replaces(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    staged: &Staged,
+    (position, length): (Position, u64),
+) -> Result<bool> {
+    const FRAGMENTS_MAX: usize = 4096;
+    let Position::At(offset) = position else { return Ok(false) };
+    if staged.cut.is_some() || staged.removal.version.is_some() {
+        return Ok(false);
+    }
+    let range = offset..offset + length;
+    let found = extents::find(transaction, ino, range.clone(), FRAGMENTS_MAX)?;
+    Ok(found.iter().map(|it| u64::from(it.clip(&range).extent.length)).sum::<u64>() == length)
+}
+
 /// Whether a write lies within the first `former` bytes of a file that has no holes, or is being emptied.
 /// However many mounts make such writes, they leave the file no larger than that.
 pub(super) fn is_in_place(
