@@ -20,3 +20,5 @@ A mount that starts after a steward has stalled does not count what only that on
 
 **Attacked.** A read-only holder was killed, stopped, stalled past its lease and resumed, and held 10,000 files three times over. The count was exact each time, and went back to nothing.
 A file that three other mounts had only cached could be removed and written again at once, 40 times, in a quota with room for one copy.
+In 1,000 runs of the simulator, two mounts held a removed file while mounts and stewards stalled, lost their links, left, died and were replaced. Every mount counted it once
+(`tools/simulator/src/tests/holders.rs`). In 5 runs it still counted 5 s after it was let go, and in none after 40 s. The one that was traced had a suspended steward that could not say what it held.
