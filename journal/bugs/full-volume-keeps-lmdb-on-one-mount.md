@@ -5,7 +5,7 @@
 **Cause.** A process is admitted only if [its mount wrote the lock file's start](idle-lmdb-cannot-be-opened-again.md). That file has a hole, and in such a file every write counted as growth.
 So the stores that set it up were refused, and so was the daemon's own write.
 
-**Fix.** A write that lies wholly on committed bytes needs no room, in a file with holes as in any other (`only_replaces`). It is still charged until its commit, and gives its file no room to grow.
+**Fix.** A write that lies wholly on committed bytes needs no room, in a file with holes as in any other (`is_over_data`). It is still charged until its commit, and gives its file no room to grow.
 That does not hold once a truncation or a hole is staged, which has freed room.
 
 **Cost.** A look at the fragments beneath a write that would otherwise be refused.

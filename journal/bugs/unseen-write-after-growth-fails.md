@@ -9,6 +9,7 @@ so for a write-only one that size stayed as it was.
 **Fix.** They are also passed on for a file that a program which cannot be seen has opened for writing without `O_APPEND`. An append then comes at the new size, and a write at the old one is plain.
 
 **Cost.** A close waits for those kernels too, for up to 0.3 s, as it does for readers'. If one is not told by then, the write fails as before.
+When three mounts append with an unseen `RWF_APPEND` and sync without a pause, more of the collisions now come at the `fsync`, as `EIO`, and fewer at the write, as `EINTR`: a quarter of the syncs failed, against 3%. No synced record was lost.
 
 **What is left.** A write that comes [while the other mount is closing](unseen-writes-at-the-end-fail.md).
 

@@ -24,7 +24,7 @@ use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
 
 pub(crate) use self::charges::{Account, Allowance, Removal};
-use self::charges::{bytes_after, is_in_place, only_replaces};
+use self::charges::{bytes_after, is_in_place, is_over_data};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::NamelessFiles;
 use self::regrowth::Regrowths;
@@ -205,13 +205,22 @@ impl Quotas {
             // Two mounts can each use the room of a file's old bytes. If they write to different places,
             // both are kept and the file doubles. A commit must not fail for that, so it ends here.
             let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
-            let is_in_place = is_in_place(staged, committed, former, (position, length));
-            require(is_in_place || !after.is_far_over(after.utmost()), libc::EDQUOT)?;
-            // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it.
-            let is_refusable = count.quota.bytes.is_some_and(|limit| after.space().bytes > limit);
+            if after.is_far_over(after.utmost())
+                && !is_in_place(staged, committed, former, (position, length))
+            {
+                // Beside a rewrite in place these can double a file with holes, but not from far over.
+                require(!after.is_far_over(after.expected()), libc::EDQUOT)?;
+                let is_over_data =
+                    is_over_data(transaction, (file.ino, committed), (position, length))?;
+                require(is_over_data, libc::EDQUOT)?;
+            }
+            // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it,
+            // unless the room of what it replaces has been freed.
             let grows = bytes > entitlement
-                && !(is_refusable
-                    && only_replaces(transaction, file.ino, staged, (position, length))?);
+                && (count.quota.bytes.is_none_or(|limit| after.space().bytes <= limit)
+                    || staged.cut.is_some()
+                    || !staged.removal.is_empty()
+                    || !is_over_data(transaction, (file.ino, committed), (position, length))?);
             if let Some(limit) = count.quota.bytes.filter(|_| grows) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
                 let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };

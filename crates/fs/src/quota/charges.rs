@@ -170,6 +170,10 @@ impl Drop for Account {
 }
 
 impl Removal {
+    pub(super) fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
     /// Takes in an edit that removes what the file has in `range`.
     pub(super) fn add(
         &mut self,
@@ -229,23 +233,6 @@ pub(super) fn bytes_after(
     if staged.cut.is_some() && has_changed { bytes } else { bytes.min(size) }
 }
 
-/// Whether a write lies wholly on committed bytes, of which nothing that is `staged` has freed the room.
-pub(super) fn only_replaces(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    staged: &Staged,
-    (position, length): (Position, u64),
-) -> Result<bool> {
-    const FRAGMENTS_MAX: usize = 4096;
-    let Position::At(offset) = position else { return Ok(false) };
-    if staged.cut.is_some() || staged.removal.version.is_some() {
-        return Ok(false);
-    }
-    let range = offset..offset + length;
-    let found = extents::find(transaction, ino, range.clone(), FRAGMENTS_MAX)?;
-    Ok(found.iter().map(|it| u64::from(it.clip(&range).extent.length)).sum::<u64>() == length)
-}
-
 /// Whether a write lies within the first `former` bytes of a file that has no holes, or is being emptied.
 /// However many mounts make such writes, they leave the file no larger than that.
 pub(super) fn is_in_place(
@@ -256,4 +243,15 @@ pub(super) fn is_in_place(
 ) -> bool {
     let (Position::At(offset) | Position::InDoubt(offset)) = position else { return false };
     offset + length <= former && (committed.allocated == committed.size || staged.cut == Some(0))
+}
+
+/// Whether a write lies only where the committed file has data, as those of a copy that skips the same holes do.
+pub(super) fn is_over_data(
+    transaction: &mut Transaction<'_>,
+    (ino, committed): (Ino, &Attributes),
+    (position, length): (Position, u64),
+) -> Result<bool> {
+    let (Position::At(offset) | Position::InDoubt(offset)) = position else { return Ok(false) };
+    let range = offset..offset + length;
+    Ok(range.end <= committed.size && bytes_in(transaction, (ino, committed), range)? == length)
 }
