@@ -132,7 +132,11 @@ impl Namespace {
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        self.store_change_of(lock_file.or(renamed.antedated)).await;
+        let stored = lock_file.or(renamed.antedated);
+        self.store_change_of(stored).await;
+        if stored.is_some() && from.directory != to.directory {
+            self.moves.note_slow_rename(thread);
+        }
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }

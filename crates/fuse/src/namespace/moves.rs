@@ -58,6 +58,8 @@ pub(super) struct Moves {
     lookups: Arc<()>,
     /// The same for each GETATTR.
     pub(super) checks: Arc<()>,
+    /// The threads whose renames have kept those lookups waiting for the store.
+    obstructors: Mutex<Vec<Thread>>,
 }
 
 impl Moves {
@@ -71,6 +73,13 @@ impl Moves {
 
     pub(super) fn has_waiting_lookup(&self) -> bool {
         Arc::strong_count(&self.lookups) > 1
+    }
+
+    /// Call this as `thread` is about to let go of [`RENAME_LOCK`], which it has held while it waited for the store.
+    pub(super) fn note_slow_rename(&self, thread: Thread) {
+        if self.has_waiting_lookup() {
+            self.obstructors.lock().push(thread);
+        }
     }
 }
 
@@ -128,6 +137,9 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
+            if !self.moves.has_waiting_lookup() {
+                self.moves.obstructors.lock().clear();
+            }
             let _waiting = self.moves.lookups.clone();
             let route = Route {
                 parent: dentry.directory,
@@ -137,6 +149,24 @@ impl Namespace {
             };
             let _ = timeout(LOOKUP_PATIENCE, self.bring(caller, node, route)).await;
         }
+    }
+
+    /// Call this for each GETATTR by a program. A move only tries to take its locks, and so would miss the
+    /// gaps in a series of slow renames. So the next call of such a thread waits, before it has any lock.
+    /// If callers cannot be told apart, that is taken to be the next call of any.
+    pub(crate) async fn give_way_to_moves(&self, thread: Thread) {
+        let moves = &self.moves;
+        if !moves.has_waiting_lookup()
+            || moves.obstructors.lock().extract_if(.., |it| *it == thread).count() == 0
+        {
+            return;
+        }
+        let lookups_end = async {
+            while moves.has_waiting_lookup() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let _ = Box::pin(timeout(LOOKUP_PATIENCE, lookups_end)).await;
     }
 
     /// Has the kernel move `node` along `route`.

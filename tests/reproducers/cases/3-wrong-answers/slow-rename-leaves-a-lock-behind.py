@@ -1,8 +1,4 @@
-"""A directory's lock gets a second holder if another mount moves it while unrelated renames on this mount wait for a slow store.
-
-Cause: a rename between directories holds the kernel's one rename lock until it is answered, and one that swaps a link or a directory
-waits until it is stored. The move needs that lock, and after `LOOKUP_PATIENCE` a lookup makes do with a stand-in.
-"""
+"""A directory keeps its lock if another mount moves it while unrelated renames on this mount wait for a slow store."""
 import fcntl
 import os
 import subprocess
