@@ -170,6 +170,10 @@ impl Drop for Account {
 }
 
 impl Removal {
+    pub(super) fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
     /// Takes in an edit that removes what the file has in `range`.
     pub(super) fn add(
         &mut self,
