@@ -11,3 +11,6 @@ A batch may be in any number of lanes, so nothing else changes.
 **Cost.** When no lane works, every writer ends up holding the offers, and stores them afterwards.
 
 **Test.** `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`.
+
+**Attacked.** With only one working lane among five, the listing stalled whenever that lane's writer had been idle for 3 s. It took the batch, but its ticker was asleep, so it never stored it.
+Carrying a batch now wakes the ticker, at no cost (`a_writer_that_has_long_been_idle_stores_what_a_read_only_mount_waits_for`).

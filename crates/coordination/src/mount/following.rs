@@ -20,7 +20,7 @@ use crate::election::Event;
 use crate::head::Versioned;
 use crate::message::{Receiver, Roster, Sender, ToMount, ToSteward, Watermark};
 use crate::previews::{News, UNAWAITED};
-use crate::timing::{PIN_MAX, REPRIEVE};
+use crate::timing::{PIN_MAX, REPRIEVE, RESPITE};
 
 impl Shared {
     /// Follows a steward until the link breaks or is given up.
@@ -104,6 +104,10 @@ impl Shared {
                     let open = self.in_use.open_among(changed);
                     writer.outbox.carry(now, loose, open);
                     self.dispatch(state);
+                    // An idle mount's ticker is asleep, and must store the batch if nobody else does.
+                    if state.ticker_wakes_at > now + RESPITE {
+                        self.rearm.notify_one();
+                    }
                 }
             }
             ToMount::Publish(batches) => self.handle_publish(state, &batches),

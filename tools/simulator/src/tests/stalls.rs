@@ -357,6 +357,22 @@ fn a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane() {
     assert!(has_answered, "the read-only mount stalled");
 }
 
+#[test]
+fn a_writer_that_has_long_been_idle_stores_what_a_read_only_mount_waits_for() {
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, _idle) = (mount(world).await, mount(world).await);
+        let node = world.add_node(Role::ReadOnlyMount, None);
+        let reader = world.mount(&node).await.unwrap().unwrap();
+        sleep(seconds(10)).await;
+        chronicle::record(steward.process.id, Fact::Harmed);
+        world.bucket.outages.lock().push((Some(steward.process.id), Outage::Laneless));
+        steward.call(Call::Make(root("file"), Kind::File)).await.unwrap();
+        let listed = timeout(seconds(5), reader.call(Call::List(Ino::ROOT))).await;
+        assert!(listed.is_ok(), "the read-only mount stalled");
+    });
+    assert_sound(&outcome);
+}
+
 /// Its PUT is held up until the seal has the slot.
 #[test]
 fn an_fsync_whose_put_lost_to_a_seal_succeeds_only_once_its_change_is_stored() {
