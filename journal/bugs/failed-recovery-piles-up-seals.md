@@ -10,3 +10,5 @@ Each attempt then had more to read than the last. After 32 the seals were no lon
 **Cost.** None.
 
 **Test.** `failed-recovery-piles-up-seals`.
+
+**Attacked.** On real mounts, two stewards in turn were killed during a recovery that could not read the lane, and the replies to the first seals were lost. The third found the file, and the lane had one seal.

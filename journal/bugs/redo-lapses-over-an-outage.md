@@ -15,3 +15,5 @@ suspension notes were forgotten only after the last step of a redo, so never if 
 **Also suspected.** A change of locks that a redo skips, since it only touched the queue, made the next one's premise fail. [Locks are now compared one by one](shared-lock-lapses-stalled-mount.md),
 which ends that. A tally whose block is not in memory at the suspension does count as changed. That stays: the old value cannot be fetched later, the
 operation has read that block within the last second, and tallies are consulted only when [no witness is left](steward-change-lapses-without-conflict.md).
+
+**Attacked.** Eight kinds of outage, each of 60 s, began at 25 moments after the resumption, with a large cache and with none. All 400 runs stored the change, and none lapsed.

@@ -10,3 +10,5 @@ since the log may come back for the others and not for itself.
 **Cost.** One request from each mount every 3.2 s while the steward cannot reach the log.
 
 **Test.** `steward-never-asks-again`.
+
+**Attacked.** In the simulator, the steward had no route to the log through three outages in quick succession, and another mount then died. In 150 runs the third mount was served within 3.7 s.
