@@ -85,7 +85,11 @@ impl Namespace {
         if sought.is_none() && self.contests.has(dentry.directory) {
             Box::pin(self.note_queued(thread, dentry.directory)).await?;
         }
-        let mut entry = self.look_up_name(thread, dentry).await?;
+        let mut entry = tokio::select! {
+            biased;
+            entry = self.look_up_name(thread, dentry) => entry?,
+            never = self.account_for_rename_lock(thread) => match never {},
+        };
         if sought.is_none() && self.nodes.is_stand_in(entry.node) {
             // A request that waits for a move must not count as a reason for another to wait.
             drop(_holding);

@@ -12,6 +12,8 @@
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::future::pending;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -465,6 +467,14 @@ impl Namespace {
             made = call => made.ok_or(Obstacle::Unreachable),
             () = watch => Err(Obstacle::Lock),
         }
+    }
+
+    /// Run this beside a lookup. A rename looks its names up under [`RENAME_LOCK`], and may wait for a lease then.
+    pub(super) async fn account_for_rename_lock(&self, thread: Thread) -> Infallible {
+        sleep(LOOK_INTERVAL).await;
+        let is_rename = Box::pin(thread.waiting_call()).await.is_some_and(|call| call.renames());
+        let _holding = is_rename.then(|| self.notifier.holding(RENAME_LOCK));
+        pending().await
     }
 
     /// Whether an open request holds one of the locks that `attempt` needs, and so will let go of it.
