@@ -115,6 +115,50 @@ Up to four ran at once, at a load average of 20 to 240, but the check itself nev
 The audits of `load` were slow: two took over 150 s, and one of those made 598,608 reads of the store, with no disk cache, on a snapshot of a volume that ended with 28,740 files.
 Their answers were right. They were not compared with an earlier build's.
 
+## Runs after the sentinel took over revoking
+
+Release builds, each run once, with nothing allowed. Up to four ran at once, at a load average of 120 to 670, but the check itself never lagged. No run lost confirmed data, and no daemon crashed.
+The profile `rough` is new, as are swaps of links, which the first `aimed` did not have. Its additions were not tried on an older build. Pauses and kills struck the daemon alone, and not its sentinel.
+
+| Commit | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| 3dc1aa73 | `mixed` | 246400 | 384,483 | 67 |
+| 3dc1aa73 | `load` | 262048 | 492,244 | none; 2,141 changes and 352 fsyncs a second |
+| 3dc1aa73 | `overlaps` | 479623 | 203,547 | none, but 67 held only within the slack (40.6 s) |
+| 3dc1aa73 | `last-calls` | 681351 | 198,271 | none |
+| 3dc1aa73 | `aimed` | 913041 | 158,782 | 13, by a gap in the rule |
+| 3dc1aa73 | `flags` | 134162 | 254,670 | none, but 67 held only within the slack (40.3 s) |
+| 3dc1aa73 | `fast-log` | 854765 | 230,491 | 67 |
+| 3dc1aa73 | `rough` | 126901 | 268,542 | 49 |
+| 3dc1aa73 | `rough` | 744810 | 280,448 | none |
+| 3dc1aa73 | `rough`, long faults | 284161 | 235,455 | 49, 67 |
+| 3dc1aa73 | `--self-test` | 270241 | | The judge crashed, since it kept one fact from the undoctored history. With that mended, 66 of 67 are caught, and one had no place in this history. All 12 new ones are caught. |
+| 28ef4b37 | `aimed` | 360472 | 168,698 | 49 |
+| 28ef4b37 | `aimed` | 944450 | 165,135 | none |
+| 28ef4b37 | `short` | 447955 | 166,406 | 66 |
+
+The long faults were `cut:shared:50:both`, `outage:50`, `pause:shared+reader:40`, `slow:20:1700&pause:shared:5`, `slow:20:700&handover`, `walled:reject&kill:steward`, `walled:drop&pause:steward:5`, `term:shared` twice and `kill:shared`.
+
+43 never broke, on a paused mount or a dead one, and neither did 64.
+
+| Root | Reproducer |
+| --- | --- |
+| 49, on a slow store | `slow-rename-leaves-a-lock-behind`, found here. It holds at 71999aae, and is the price of [storing swaps](bugs/make-misses-old-times-put-in-place.md). |
+| 49, at 28ef4b37 | None of its own. The store was ordinary, and the lookups gave up within 0.1 s, while an unrelated exchange ran. Probably that call held the kernel's rename lock before it had sent its RENAME, so that nothing accounted for the lock. |
+| 66 | `two-stalls-fail-a-write-beside-appends`, found here. It is what `crash-fails-a-write-beside-appends` has left when the steward and another mount stall together. |
+| 67, for renames | `swaps-of-links-outwait-deadline`, found here. It holds at 71999aae. One `open` of a moved directory's `..` also waited for 50 s while such a swap had the rename lock. |
+| 67, for unlocks | `unlock-outwaits-deadline`. |
+| 13 | Not Tarn's. A SIGTERM committed a file as 80 says, and its program made two more calls before the daemon ended. The rule knows a file's last two states, but not that SIGTERM commits. It has not been changed. |
+
+Of the waits that were within the slack:
+
+- Most calls that time out return after 40.0 to 40.2 s, and those that go through the kernel's pages after up to 40.4 s. A wait for a lock, which may begin before the outage, took 41.1 s.
+- Some fsyncs succeeded after 40.2 s, just as an outage of 40 s had ended. That was not traced further. Unlocks and a rename took up to 40.6 s then, for the reasons above.
+- A `write` took 41.2 s: `write-behind-a-later-sendfile-outwaits-deadline`, found here. It holds at 71999aae, where that write did not wait for a guard.
+
+SQLite never gave `SQLITE_CORRUPT`. Its reads now fail with `ENOLCK` where 67 says `EIO`, which the record cannot show, since it has only SQLite's codes.
+Once, in a cut of 50 s, it gave `SQLITE_IOERR_CORRUPTFS`, so some read still gave `EIO`. That may have been the one of the header, which comes before any lock.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
