@@ -11,3 +11,5 @@
 **What is left.** In a frozen cgroup the sentinel acts when it is thawed. `tarn umount` ends the wait sooner.
 
 **Test.** `stopped-sentinel-keeps-a-dead-mount-open`.
+
+**Attacked.** Another user could [forge the sender](forged-signal-ends-a-mount.md).

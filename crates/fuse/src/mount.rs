@@ -73,7 +73,11 @@ impl Mount {
         connection::negotiate(&device)?;
         let sentinel = Sentinel::new(!options.is_snapshot)?;
         if let Err(error) = sentinel.post(&attachment.entry, attachment.notifier.device()) {
-            tracing::warn!(%error, "if this daemon is killed, its mount may need `tarn umount`");
+            tracing::warn!(
+                %error,
+                "there is no sentinel, so if this daemon is paused or killed, mappings may show old bytes \
+                 and its mount may need `tarn umount`"
+            );
         }
         Ok(Self { device, attachment, sentinel, is_read_only: options.read_only })
     }

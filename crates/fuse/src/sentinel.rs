@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::setsid;
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
@@ -63,7 +64,7 @@ impl Sentinel {
         let list = self.list.as_ref().map(|list| list.lock().as_raw_fd());
         let shared = Vec::from_iter([self.timer.as_raw_fd()].into_iter().chain(list));
         let mut command = Command::new("/proc/self/exe");
-        command.arg0(NAME).arg(process::id().to_string()).env_clear().process_group(0);
+        command.arg0(NAME).arg(process::id().to_string()).env_clear();
         command.args(shared.iter().map(ToString::to_string));
         command.stdin(device.try_clone_to_owned()?);
         command.stdout(abort_switch(entry)?).stderr(Stdio::null());
@@ -72,6 +73,8 @@ impl Sentinel {
                 // SAFETY: `self` keeps it open until the process has started.
                 fcntl_setfd(unsafe { BorrowedFd::borrow_raw(*number) }, FdFlags::empty())?;
             }
+            // Within a session any user may send SIGCONT, and give the daemon as its sender.
+            setsid()?;
             watch::listen_for_death()
         };
         // SAFETY: it makes a few system calls, and neither allocates nor takes a lock.
