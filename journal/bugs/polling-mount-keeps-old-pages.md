@@ -18,4 +18,7 @@ A polling mount that is in use, or has a mapping, looks every 0.6 s and not ever
 **What is left.** A mount also polls while its steward is silent. A successor that waited for it would hold the others up for 2.75 s after a crash, where 2.5 s is promised, so it does not. Nor does a steward that wakes.
 The pages are then old for at most 1.6 s. A look that takes over half a second gives a longer term than anybody waits, since each page would otherwise go before the next had come.
 
-**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`.
+**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. `stale-pages-beside-a-silent-steward` and `stale-pages-after-a-slow-look` are expected to fail.
+
+**Attacked.** A steward that left 0.2 s after resuming did not cut the wait short. Mounting, listings and the logs that stay open were no slower. While one close waited, so did those of new files, on both mounts, and a read of its file on its own.
+The wait cannot be confined to some volumes, since any may get such a reader without a trace, and whatever that reader maps needs a term. Nor has any of it provably passed: the last look can begin just before the swap lands.
