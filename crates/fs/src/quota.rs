@@ -214,12 +214,19 @@ impl Quotas {
                     is_over_data(transaction, (file.ino, committed), (position, length))?;
                 require(is_over_data, libc::EDQUOT)?;
             }
-            if let Some(limit) = count.quota.bytes.filter(|_| bytes > entitlement) {
+            // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it,
+            // unless the room of what it replaces has been freed.
+            let grows = bytes > entitlement
+                && (count.quota.bytes.is_none_or(|limit| after.space().bytes <= limit)
+                    || staged.cut.is_some()
+                    || !staged.removal.is_empty()
+                    || !is_over_data(transaction, (file.ino, committed), (position, length))?);
+            if let Some(limit) = count.quota.bytes.filter(|_| grows) {
                 let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
                 let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };
                 require(self.regrowths.admit(regrowth, used, limit, step(limit)), libc::EDQUOT)?;
             }
-            if bytes > entitlement {
+            if grows {
                 staged.allowance.grow(committed, bytes);
             }
             account.set_charge(&self.charges, charge);
