@@ -84,7 +84,14 @@ impl Check {
         let Checks { cache, referrals, reservations } = self.checks;
         self.end_reservation();
         if let Err(errno) = &outcome {
-            let doubts = std::mem::take(&mut *self.doubts.lock());
+            let mut doubts = std::mem::take(&mut *self.doubts.lock());
+            // The second try is checked against both nodes again, so a change of the other would fail it too.
+            for node in self.locked {
+                if !doubts.kept.is_empty() && !doubts.kept.contains_key(&node) {
+                    doubts.kept.insert(node, !cache.nodes.is_directory(node));
+                    doubts.nodes.push(node);
+                }
+            }
             for (node, to_change) in doubts.kept {
                 let (inodes, ino) = (&cache.filesystem.inodes, cache.nodes.ino(node));
                 if *errno == Errno(libc::ESTALE)
