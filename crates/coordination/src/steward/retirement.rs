@@ -135,7 +135,9 @@ impl Steward {
         // volume.
         let silent = self.peers.iter_mut().filter(|peer| peer.is_silent(now));
         silent.for_each(|peer| peer.demand(Demand::SignOfLife, now));
-        if last_nomination.is_some_and(|at| self.renewal.waited(now, at) > timing::READ_LEASE)
+        // A nominee must ask the store before it can accept.
+        let patience = timing::READ_LEASE + self.renewal.slowness();
+        if last_nomination.is_some_and(|at| self.renewal.waited(now, at) > patience)
             && self.may_blame()
         {
             // The other mounts are alive but cannot reach the store. Sealing them would turn their

@@ -1,0 +1,12 @@
+# On a slow store, unmounting the steward was taken for a crash
+
+**How it showed.** With requests of 3.5 to 4 s, `tarn umount` of the steward returned in 2 s, and logged that no other mount could reach the store. The others' calls then waited for 37 s, of the 40 s that they have.
+With a fast log, the last mount to leave could be one that was still recovering, and its `tarn umount` failed.
+
+**Cause.** A nominee asks the store whether it may write before it accepts. The steward gave it one usual read lease for that, even where it had [lengthened its read leases](slow-store-serves-nothing.md) since one request takes longer.
+
+**Fix.** That wait grows with the read leases, as a silent mount's grace does (`steward/retirement.rs`). The longest wait in the same run is now 20 s.
+
+**Cost.** None on a usual store. On a slow one, a steward whose nominees truly cannot write leaves up to 8.4 s later.
+
+**Test.** `slow-store-makes-a-crash-of-an-unmount`.
