@@ -12,3 +12,7 @@ An operation that needs a reserved key treats the reservation as its own pin, an
 No format or protocol changed.
 
 **Test.** `unseen-root-cannot-make-names-in-a-contested-directory`.
+
+**Attacked.** The simulator passed 2,000 seeds (from 770000), and the same again when it was made to reserve before about a third of its changes of names and modes. Two containers linked and moved names in opposite
+directions under a third mount's `chown`, through a pause, a cut, a lapse, an unmount and the steward's death. No other mount waited over 1.8 s. The call that such a fault interrupts can give `ESTALE`.
+So did [a call with two contested inodes](unseen-root-cannot-move-between-contested-directories.md), which has been fixed.

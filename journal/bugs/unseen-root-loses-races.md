@@ -22,6 +22,8 @@ which is still waiting for this mount. But that would have to undo whatever the 
 Nor is that order true: the new owner can be seen as soon as it is committed, so a late `fchmod` by root of a namespace would change a file that was already known as a stranger's. The kernel cannot be asked again,
 since `fuse_dev_do_write` refuses the codes that restart a call. A sound fix would have every `chown` first take the inode's lock in each kernel that has it open, which is a new round in the protocol and has not been built.
 And `two-unseen-roots-lose-races`: a second try looks like any other call by its user, so another program's call can end the pin early.
+Keeping the pin for its whole term was tried, and makes that case hold. But after any `chown` on one mount and a `chmod` by root on another, a `stat` elsewhere then took 280 ms and not 6. And two programs that call `chown`
+still failed, since a `chown` must end the pin to tell the other mounts. So that change was not kept.
 
 **Test.** `unseen-root-loses-races`, `unseen-root-cannot-take-a-contested-file`, `unseen-root-without-power-wins-no-race` and `unseen-partial-root-changes-a-strangers-file`.
 
