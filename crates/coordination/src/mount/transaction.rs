@@ -18,6 +18,9 @@ use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
 use crate::message::{Roster, Shown, Use};
 
+/// A scan for no more keys than this is remembered.
+const SHORT_SCAN_KEYS: usize = 8;
+
 /// The attempt cannot go on. Pass this up, and the operation will be run again or failed.
 #[derive(Clone, Copy, Debug)]
 pub struct Incomplete(pub(super) ());
@@ -66,6 +69,27 @@ pub(super) struct Effects {
     pub(super) uses: Vec<(Ino, Use)>,
     pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
+    pub(super) last_scan: Option<ShortScan>,
+}
+
+/// What a scan has found, which may answer the next.
+///
+/// A scan steps over every deleted key on its way. An operation that looks up each of many small ranges of a file
+/// would otherwise step over the same ones each time, for long enough to have its mount suspended.
+pub(super) struct ShortScan {
+    range: KeyRange,
+    found: Vec<(Key, Bytes)>,
+    /// Whether the range has no other keys.
+    is_whole: bool,
+}
+
+impl ShortScan {
+    fn answer(&self, range: &KeyRange, limit: usize) -> Option<Vec<(Key, Bytes)>> {
+        let rest = &self.found[self.found.partition_point(|(key, _)| *key < range.start)..];
+        let is_within = self.range.start <= range.start && self.range.end == range.end;
+        (is_within && (self.is_whole || rest.len() >= limit))
+            .then(|| rest[..rest.len().min(limit)].to_vec())
+    }
 }
 
 impl Effects {
@@ -124,7 +148,16 @@ impl Transaction<'_> {
         } else {
             self.lease(&Key::first_of(ino), Mode::Shared);
         }
-        self.view.scan(range, limit).map_err(|miss| self.missed(miss))
+        if let Some(found) = self.effects.last_scan.as_ref().and_then(|it| it.answer(range, limit))
+        {
+            return Ok(found);
+        }
+        let found = self.view.scan(range, limit).map_err(|miss| self.missed(miss))?;
+        if limit <= SHORT_SCAN_KEYS {
+            let (range, is_whole) = (range.clone(), found.len() < limit);
+            self.effects.last_scan = Some(ShortScan { range, found: found.clone(), is_whole });
+        }
+        Ok(found)
     }
 
     /// Whether this mount could read `range` without asking for a lease.
