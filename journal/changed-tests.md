@@ -159,3 +159,12 @@ The rearranging of the steward (fe1b272) and the fix that followed it (6bd967a) 
 | `tools/checker/sabotage/2-names.patch` follows a function's new argument | **As strict.** It removes the same wait. |
 | The simulator's judge of answers excuses a read-only mount for lacking an unlock whose batch was lost, as it already did for a lock (24849c8) | **As strict.** In seed 630056688 a mount with no steward showed a file that a rename had replaced. That rename was in batch 9, the last successful close covered only batch 8, and the mount showed all of batch 8. So the answer was right, and the judge had refused it only because of an unlock that was lost eleven seconds earlier. An unlock changes nothing in the judge's tree. Any other acknowledged change that a view lacks still counts. |
 | A test of the steward alone now checks that it waits out a read lease that the head passes on, and the sabotage also runs that crate's tests (8d987fb) | **Stricter.** The simulator's test of that rule is unchanged, but [no longer noticed its removal](independent-checks.md#the-tests-against-sabotage). |
+
+## When the sentinel began to drop pages
+
+Somebody who wrote neither change read them.
+
+| Change | Verdict |
+| --- | --- |
+| `every_answer_is_right_beside_the_replay_and_its_faults` lets an `execve` give `ENOEXEC` as its daemon is killed (bb70cd7b) | **As strict about a mount that lives.** The error counts as the daemon's death only if the test has killed that daemon, and a `stat` of the mount then gives `ENOTCONN` or `ECONNABORTED`. Otherwise it still fails the test. A wrong `ENOEXEC` in the moment before a kill would pass, as a wrong output already did. |
+| The history checker no longer excuses old bytes from a mapping or a blind `sendfile` on a paused mount, and its test was replaced by two (b62112b6) | **Stricter.** It excuses only a part of what it did: a read that finds nothing. The old test's other half, that another mount's pause excuses nothing, is kept. No scenario of the short set makes such reads, so CI's verdicts cannot change, and CI does not try the rule on real mounts either. `lost-logs` and `contained-logs` do, and can fail if a sentinel is starved for 100 ms. The checker's pauses never stop a sentinel. |
