@@ -12,12 +12,13 @@ together with the steward. Having the open wait for a second mount to hear of it
 **Cost.** If the steward changes while a mount is already suspended with such a change, and another mount is stalled or its machine has vanished, the first waits for up to 30 s more.
 That counts towards a call's 40 s, so after a cut of over 10 s a call can fail, though nothing is lost. A mount that is suspended by the new steward itself does not wait. Protocol version 14.
 
-**Still open.** A mount whose port refuses connections is taken for dead, and is not waited for. So the file can still go if a firewall begins to reject the steward at that moment.
-Waiting for it too would add 30 s to every such stall beside a crash, and giving it up would lapse it though nothing conflicts.
+**A firewall that rejects.** A mount whose port refuses connections is taken for dead, so the file still went if a firewall began to reject the steward at that moment. Waiting for every such mount
+made an `fsync` take 36 s instead of 5 s after a short cut beside any crash of the steward, and was undone. Now the steward's own open stores a *marker*, an empty batch, before it returns.
+A witness that has heard of the marker has heard of the open. If none has, or there is no witness, the closed port is not believed: the redo waits, and that mount is not given up early.
 
-**Tried, and undone.** Waiting for such a mount too does make that test pass. But on real mounts, an `fsync` after a cut of 5 s in which the steward was killed then took 36 s instead of 5 s, and
-after a cut of 10 s it would fail. That is a far likelier pair of faults. What is left to try is to have the steward's own open wait until another mount has heard of it, and to wait only if there was no other.
+**Cost of that.** During an absence, one PUT when the steward's mount opens an older file for writing, unless it has nothing new to report. The wait of up to 30 s follows a true crash only if that came within about 0.15 s
+of such an open, or no witness is left, as on a volume with two mounts. A marker that nobody has heard of counts as an unheard write, so it makes a lost move of a directory conflict if the steward never returns.
 
-**Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the two that follow it in `tools/simulator/src/tests/witnesses.rs`.
+**Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the four that follow it in `tools/simulator/src/tests/witnesses.rs`.
 
 **Attacked.** On real mounts, a mount that was cut off with a removal while the steward was killed did not wait for the dead one. 25,000 fresh seeds of the simulator showed no fault in this wait.

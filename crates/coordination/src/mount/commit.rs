@@ -185,6 +185,25 @@ impl Mount {
         .await
     }
 
+    /// On the steward's own mount, waits until a marker that follows all its uses is durable (`uses.rs`).
+    pub(super) async fn store_marker(&self) -> Result<(), Unavailable> {
+        self.pass(|state| {
+            if !state.session.as_ref().is_some_and(|session| session.hosts_steward) {
+                return Ok(None);
+            }
+            if state.uses.take_unmarked() {
+                self.shared.close_batch(state);
+                // An open batch that is due is closed even if it is empty.
+                state.writer.iter_mut().for_each(|it| it.outbox.close_at = Some(state.now));
+                self.shared.barrier_after_everything(state);
+            }
+            let closed = state.writer.iter().flat_map(|writer| writer.outbox.closed());
+            let last = closed.rev().find(|pending| pending.loose.batch.changes.is_empty());
+            Ok(last.and_then(|marker| Barrier::unless_passed(state, marker.ticket, 0)))
+        })
+        .await
+    }
+
     /// Starts the commit of what has been done so far within `delay`, and does not wait.
     pub fn hurry(&self, delay: Duration) {
         self.shared.with_state(|state| {

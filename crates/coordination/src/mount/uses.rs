@@ -6,12 +6,15 @@
 //!
 //! A use is reported before the lease under which it was made is given back. So the absent writer has
 //! heard of it by the time that it is granted the inode. A mount that is cut off loses its leases without
-//! a word, so an open for writing also waits until the steward has heard of it.
+//! a word, so an open for writing also waits until the steward has heard of it. A steward can take
+//! that word with it, so an open on its own mount also stores a *marker*, which is an empty batch. Either
+//! the other mounts hear of that, and of the open before it, or the next steward finds it in the lane.
 //!
 //! The mount also keeps a copy of what the steward knows about each absence, for the next steward
 //! (`steward/witnesses.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tarn_format::{DurableBatch, Ino, Key, KeyRange, Manifest, Place, WriterId};
@@ -30,6 +33,8 @@ const MISSED_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 8;
 #[derive(Default)]
 pub(super) struct Uses {
     by_absent: Mutex<BTreeMap<WriterId, Noted>>,
+    /// Whether a use other than a read has been noted since the last marker.
+    is_unmarked: AtomicBool,
     /// How far the copies go, as in [`Testimony`].
     index: Option<Vec<Place>>,
     published: BTreeMap<WriterId, u64>,
@@ -61,13 +66,18 @@ impl Mount {
             now
         };
         let is_answered = || shared.liveness.lock().answered_for() >= Some(asked_at);
-        shared.wait(|_| is_answered().then_some(())).await
+        shared.wait(|_| is_answered().then_some(())).await?;
+        self.store_marker().await
     }
 }
 
 impl Uses {
     fn concerns(&self, ino: Ino) -> bool {
         self.by_absent.lock().values().any(|noted| !noted.unknown.contains(&Key::first_of(ino)))
+    }
+
+    pub(super) fn take_unmarked(&mut self) -> bool {
+        std::mem::take(self.is_unmarked.get_mut())
     }
 
     /// Starts afresh for each writer that has become absent, and forgets those that no longer are.
@@ -90,6 +100,7 @@ impl Uses {
             for noted in self.by_absent.lock().values_mut() {
                 if !noted.unknown.contains(&Key::first_of(ino)) && noted.all.insert((ino, how)) {
                     noted.unreported.push((ino, how));
+                    self.is_unmarked.fetch_or(how != Use::Read, Ordering::Relaxed);
                 }
             }
         }

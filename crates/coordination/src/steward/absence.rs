@@ -31,6 +31,8 @@ pub(super) struct Backlog {
 pub(super) struct Inheritance {
     /// As in [`Account`].
     pub(super) unheard: Option<BTreeSet<WriterId>>,
+    /// Those of them that may have opened files unheard, as stewards. `None` if anybody may have.
+    pub(super) openers: Option<BTreeSet<WriterId>>,
     /// As in [`Account`], until the writer's join shows when its absence began.
     pub(super) since: Option<u64>,
     /// Where this steward first sealed the writer's lane, if it has.
@@ -46,6 +48,15 @@ impl Peer {
             resumed_after,
             has_lapsed,
         })
+    }
+
+    /// Whether only `other` can tell this writer of an open. Its closed port is then not believed, since
+    /// that may be a firewall's.
+    fn lacks_opens_of(&self, other: &Peer) -> bool {
+        let may_have_opened = |it: &Inheritance| {
+            it.openers.as_ref().is_none_or(|openers| openers.contains(&other.record.writer))
+        };
+        other.last_join == 0 && self.backlog.inheritance.as_ref().is_some_and(may_have_opened)
     }
 
     /// Sends all the uses so far to a writer that has just been welcomed.
@@ -79,10 +90,18 @@ impl Peer {
 }
 
 impl Peers {
+    /// Whether a redo may yet have to wait for `gone`, though its process is thought to have ended.
+    pub(super) fn is_awaited(&self, gone: &Peer) -> bool {
+        let may_redo =
+            |peer: &&Peer| peer.absence().is_some_and(|it| !it.has_lapsed) && !peer.is_gone;
+        self.iter().filter(may_redo).any(|absent| absent.lacks_opens_of(gone))
+    }
+
     pub(super) fn gap_of(&self, absent: &Peer) -> Option<Gap> {
         absent.absence()?;
         let may_return = |writer: &WriterId| {
-            let peer = self.get(*writer).filter(|peer| !peer.is_gone);
+            let peer =
+                self.get(*writer).filter(|peer| !peer.is_gone || absent.lacks_opens_of(peer));
             peer.is_some_and(|peer| peer.is_out_of_touch() && !peer.backlog.has_lapsed)
         };
         let Inheritance { unheard, .. } = absent.backlog.inheritance.as_ref()?;
@@ -112,7 +131,7 @@ impl Steward {
         if let Some(inheritance) = &mut backlog.inheritance
             && !inheritance.since.take().is_none_or(began_at)
         {
-            inheritance.unheard = None;
+            (inheritance.unheard, inheritance.openers) = (None, None);
         }
     }
 

@@ -57,7 +57,7 @@ impl Steward {
         let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
         let is_overdue = self.renewal.waited(self.now, peer.heard_at) > lease_left + timing::GRACE
             && self.renewal.is_recent(self.now);
-        if is_overdue || (peer.is_gone && is_in_the_way) {
+        if is_overdue || (peer.is_gone && is_in_the_way && !self.peers.is_awaited(peer)) {
             tracing::debug!(%writer, "a suspended mount has not come back");
             let peer = &mut self.peers[writer];
             (peer.standing, peer.missed) = (Standing::Ended, None);

@@ -69,6 +69,13 @@ impl Steward {
         let joined: BTreeSet<_> = joined.map(|peer| peer.record.writer).collect();
         for testimony in testimonies {
             let unseen = testimony.unseen_in(self.ledger.tail());
+            let markers = unseen.iter().filter(|it| it.batch.changes.is_empty());
+            let mut markers: BTreeSet<_> = markers.map(|it| it.batch.id.writer).collect();
+            // A checkpoint of nothing but markers leaves the index as it was.
+            let members = self.renewal.head().members.iter();
+            let ahead =
+                members.filter(|it| !testimony.has_seen(it.writer, it.checkpointed_sequence));
+            markers.extend(ahead.map(|it| it.writer));
             for peer in self.peers.iter_mut() {
                 let is_live = peer.is_live();
                 let Some(inheritance) = &mut peer.backlog.inheritance else { continue };
@@ -81,6 +88,10 @@ impl Steward {
                 // Only a join that is still to come can show whether a condition is met.
                 if let Some(mut unheard) = unheard.filter(|_| since.is_none() || !is_live) {
                     inheritance.since = inheritance.since.max(since);
+                    // An account does not say why a writer is unheard, so any may have stored a marker.
+                    let openers = &unheard | &markers;
+                    let known = inheritance.openers.get_or_insert_with(|| openers.clone());
+                    known.retain(|writer| openers.contains(writer));
                     unheard.extend(unseen.iter().map(|it| it.batch.id.writer));
                     unheard.retain(|writer| *writer != absent && !joined.contains(writer));
                     // One witness that has heard all of a writer's uses is enough.
@@ -100,10 +111,14 @@ impl Steward {
 
 impl Testimony {
     fn unseen_in<'a>(&self, batches: &'a [DurableBatch]) -> Vec<&'a DurableBatch> {
-        let is_unseen = |it: &&DurableBatch| {
-            self.published.get(&it.batch.id.writer).is_none_or(|last| it.batch.id.sequence > *last)
-        };
-        batches.iter().filter(is_unseen).collect()
+        batches
+            .iter()
+            .filter(|it| !self.has_seen(it.batch.id.writer, it.batch.id.sequence))
+            .collect()
+    }
+
+    fn has_seen(&self, writer: WriterId, sequence: u64) -> bool {
+        sequence <= self.published.get(&writer).copied().unwrap_or(0)
     }
 
     fn knows(&self, writer: WriterId) -> bool {

@@ -106,9 +106,8 @@ fn a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off() {
     assert!(!removes_file_that_steward_opened(CutKind::Both), "the file was removed");
 }
 
-/// A steward whose port refuses connections is taken for dead, and the dead have no files open.
+/// A steward whose port refuses connections is taken for dead, but its lane shows that it had more to tell.
 #[test]
-#[should_panic(expected = "the file was removed")]
 fn a_removal_spares_a_file_that_a_steward_opened_as_a_firewall_began_to_reject_it() {
     assert!(!removes_file_that_steward_opened(CutKind::Refusing), "the file was removed");
 }
@@ -139,6 +138,78 @@ fn removes_file_that_steward_opened(kind: CutKind) -> bool {
     });
     assert_sound(&outcome);
     synced.is_ok()
+}
+
+/// The firewall comes before the open or just after it, and in some runs the successor leaves too.
+#[test]
+fn a_rejected_stewards_open_is_known_to_every_later_steward() {
+    for seed in 0..180 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, victim) = (mount(world).await, mount(world).await);
+            let mut others = Vec::new();
+            for _ in 0..seed % 4 {
+                others.push(mount(world).await);
+            }
+            let ino = make_file(&victim, "file").await;
+            victim.call(Call::Unlink(root("file"))).await.unwrap();
+            [&steward, &victim].into_iter().chain(&others).for_each(harm);
+            victim.process.pause();
+            steward.call(Call::Lookup(root("file"))).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let cut = Cut { process: steward.process.id, kind: CutKind::Refusing };
+            let firewall = async {
+                sleep(Duration::from_millis(seed / 4 % 5 * 15)).await;
+                world.switch.cut(cut);
+            };
+            let _file = futures::join!(firewall, steward.open(ino, true)).1.unwrap();
+            // Given time, it suspends its only peer and checkpoints the marker.
+            sleep(Duration::from_secs([0, 1, 12][seed as usize / 20 % 3])).await;
+            steward.process.pause();
+            for other in &others {
+                other.call(Call::List(Ino::ROOT)).await.unwrap();
+            }
+            for other in others.iter().take(seed as usize / 60) {
+                world.leave(&world.node(other.process.id).unwrap()).await;
+            }
+            victim.process.resume();
+            let comeback = async {
+                sleep(Duration::from_secs(10)).await;
+                world.switch.mend(cut);
+                steward.process.resume();
+            };
+            let synced = futures::join!(workload::sync(&victim), comeback).0;
+            assert!(synced.is_err(), "seed {seed}: the file was removed");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The other mounts have heard of all its opens, so its closed port is believed, whatever else it has stored.
+#[test]
+fn a_removal_does_not_wait_for_a_crashed_steward_whose_opens_are_known() {
+    for seed in 0..40 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, victim, other) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let unrelated = make_file(&other, "unrelated").await;
+            make_file(&victim, "file").await;
+            victim.call(Call::Unlink(root("file"))).await.unwrap();
+            [&steward, &victim].into_iter().for_each(harm);
+            victim.process.pause();
+            steward.call(Call::Lookup(root("file"))).await.unwrap();
+            let _file = steward.open(unrelated, true).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            make_file(&steward, "last").await;
+            world.kill(&world.node(steward.process.id).unwrap());
+            other.call(Call::List(Ino::ROOT)).await.unwrap();
+            victim.process.resume();
+            let synced = timeout(Duration::from_secs(5), workload::sync(&victim)).await;
+            assert_eq!(synced, Ok(Ok(())), "seed {seed}");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
 }
 
 /// A mount is cut off with an unsaved removal, and late in that time the steward's machine vanishes.
