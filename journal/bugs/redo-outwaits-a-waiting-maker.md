@@ -12,5 +12,4 @@
 **Test.** `a_change_outwaits_a_maker_that_is_waiting_for_a_third_mount`.
 
 **Attacked.** The two came back in either order, up to 12 s apart, and half the time one then lost its link. In 187 of 200 runs both stored their changes. In the rest the second lapsed, and its `fsync` failed.
-In the two that were looked at, the steward had changed twice, the second time by a crash, and the lapse came at once and not after the 5 s. Its cause was not found
-(`a_change_outwaits_a_waiting_maker_whichever_mount_takes_over`, which is expected to fail).
+That had [another cause](crash-at-a-checkpoint-voids-the-witnesses.md), since mended.

@@ -97,6 +97,9 @@ pub(crate) struct Join {
     /// batches and asks to resume. The value is the last slot that it knew its lane to hold.
     #[serde(deserialize_with = "or_default")]
     pub(crate) suspended_at: Option<u64>,
+    /// The last [`ToMount::NextIndex`]. The testimony is as good for that index as for its own.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) next_index: Option<Vec<Place>>,
 }
 
 /// A mount's copy of what its last steward knew about the absent writers, and its own uses since.
@@ -322,6 +325,8 @@ pub(crate) enum ToMount {
     UnknownReaders {
         first_new_file: Option<Ino>,
     },
+    /// The runs of the index that the next head will name, in case the steward fails before it can say that it does.
+    NextIndex(Vec<Place>),
 }
 
 /// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.

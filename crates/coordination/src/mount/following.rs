@@ -121,6 +121,7 @@ impl Shared {
                 state.uses.note_index(&manifest);
                 self.handle_checkpointed(state, &manifest, watermarks);
             }
+            ToMount::NextIndex(runs) => state.uses.next_index = Some(runs),
             ToMount::Roster(roster) => self.handle_roster(state, roster),
             ToMount::UnknownReaders { first_new_file } => state.first_new_file = first_new_file,
             ToMount::Used { absent, uses } if absent == writer.id => {

@@ -95,6 +95,7 @@ impl Shared {
             next_report: state.reporting.next,
             unheard: state.reporting.unconfirmed(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
+            next_index: state.uses.next_index.clone(),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
         (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })

@@ -37,6 +37,7 @@ pub(super) struct Uses {
     is_unmarked: AtomicBool,
     /// How far the copies go, as in [`Testimony`].
     index: Option<Vec<Place>>,
+    pub(super) next_index: Option<Vec<Place>>,
     published: BTreeMap<WriterId, u64>,
 }
 
@@ -125,7 +126,7 @@ impl Uses {
     }
 
     pub(super) fn note_index(&mut self, manifest: &Manifest) {
-        self.index = Some(Testimony::index_of(manifest));
+        (self.index, self.next_index) = (Some(Testimony::index_of(manifest)), None);
     }
 
     pub(super) fn note_account(

@@ -29,7 +29,7 @@ use super::peer::Standing;
 use super::peers::Peers;
 use super::renewal::Renewal;
 use crate::lane::slots_beyond_seal;
-use crate::message::{ToMount, Watermark};
+use crate::message::{Testimony, ToMount, Watermark};
 use crate::timing;
 
 pub(super) struct Chores {
@@ -221,6 +221,9 @@ impl Chores {
             slots.extend(slots_except(watermark.writer, checkpointed, &stranded));
             (record.checkpointed_slot, record.checkpointed_sequence) =
                 (watermark.slot, watermark.sequence);
+        }
+        if context.peers.iter().any(|peer| peer.absence().is_some()) {
+            context.peers.broadcast(&ToMount::NextIndex(Testimony::index_of(&manifest)));
         }
         self.manifest = manifest;
         self.stranded = &(&self.stranded - &cleared) | &stranded;

@@ -91,6 +91,7 @@ impl Rig {
             lapse,
             suspended_at,
             resumed_after: None,
+            next_index: None,
             testimony: Default::default(),
             next_report: None,
             unheard: Vec::new(),

@@ -40,6 +40,8 @@ impl Steward {
             unheard.retain(|writer| Some(*writer) != join.writer);
         }
         let mut testimony = std::mem::take(&mut join.testimony);
+        let present = Testimony::index_of(&self.renewal.head().manifest);
+        testimony.index = join.next_index.take().filter(|it| *it == present).or(testimony.index);
         // A read-only mount may have been polling the store since it last had a steward.
         testimony.index.take_if(|_| !join.may_store);
         self.hear_testimony(testimony);

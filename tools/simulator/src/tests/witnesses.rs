@@ -301,7 +301,6 @@ fn a_change_outwaits_a_maker_that_is_waiting_for_a_third_mount() {
 
 /// With some seeds the third mount is the next steward, so that its death is a second change of steward.
 #[test]
-#[should_panic(expected = "a mount lapsed")]
 fn a_change_outwaits_a_waiting_maker_whichever_mount_takes_over() {
     (0..150).for_each(outwait_waiting_maker);
 }
