@@ -28,9 +28,10 @@ use crate::{Errno, Handle, Result, inode};
 /// Up to this much travels in the segment, which is quicker than a pack and then a segment.
 const INLINE_BYTES_MAX: usize = 4 << 20;
 
-/// Each stretch of filler that is taken out leaves a fragment. So if there are more than this, they are refilled. After
-/// that as many are taken out as fit in the commit, since only a refill can be overtaken by another mount.
+/// Each stretch of filler that is taken out leaves a fragment. So if there are more than this, they are refilled.
 const TAKEN_OUT_STRETCHES_MAX: usize = 1 << 13;
+/// After this many refills, as many are taken out as fit in the commit, since only a refill can be overtaken by another mount.
+const REFILLS_PREFERRED: usize = REFILLS_MAX / 2;
 /// A commit whose refills have been overtaken this often is refused.
 const REFILLS_MAX: usize = 32;
 
@@ -223,10 +224,19 @@ impl Commits {
             staged => staged.life,
         };
         self.context.require_writer(life)?;
-        let mut refills = 0;
+        let (mut refills, mut attempts, mut reservation) = (0, 0, None);
         let committed = loop {
-            let stretches_max = if refills == 0 { TAKEN_OUT_STRETCHES_MAX } else { usize::MAX };
-            match self.try_commit(file, life, step, stretches_max).await? {
+            let stretches_max =
+                if refills < REFILLS_PREFERRED { TAKEN_OUT_STRETCHES_MAX } else { usize::MAX };
+            let attempt = self.try_commit(file, life, step, stretches_max).await?;
+            attempts += 1;
+            // A mount that keeps committing to the file could overtake every attempt. So it is held off
+            // for two: one that learns of its last commit, and one that succeeds.
+            if matches!(attempt, Attempt::Superseded(_) | Attempt::Stale) && attempts % 2 == 0 {
+                drop(reservation.take());
+                reservation = Box::pin(self.context.mount.reserve(file.ino, true)).await;
+            }
+            match attempt {
                 Attempt::Committed { .. } => break Ok(()),
                 Attempt::Unfounded => {
                     self.lose(file);
@@ -243,6 +253,7 @@ impl Commits {
                 }
             }
         };
+        drop(reservation);
         self.quotas.trim_reservation().await;
         committed
     }

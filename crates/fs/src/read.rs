@@ -6,6 +6,7 @@
 
 mod layout;
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 use std::pin::pin;
@@ -338,27 +339,48 @@ impl Reads {
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
         let Plan { range, fills, is_fragmented, .. } = plan;
         let copies = fills.len() > CHUNKS_HELD_MAX;
-        let fetch = async |(start, fill)| {
-            let mut part = self.fetch(fill, is_fragmented).await?;
-            if copies {
-                part = Bytes::copy_from_slice(&part);
-                consume_budget().await;
+        // Filler that gives way can cut one chunk into thousands of fills, which must not each decode it.
+        let (mut groups, mut group_of) = (Vec::<Vec<_>>::new(), BTreeMap::new());
+        for (order, (start, fill)) in fills.into_iter().enumerate() {
+            let group = *group_of.entry(fill.chunk()).or_insert_with(|| {
+                groups.push(Vec::new());
+                groups.len() - 1
+            });
+            groups[group].push((order, (start - range.start) as usize, fill));
+        }
+        let fetch = async |group: Vec<(usize, usize, Fill)>| {
+            let (mut parts, mut content) = (Vec::new(), None);
+            for (order, at, fill) in group {
+                let mut part = self.fetch(fill, is_fragmented, &mut content).await?;
+                if copies {
+                    part = Bytes::copy_from_slice(&part);
+                    consume_budget().await;
+                }
+                parts.push((order, at, part));
             }
-            Ok::<_, Failure>(((start - range.start) as usize, part))
+            Ok::<_, Failure>(parts)
         };
-        let parts = try_join_all(fills.into_iter().map(fetch)).await?;
+        let groups = try_join_all(groups.into_iter().map(fetch)).await?;
+        let mut parts = Vec::from_iter(groups.into_iter().flatten());
+        parts.sort_by_key(|(order, ..)| *order);
         let length = (range.end - range.start) as usize;
-        if let [(0, only)] = &parts[..]
+        if let [(_, 0, only)] = &parts[..]
             && only.len() == length
         {
             return Ok(only.clone());
         }
         let mut whole = vec![0; length];
-        parts.iter().for_each(|(at, part)| whole[*at..*at + part.len()].copy_from_slice(part));
+        parts.iter().for_each(|(_, at, part)| whole[*at..*at + part.len()].copy_from_slice(part));
         Ok(whole.into())
     }
 
-    async fn fetch(&self, fill: Fill, is_fragment: bool) -> Result<Bytes, Failure> {
+    /// `decoded` keeps the content of the fill's chunk for its other fills.
+    async fn fetch(
+        &self,
+        fill: Fill,
+        is_fragment: bool,
+        decoded: &mut Option<Bytes>,
+    ) -> Result<Bytes, Failure> {
         let reader = self.context.mount.reader();
         let (Extent { length, chunk, skip }, source) = match fill {
             Fill::Bytes(bytes) => return Ok(bytes),
@@ -374,18 +396,20 @@ impl Reads {
                 SpilledBytes::Discarded => return Err(Failure::Discarded),
             },
         };
-        let content = match source {
-            ChunkSource::Stored(place) if is_fragment => {
+        let content = match (decoded.take(), source) {
+            (Some(content), _) => content,
+            (None, ChunkSource::Stored(place)) if is_fragment => {
                 reader.fragment(chunk, place).await.map_err(Failure::Read)?
             }
-            ChunkSource::Stored(place) => {
+            (None, ChunkSource::Stored(place)) => {
                 reader.chunk(chunk, place).await.map_err(Failure::Read)?
             }
-            ChunkSource::Frame(frame) => {
+            (None, ChunkSource::Frame(frame)) => {
                 frame::decode(Identity::Chunk(reader.volume(), chunk), &frame)
                     .map_err(|damage| Failure::Chunk(chunk, damage))?
             }
         };
+        let content = decoded.insert(content);
         let wanted = content.get(skip as usize..skip as usize + length as usize);
         wanted
             .map(|part| content.slice_ref(part))
@@ -400,6 +424,13 @@ enum Failure {
 }
 
 impl Fill {
+    fn chunk(&self) -> Option<ChunkId> {
+        match self {
+            Self::Chunk(extent, _) | Self::Spilled(extent, _) => Some(extent.chunk),
+            Self::Bytes(_) | Self::Zeros(_) => None,
+        }
+    }
+
     fn part_of(piece: &Piece, at: u64, length: usize) -> Self {
         match piece {
             Piece::Hole(_) => Self::Zeros(length),
