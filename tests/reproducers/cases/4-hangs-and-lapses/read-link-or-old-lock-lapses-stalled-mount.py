@@ -17,8 +17,9 @@ def run(rig):
     may_store.set()
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
     b = rig.mount("b")
-    for name in "link", "lock":
-        a = rig.mount(name, "--async-close", env=held)
+    # Only a mount that defers its closes can lose the swap of a link. Any mount can lose a removal.
+    for name, flags in ("link", ["--async-close"]), ("lock", []):
+        a = rig.mount(name, *flags, env=held)
         (a / name / "1").mkdir(parents=True)
         os.symlink("1", a / name / "current"), os.symlink("2", a / name / "next")
         (a / name / "1/out").write_text("old")
