@@ -2,9 +2,7 @@
 
 The buffers of one user's programs are mapped from a mount that stalls just where a piece would begin, and then dies. They are more than that user's share of the threads that look.
 """
-import subprocess
-import time
-from pathlib import Path
+from failed_buffers import fail_buffers
 
 WRITER = r"""
 #include <fcntl.h>
@@ -26,24 +24,4 @@ int main(int count, char **words) {
 
 
 def run(rig):
-    rig.start(latency="5")
-    a = rig.mount("a")
-    rig.tarn("create", "s3://b/other", check=True)
-    slow = rig.mount("slow", url="s3://b/other")
-    (slow / "buffer").write_bytes(b"n" * (4 << 20))
-    program = rig.compile(WRITER)
-    paths = [a / str(number) for number in range(18)]
-    writers = [subprocess.Popen([program, path, slow / "buffer"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) for path in paths]
-    assert all(writer.stdout.readline() == b"ready\n" for writer in writers)
-    rig.pause("slow")
-    for writer in writers:
-        writer.stdin.write(b"\n")
-    for writer in writers:
-        while not any("filemap_fault" in stack.read_text() for stack in Path(f"/proc/{writer.pid}/task").glob("*/stack")):
-            time.sleep(0.01)
-    rig.kill("slow")
-    for path, writer in zip(paths, writers):
-        count = int(writer.stdout.readline())
-        writer.wait()
-        size = path.stat().st_size
-        rig.expect(size == count, f"a write that returned {count} left {size} bytes")
+    fail_buffers(rig, WRITER, programs=18)

@@ -2,35 +2,10 @@
 
 Cause: the kernel tells the daemon of no `mmap`, and writes pages back through any mapped handle, so this one cannot be told from the writer's.
 """
-import ctypes
-import mmap
 import os
 
-SIZE = 8 << 20
-
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
-libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
-
-
-def fails(call, *arguments):
-    try:
-        call(*arguments)
-    except OSError as error:
-        return error
+from refused_pages import read_beside_refused_pages
 
 
 def run(rig):
-    rig.start("--quota", "4MiB", latency="5")
-    a = rig.mount("a")
-    for reads in False, True:
-        writer = os.open(a / "file", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(writer, SIZE), os.fsync(writer)
-        reader = os.open(a / "file", os.O_RDWR)
-        address = libc.mmap(None, SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, writer, 0)
-        ctypes.memset(address, 1, SIZE)
-        libc.munmap(ctypes.c_void_p(address), SIZE)
-        error = reads and fails(os.read, reader, 1) or fails(os.close, reader)
-        rig.expect(not error, f"a descriptor that has only read has had {error}")
-        rig.expect(fails(os.close, writer), "the writer's close succeeded")
-        os.unlink(a / "file")
+    read_beside_refused_pages(rig, os.O_RDWR)
