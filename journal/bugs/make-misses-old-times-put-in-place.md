@@ -15,6 +15,7 @@ makes today. So it traded one wrong answer for the same one, and moved the times
 **Cost.** One PUT's time for each such rename, as for each file that `rsync -t` replaces, and each `ln -sfn`. Editors' saves and renames to new names do not wait, and nothing does under `--async-close`.
 
 **Still open.** A `symlink` or `link` after an `unlink` does not wait (`make-misses-a-link-that-is-made-anew`, which is expected to fail). Programs use those pairs as locks, many times a second.
+Nor does a rename that is [in the way of a directory's move](slow-rename-leaves-a-lock-behind.md) (`make-misses-a-swap-that-gave-way`).
 
 **Test.** `make-misses-old-times-put-in-place`, and `resumed-move-keeps-an-old-output-old` for what the first attempt broke. The cases that need such a rename to be lost now defer their closes.
 

@@ -1,15 +1,19 @@
-# A series of slow renames left a moved directory's lock behind
+# Slow renames left a moved directory's lock behind
 
-**How it showed.** A program kept swapping a link between two directories, on a store that took half a second. Another mount moved an unrelated directory, and its `flock` then had two holders.
+**How it showed.** A program swapped a link on a slow store. Another mount moved an unrelated directory, and its `flock` then had two holders.
 
-**Cause.** [Such a swap waits for the store](make-misses-old-times-put-in-place.md), and holds the kernel's one rename lock meanwhile. [The move](dot-dot-is-old-parent.md) can only try to take that lock, and missed the
-gaps between the swaps. After 2 s the lookup made do with a stand-in.
+**Cause.** [Such a swap waits for the store](make-misses-old-times-put-in-place.md), and holds its parents' locks and the kernel's one rename lock meanwhile. [The move](dot-dot-is-old-parent.md) can only try to take those.
+After 2 s, or as soon as a call was queued for the new parent, the lookup made do with a stand-in.
 
-**Fix.** A thread whose rename has waited for the store, while a lookup waited for a move, gives way: its next call waits at its first step until no lookup is waiting (`fuse/src/namespace/moves.rs`).
-A daemon that cannot tell its callers apart holds back the next call of any.
+**Fix.** A rename stops waiting for the store once a lookup is waiting for a move that needs one of its locks (`fuse/src/namespace/changes.rs`). Its change is on its way to the store by then.
+The rename of a lock file waits as it always did.
 
-**Cost.** That one call waits, usually for some milliseconds, and for 2 s at most.
+**Tried first.** Holding back the thread's next call mended a series of swaps, but not one that took over 2 s. A longer wait in the lookup cannot do: it holds the new parent's lock, so any change there
+queues behind it, and keeps the daemon's own lookup out. `slow-rename-beside-a-create-leaves-a-lock-behind` has such a change.
 
-**Still open.** The lookup still gives up if the renames that are under way take over 2 s together, as in an outage (`stalled-rename-leaves-a-lock-behind`). It holds the new parent's lock, so a longer wait would stall every change there.
+**Cost.** A rename that has given way is as all of them were before they waited: if the mount then stalls, and another builds from the old source, `make` misses it
+(`make-misses-a-swap-that-gave-way`, which is expected to fail). That takes a move, a swap and a stall together, where the lock was lost by the first two alone.
 
-**Test.** `slow-rename-leaves-a-lock-behind`.
+**Test.** `slow-rename-leaves-a-lock-behind`, `stalled-rename-leaves-a-lock-behind` and `slow-rename-beside-a-create-leaves-a-lock-behind`.
+
+**Attacked.** The first fix was tried with a swap in the old parent and a `mkdir` in the new one, which gave two holders, and was replaced. Nobody but its author has attacked the present one.

@@ -51,6 +51,7 @@ mod watch;
 mod write;
 mod xattr;
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -227,6 +228,11 @@ impl Filesystem {
     /// Whether a call that has just failed may have done so for want of the steward or the store.
     pub fn is_in_outage(&self) -> bool {
         self.context.mount.is_in_outage()
+    }
+
+    /// Waits for `work`. That may take any time, but in an outage no longer than the running call's deadline.
+    pub async fn unless_outage_lasts<F: Future>(&self, work: Pin<&mut F>) -> Result<F::Output> {
+        Ok(self.context.mount.await_fetch(work).await?)
     }
 
     /// Waits, for however long it takes, until a change is worth trying again.

@@ -132,10 +132,16 @@ impl Namespace {
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        let stored = lock_file.or(renamed.antedated);
-        self.store_change_of(stored).await;
-        if stored.is_some() && from.directory != to.directory {
-            self.moves.note_slow_rename(thread);
+        if lock_file.is_some() {
+            self.store_change_of(lock_file).await;
+        } else {
+            tokio::select! {
+                biased;
+                () = self.store_change_of(renamed.antedated) => {}
+                // That lookup would give up, and leave its directory's locks and watches behind for good.
+                // Going without the store does harm only if this mount then stalls.
+                () = self.until_in_way_of_lookup([from.directory, to.directory]) => {}
+            }
         }
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)

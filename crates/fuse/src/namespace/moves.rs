@@ -56,12 +56,10 @@ pub(super) struct Moves {
     names_made: AtomicU64,
     /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
     may_use_longest_name: AtomicBool,
-    /// Each lookup that waits for a move has a share in this. It holds a lock, but not for long.
-    lookups: Arc<()>,
-    /// The same for each GETATTR.
+    /// The lookups that wait for a move, each as the node and its new parent. They hold a lock, but not for long.
+    lookups: Mutex<Vec<Weak<(NodeId, NodeId)>>>,
+    /// Each GETATTR that waits for a move has a share in this.
     pub(super) checks: Arc<()>,
-    /// The threads whose renames have kept those lookups waiting for the store.
-    obstructors: Mutex<Vec<Thread>>,
 }
 
 impl Moves {
@@ -74,14 +72,13 @@ impl Moves {
     }
 
     pub(super) fn has_waiting_lookup(&self) -> bool {
-        Arc::strong_count(&self.lookups) > 1
+        !self.waiting_lookups().is_empty()
     }
 
-    /// Call this as `thread` is about to let go of [`RENAME_LOCK`], which it has held while it waited for the store.
-    pub(super) fn note_slow_rename(&self, thread: Thread) {
-        if self.has_waiting_lookup() {
-            self.obstructors.lock().push(thread);
-        }
+    fn waiting_lookups(&self) -> Vec<(NodeId, NodeId)> {
+        let mut lookups = self.lookups.lock();
+        lookups.retain(|lookup| lookup.strong_count() > 0);
+        lookups.iter().filter_map(|lookup| Some(*lookup.upgrade()?)).collect()
     }
 }
 
@@ -139,10 +136,8 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
-            if !self.moves.has_waiting_lookup() {
-                self.moves.obstructors.lock().clear();
-            }
-            let _waiting = self.moves.lookups.clone();
+            let waiting = Arc::new((node, dentry.directory));
+            self.moves.lookups.lock().push(Arc::downgrade(&waiting));
             let route = Route {
                 parent: dentry.directory,
                 arrival: None,
@@ -153,22 +148,18 @@ impl Namespace {
         }
     }
 
-    /// Call this for each GETATTR by a program. A move only tries to take its locks, and so would miss the
-    /// gaps in a series of slow renames. So the next call of such a thread waits, before it has any lock.
-    /// If callers cannot be told apart, that is taken to be the next call of any.
-    pub(crate) async fn give_way_to_moves(&self, thread: Thread) {
-        let moves = &self.moves;
-        if !moves.has_waiting_lookup()
-            || moves.obstructors.lock().extract_if(.., |it| *it == thread).count() == 0
-        {
-            return;
-        }
-        let lookups_end = async {
-            while moves.has_waiting_lookup() {
-                sleep(LOOK_INTERVAL).await;
-            }
+    /// Returns once a lookup is waiting for a move that needs a lock of a rename between `parents`.
+    pub(super) async fn until_in_way_of_lookup(&self, parents: [NodeId; 2]) {
+        let is_held_up = |(node, new): (NodeId, NodeId)| {
+            let Some(Position { parent: old, .. }) = self.nodes.position(node) else {
+                return false;
+            };
+            let both_need_rename_lock = old != new && parents[0] != parents[1];
+            both_need_rename_lock || parents.contains(&old) || parents.contains(&new)
         };
-        let _ = Box::pin(timeout(LOOKUP_PATIENCE, lookups_end)).await;
+        while !self.moves.waiting_lookups().into_iter().any(is_held_up) {
+            sleep(LOOK_INTERVAL).await;
+        }
     }
 
     /// Has the kernel move `node` along `route`.

@@ -46,7 +46,9 @@ impl Namespace {
             return Ok(());
         }
         // Boxed, or the future of every GETATTR would have room for all this.
-        Box::pin(self.follow_parent(thread, directory, stat.clone())).await
+        let mut following = Box::pin(self.follow_parent(thread, directory, stat.clone()));
+        // It waits for other calls, and for calls of our own, which have deadlines of their own.
+        Box::pin(self.filesystem.unless_outage_lasts(following.as_mut())).await?
     }
 
     pub(super) fn is_in_parent(&self, directory: NodeId, stat: &Stat) -> bool {
@@ -154,8 +156,10 @@ impl Namespace {
         let path = self.path_to(stat.attributes.parent).await.map_err(|_| Obstacle::Unreachable)?;
         let (mut parent, mut pinned) = (NodeId::ROOT, Vec::new());
         for name in path {
-            parent = self.visit(caller, &Dentry { directory: parent, name }).await?;
+            let dentry = Dentry { directory: parent, name };
+            parent = self.visit(caller, &dentry).await?;
             pinned.push(self.nodes.withhold(parent));
+            self.show(caller, &dentry).await?;
         }
         let is_main = self.nodes.main_node(stat.ino) == Some(directory);
         let name = match stat.attributes.links {
@@ -226,7 +230,7 @@ impl Namespace {
         }
     }
 
-    /// Does what a program's lookup of a directory would. The node has one lookup too many afterwards.
+    /// Records what a program's lookup of a directory would. The node has one lookup too many afterwards.
     async fn visit(&'static self, caller: Thread, dentry: &Dentry) -> Outcome<NodeId> {
         let mut node = self.introduce_directory(dentry).await?;
         if self.nodes.is_stand_in(node) {
@@ -234,8 +238,7 @@ impl Namespace {
             self.bring_main_node(caller, self.nodes.ino(node), dentry).await;
             node = self.introduce_directory(dentry).await?;
         }
-        let shown = self.show(caller, dentry).await;
-        shown.map(|()| node).inspect_err(|_| self.nodes.forget(node, 1))
+        Ok(node)
     }
 
     async fn introduce_directory(&self, dentry: &Dentry) -> Outcome<NodeId> {

@@ -1,8 +1,4 @@
-"""A directory's lock gets a second holder if another mount moves it while an unrelated rename on this mount waits for the store for over 2 s.
-
-Cause: that rename holds the kernel's one rename lock, which the move needs, and a lookup cannot wait for ever.
-See journal/bugs/slow-rename-leaves-a-lock-behind.md.
-"""
+"""A directory keeps its lock if another mount moves it while an unrelated rename on this mount waits for the store for seconds."""
 import fcntl
 import os
 import threading
