@@ -18,7 +18,8 @@ would get that internal error. What remains is to fail or unlock after every suc
 
 **Cost.** Three looks in `/proc` for each `fcntl` lock.
 
-**Test.** `lock-granted-after-close-is-never-freed` and `late-lock-lasts-while-its-file-is-shared`. `unseen-late-lock-lasts` shows what is left.
+**Test.** `lock-granted-after-close-is-never-freed` and `late-lock-lasts-while-its-file-is-shared`. `unseen-late-lock-lasts` shows what is left, but often holds by chance, probably
+because the next process to close the file gets the id of the lock's dead owner. `unseen-late-lock-lasts-while-its-program-runs` does not.
 
 **Attacked.** With an inherited descriptor the lock stayed, which is mended as above.
 That [dropped a second thread's lock](late-lock-takes-a-live-one.md), which is mended too. Locks on unlinked and replaced files, through very long paths, a detached mount and a thread's own table of descriptors were kept.
