@@ -13,3 +13,7 @@ and no other call has found it in its true parent since. So `..` never goes back
 [two moves can turn back the same call](unseen-rename-in-a-moved-directory-stalls.md), where it would have waited for the end of them. With a rename under way and 25 to 200 moves a second, that failed about one call in 2,000.
 
 **Test.** `constant-moves-starve-calls-in-a-directory`. `dot-dot-keeps-up-with-constant-moves` guards the rule for `..`.
+
+**Attacked.** Three threads followed `..` and called `getcwd` during some 300 moves a second: to new parents, round a ring of five, beside lookups of the new name, under a daemon in a container, and with each old place taken again or removed.
+`..` was never a parent from before the call, nor older than an answer already given, and neither was the parent in `getcwd` where none was visited twice. With the old place taken, [`getcwd` failed](getcwd-fails-after-quick-moves.md).
+With it removed, one `..` in 60 gave `ESTALE`, against one in four before this fix. In the ring, `getcwd` failed or showed a made-up or former name, as it did before.

@@ -32,6 +32,8 @@ const UNSEEN_TRIES_MAX: usize = 24;
 const TRIES_BEFORE_TURNING_BACK: usize = 2;
 /// How often a parent must prove to be out of reach, since other moves can make it seem so.
 const UNREACHABLE_TRIES_MAX: usize = 4;
+/// How many tries other moves may outrun, before a place without a name will do.
+const OUTRUNS_MAX: usize = 16;
 const NAMES_PER_FETCH: usize = 512;
 
 impl Namespace {
@@ -77,10 +79,11 @@ impl Namespace {
         }
         let (waiting, mut tries, mut unseen_tries) = (self.moves.checks.clone(), 0, 0);
         let (mut unreachable_tries, may_turn_back) = (0, !self.contests.has(directory));
-        let mut since = None;
+        let (mut since, mut outruns) = (None, 0);
         while !self.is_in_parent(directory, &stat) {
             tries += 1;
-            let mut outcome = self.bring_to_parent(caller, directory, &stat, since).await;
+            let mut outcome =
+                self.bring_to_parent(caller, directory, &stat, since, outruns >= OUTRUNS_MAX).await;
             if outcome == Err(Obstacle::Unreachable) {
                 if self.nodes.position(directory).is_some_and(|it| it.parent == LIMBO) {
                     break;
@@ -126,8 +129,9 @@ impl Namespace {
             }
             let (standing, parent) = (self.nodes.standing(directory), stat.attributes.parent);
             stat = self.filesystem.inodes.stat(stat.ino).await?;
+            outruns += usize::from(stat.attributes.parent != parent);
             // An old place shows in `getcwd`, so only a directory that has outrun a try is put in one.
-            since = (since.is_some() || stat.attributes.parent != parent).then_some(standing);
+            since = (outruns > 0).then_some(standing);
         }
         match self.is_in_parent(directory, &stat) {
             true => self.contests.end(directory),
@@ -146,6 +150,7 @@ impl Namespace {
         directory: NodeId,
         stat: &Stat,
         since: Option<Standing>,
+        is_starving: bool,
     ) -> Outcome {
         // It may be gone from that parent by the time we get there.
         let early_name = match since {
@@ -183,6 +188,8 @@ impl Namespace {
         {
             arrival = Some(dentry.name);
         }
+        // If another has taken its name there, it gets none, and `getcwd` fails. That is only better than starving.
+        let since = since.filter(|_| arrival.is_some() || is_starving);
         let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name), since };
         self.bring(caller, directory, route).await?;
         if let Some(goal) = goal {
