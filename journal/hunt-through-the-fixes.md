@@ -15,7 +15,7 @@ No confirmed byte was lost or changed, and no daemon panicked. After the sequenc
 
 They found [two ways to leave a living directory dead on one mount](bugs/removal-kills-a-directory-that-was-moved-away.md), [a stall in a moved directory](bugs/moved-directory-stalls-a-create-behind-a-rename.md),
 [appends that failed after `sendfile`](bugs/sendfile-fails-the-next-unseen-append.md) and [a `truncate` that returned too soon](bugs/truncate-outruns-other-mounts-mappings.md).
-`link-fails-beside-an-unlink` is open, and no fix has been tried. [Constant moves](bugs/constant-moves-starve-calls-in-a-directory.md) starved calls. The code before these fixes passes both.
+[A `link` failed beside an `unlink`](bugs/link-fails-beside-an-unlink.md). [Constant moves](bugs/constant-moves-starve-calls-in-a-directory.md) starved calls. The code before these fixes passes both.
 
 These differences were left alone:
 
@@ -45,3 +45,19 @@ These were left alone:
 - A lapse kills every program that has a SQLite database open in WAL mode, or an LMDB database, with `SIGBUS`. For SQLite we saw ae38934 do the same.
 - One `mv` gave `ESTALE` in a directory that other mounts kept moving, under a daemon that could not inspect it. We did not trace that.
 - Twice rsync never ended after its daemon had been stopped or killed. All its processes were in `poll`, and none in a call on the mount.
+
+## Rival mappings, logs and wholesale removals
+
+The programs of the first hunt ran again on the later code, for about 400,000 calls with no mismatch. Three more were written for filler, guards and wholesale removals. The machine was overloaded throughout.
+
+| What was compared | How much |
+| --- | --- |
+| Two or three mounts claimed bytes of one file, of up to 45 MB, until their next commit. They made scattered stores, writes, holes, truncations and appends, and checked by `read`, mappings and `sendfile`. Some runs added pauses, cuts, outages, kills and `tarn gc`. | About 1,000,000 calls |
+| One mount wrote beyond the end of a log while others appended and followed, with and without the same faults. No confirmed record was lost, doubled or moved after it had been read. Every refused write had a follower. | 150 runs, 57,000 records |
+| Truncations and holes over 266,000 fragments, with writes, stores, another mount's append, a pause or `tarn gc`, and then a crash and `tarn fsck --data`. In one run the model put an append in the wrong place. | 19 runs |
+
+No confirmed byte was lost, and no daemon panicked. The first program found [commits that another mount's could starve](bugs/other-mounts-commits-starve-scattered-stores.md), and
+[a transaction that took 73 s](bugs/scattered-changes-over-deleted-fragments-stall-a-mount.md). Both are mended. It lapsed a mount five times before that: once in that transaction, once by pausing
+a mount whose unsaved `truncate` then met another's commit, as documented, and three times in one workload, whose 41 runs after the fixes all passed.
+It also found that a truncation keeps the rest of a page to which another mount has stored (`truncation-keeps-the-rest-of-a-stored-page`). That was always so, and no fix has been tried.
+Later runs cut files only at the start of a page.

@@ -16,3 +16,6 @@ finds it removed, and must enter it again. And a replayed `rmdir` or `rename` is
 **What is left.** The node is missed if a third program looks the name up, and finds another directory there, between the kernel's lookup and its request. We have not seen that.
 
 **Test.** `removal-kills-a-directory-that-was-moved-away` and `replayed-removal-kills-a-live-directory`.
+
+**Attacked.** Of 40 ways to reuse a moved directory's old name, 16 [retired a node that the kernel had not touched](rename-to-an-old-name-strands-a-directory.md), which is mended.
+Another mount's 185 random `mkdir`, `rmdir` and `rename` calls raised all their events.

@@ -13,3 +13,5 @@ it accepts the next piece if that event has come.
 Appends through Linux's AIO raise no event, and can still fail once.
 
 **Test.** `sendfile-fails-the-next-unseen-append`.
+
+**Attacked.** Appends ran beside renames, removals, links and `chmod` of their log, with and without `CAP_DAC_READ_SEARCH`. None failed, but without it [they stalled in the root directory](rotation-stalls-an-unseen-append.md), which is mended.

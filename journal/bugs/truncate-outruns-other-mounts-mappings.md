@@ -10,3 +10,5 @@ heed another's commit to that file meanwhile. The two would wait for each other,
 **Cost.** One round of the steward for each `truncate`, if there are other mounts. `ftruncate` and `O_TRUNC` are unchanged.
 
 **Test.** `truncate-outruns-other-mounts-mappings`.
+
+**Attacked.** Beside a paused or cut-off reader or steward, a `truncate` took 1.6 s, and through a cut or an outage of its own it waited. In a long outage it [failed after making its change](outage-fails-a-truncation-that-it-has-made.md), which is mended.
