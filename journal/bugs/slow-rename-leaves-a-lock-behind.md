@@ -6,12 +6,12 @@
 After 2 s, or as soon as a call was queued for the new parent, the lookup made do with a stand-in.
 
 **Fix.** A rename stops waiting for the store once a lookup is waiting for a move that needs one of its locks (`fuse/src/namespace/changes.rs`). Its change is on its way to the store by then.
-The rename of a lock file waits as it always did.
+If its thread can be seen, that thread's next call then waits at its first step until no lookup is waiting, or a series of renames would leave the move no gap. The rename of a lock file waits as it always did.
 
-**Tried first.** Holding back the thread's next call mended a series of swaps, but not one that took over 2 s. A longer wait in the lookup cannot do: it holds the new parent's lock, so any change there
+**Tried first.** Holding back the thread's next call, by itself, mended a series of swaps, but not one that took over 2 s. A longer wait in the lookup cannot do: it holds the new parent's lock, so any change there
 queues behind it, and keeps the daemon's own lookup out. `slow-rename-beside-a-create-leaves-a-lock-behind` has such a change.
 
-**Cost.** A rename that has given way is as all of them were before they waited: if the mount then stalls, and another builds from the old source, `make` misses it
+**Cost.** That next call waits for some milliseconds, and 2 s at most. A rename that has given way is as all of them were before they waited: if the mount then stalls, and another builds from the old source, `make` misses it
 (`make-misses-a-swap-that-gave-way`, which is expected to fail). That takes a move, a swap and a stall together, where the lock was lost by the first two alone.
 
 **Test.** `slow-rename-leaves-a-lock-behind`, `stalled-rename-leaves-a-lock-behind` and `slow-rename-beside-a-create-leaves-a-lock-behind`.

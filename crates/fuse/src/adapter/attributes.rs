@@ -77,6 +77,7 @@ impl InodeAttributes {
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.namespace.sightings.note_stat(thread, node).await;
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
+            self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;

@@ -140,7 +140,7 @@ impl Namespace {
                 () = self.store_change_of(renamed.antedated) => {}
                 // That lookup would give up, and leave its directory's locks and watches behind for good.
                 // Going without the store does harm only if this mount then stalls.
-                () = self.until_in_way_of_lookup([from.directory, to.directory]) => {}
+                () = self.until_in_way_of_lookup(thread, [from.directory, to.directory]) => {}
             }
         }
         let back = (mode == RenameMode::Exchange).then_some(from);

@@ -60,6 +60,8 @@ pub(super) struct Moves {
     lookups: Mutex<Vec<Weak<(NodeId, NodeId)>>>,
     /// Each GETATTR that waits for a move has a share in this.
     pub(super) checks: Arc<()>,
+    /// The threads whose renames have stopped waiting for the store, for the sake of those lookups.
+    obstructors: Mutex<Vec<Thread>>,
 }
 
 impl Moves {
@@ -136,6 +138,9 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
+            if !self.moves.has_waiting_lookup() {
+                self.moves.obstructors.lock().clear();
+            }
             let waiting = Arc::new((node, dentry.directory));
             self.moves.lookups.lock().push(Arc::downgrade(&waiting));
             let route = Route {
@@ -148,8 +153,8 @@ impl Namespace {
         }
     }
 
-    /// Returns once a lookup is waiting for a move that needs a lock of a rename between `parents`.
-    pub(super) async fn until_in_way_of_lookup(&self, parents: [NodeId; 2]) {
+    /// Returns once a lookup is waiting for a move that needs a lock of `thread`'s rename between `parents`.
+    pub(super) async fn until_in_way_of_lookup(&self, thread: Thread, parents: [NodeId; 2]) {
         let is_held_up = |(node, new): (NodeId, NodeId)| {
             let Some(Position { parent: old, .. }) = self.nodes.position(node) else {
                 return false;
@@ -160,6 +165,25 @@ impl Namespace {
         while !self.moves.waiting_lookups().into_iter().any(is_held_up) {
             sleep(LOOK_INTERVAL).await;
         }
+        // Its next request could not be told from that of another rename, which has the lock by then.
+        if !thread.is_anonymous() {
+            self.moves.obstructors.lock().push(thread);
+        }
+    }
+
+    /// Call this for each GETATTR by a program. A move only tries to take its locks, and so would miss the
+    /// gaps in a series of renames. So the next call of a thread that was in its way waits, before it has any lock.
+    pub(crate) async fn give_way_to_moves(&self, thread: Thread) {
+        let moves = &self.moves;
+        if moves.obstructors.lock().extract_if(.., |it| *it == thread).count() == 0 {
+            return;
+        }
+        let lookups_end = async {
+            while moves.has_waiting_lookup() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        let _ = Box::pin(timeout(LOOKUP_PATIENCE, lookups_end)).await;
     }
 
     /// Has the kernel move `node` along `route`.
