@@ -150,7 +150,7 @@ pub(crate) fn decode(
 /// Replaces the head at `version` with `next`, which still has that head's revision and nonce.
 ///
 /// The first fork of a volume marks its head as having pins, and changes nothing else. That is no
-/// rival's swap, so `next` takes the mark over and tries again.
+/// rival's swap, so `next` takes the mark over, unless it has it already, and tries again.
 pub(crate) async fn swap(
     setup: &Setup,
     version: Version,
@@ -163,7 +163,7 @@ pub(crate) async fn swap(
         && (marked.volume, marked.revision, marked.nonce)
             == (next.volume, next.revision, next.nonce)
         && marked.has_pins()
-        && !next.has_pins()
+        && marked.fork_id() == next.fork_id()
     {
         next.kinship = marked.kinship;
         return swap_once(setup, found.version.clone(), next, precedence).await;

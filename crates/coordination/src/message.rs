@@ -55,6 +55,8 @@ pub(crate) enum Greeting {
     Status,
     /// From anybody who wants these segments in the index. The reply comes once the head shows that.
     Checkpoint(Vec<ObjectId>),
+    /// From anybody who wants the head marked as having pins. The reply comes before the swap.
+    Mark,
 }
 
 /// A mount's request to join a steward. The mount holds no leases other than `leases`. Any of its

@@ -58,7 +58,7 @@ pub async fn take_snapshot(
         Ok(claim)
     };
     let (claim, tails) = join(claim, source.read_tails(network)).await;
-    claim?.complete(source, tails).await.map(drop)
+    claim?.complete(source, tails, network).await.map(drop)
 }
 
 /// The way to a snapshot, which can be read or forked like any paused volume.

@@ -1,0 +1,13 @@
+# The first snapshot or fork of a volume in use failed on a slow store
+
+**How it showed.** With requests of 0.7 s or more, `tarn snapshot` tried for one or two minutes, and then said that the volume keeps changing.
+
+**Cause.** The first fork of a volume marks its head as having pins, with a swap of its own. A steward that gives read leases swaps every 0.6 s, and so without a pause on such a store.
+The head that the command had read was always gone when its swap arrived.
+
+**Fix.** A command that loses that race asks the steward to set the mark in its next head, and goes on trying meanwhile (`coordination/src/checkpoint.rs`). The mark only makes whoever
+deletes look for pins, so it does not matter who sets it. A steward whose swap is spoilt by the command's mark stays in office, even if that swap had the mark too.
+
+**Cost.** One more kind of greeting, on which an earlier steward hangs up. A command that cannot reach the steward can still lose twenty times, and each loss takes up to 0.3 s longer.
+
+**Test.** `first-snapshot-starves-on-a-slow-store`.
