@@ -12,6 +12,8 @@
 //! there, to find the one node under both names. If the lock is the waiting caller's own, we give up.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::future::pending;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -54,9 +56,9 @@ pub(super) struct Moves {
     names_made: AtomicU64,
     /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
     may_use_longest_name: AtomicBool,
-    /// Each lookup that waits for a move has a share in this. It holds a lock, but not for long.
-    lookups: Arc<()>,
-    /// The same for each GETATTR.
+    /// The lookups that wait for a move, each as the node and its new parent. They hold a lock, but not for long.
+    lookups: Mutex<Vec<Weak<(NodeId, NodeId)>>>,
+    /// Each GETATTR that waits for a move has a share in this.
     pub(super) checks: Arc<()>,
 }
 
@@ -70,7 +72,13 @@ impl Moves {
     }
 
     pub(super) fn has_waiting_lookup(&self) -> bool {
-        Arc::strong_count(&self.lookups) > 1
+        !self.waiting_lookups().is_empty()
+    }
+
+    fn waiting_lookups(&self) -> Vec<(NodeId, NodeId)> {
+        let mut lookups = self.lookups.lock();
+        lookups.retain(|lookup| lookup.strong_count() > 0);
+        lookups.iter().filter_map(|lookup| Some(*lookup.upgrade()?)).collect()
     }
 }
 
@@ -128,7 +136,8 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
-            let _waiting = self.moves.lookups.clone();
+            let waiting = Arc::new((node, dentry.directory));
+            self.moves.lookups.lock().push(Arc::downgrade(&waiting));
             let route = Route {
                 parent: dentry.directory,
                 arrival: None,
@@ -136,6 +145,20 @@ impl Namespace {
                 since: None,
             };
             let _ = timeout(LOOKUP_PATIENCE, self.bring(caller, node, route)).await;
+        }
+    }
+
+    /// Returns once a lookup is waiting for a move that needs a lock of a rename between `parents`.
+    pub(super) async fn until_in_way_of_lookup(&self, parents: [NodeId; 2]) {
+        let is_held_up = |(node, new): (NodeId, NodeId)| {
+            let Some(Position { parent: old, .. }) = self.nodes.position(node) else {
+                return false;
+            };
+            let both_need_rename_lock = old != new && parents[0] != parents[1];
+            both_need_rename_lock || parents.contains(&old) || parents.contains(&new)
+        };
+        while !self.moves.waiting_lookups().into_iter().any(is_held_up) {
+            sleep(LOOK_INTERVAL).await;
         }
     }
 
@@ -435,6 +458,14 @@ impl Namespace {
             made = call => made.ok_or(Obstacle::Unreachable),
             () = watch => Err(Obstacle::Lock),
         }
+    }
+
+    /// Run this beside a lookup. A rename looks its names up under [`RENAME_LOCK`], and may wait for a lease then.
+    pub(super) async fn account_for_rename_lock(&self, thread: Thread) -> Infallible {
+        sleep(LOOK_INTERVAL).await;
+        let is_rename = Box::pin(thread.waiting_call()).await.is_some_and(|call| call.renames());
+        let _holding = is_rename.then(|| self.notifier.holding(RENAME_LOCK));
+        pending().await
     }
 
     /// Whether an open request holds one of the locks that `attempt` needs, and so will let go of it.

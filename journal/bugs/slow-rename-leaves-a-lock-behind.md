@@ -1,0 +1,19 @@
+# Slow renames left a moved directory's lock behind
+
+**How it showed.** A program swapped a link on a slow store. Another mount moved an unrelated directory, and its `flock` then had two holders.
+
+**Cause.** [Such a swap waits for the store](make-misses-old-times-put-in-place.md), and holds its parents' locks and the kernel's one rename lock meanwhile. [The move](dot-dot-is-old-parent.md) can only try to take those.
+After 2 s, or as soon as a call was queued for the new parent, the lookup made do with a stand-in.
+
+**Fix.** A rename stops waiting for the store once a lookup is waiting for a move that needs one of its locks (`fuse/src/namespace/changes.rs`). Its change is on its way to the store by then.
+The rename of a lock file waits as it always did.
+
+**Tried first.** Holding back the thread's next call mended a series of swaps, but not one that took over 2 s. A longer wait in the lookup cannot do: it holds the new parent's lock, so any change there
+queues behind it, and keeps the daemon's own lookup out. `slow-rename-beside-a-create-leaves-a-lock-behind` has such a change.
+
+**Cost.** A rename that has given way is as all of them were before they waited: if the mount then stalls, and another builds from the old source, `make` misses it
+(`make-misses-a-swap-that-gave-way`, which is expected to fail). That takes a move, a swap and a stall together, where the lock was lost by the first two alone.
+
+**Test.** `slow-rename-leaves-a-lock-behind`, `stalled-rename-leaves-a-lock-behind` and `slow-rename-beside-a-create-leaves-a-lock-behind`.
+
+**Attacked.** The first fix was tried with a swap in the old parent and a `mkdir` in the new one, which gave two holders, and was replaced. Nobody but its author has attacked the present one.
