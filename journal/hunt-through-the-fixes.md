@@ -45,3 +45,21 @@ These were left alone:
 - A lapse kills every program that has a SQLite database open in WAL mode, or an LMDB database, with `SIGBUS`. For SQLite we saw ae38934 do the same.
 - One `mv` gave `ESTALE` in a directory that other mounts kept moving, under a daemon that could not inspect it. We did not trace that.
 - Twice rsync never ended after its daemon had been stopped or killed. All its processes were in `poll`, and none in a call on the mount.
+
+## The store, upkeep and the commands
+
+A throwaway program mixed random edits on up to three mounts with `tarn gc`, snapshots, forks, exports, `tarn fsck --data`, `move-log`, `destroy`, kills, signals and pauses, and compared every relative with a model.
+It held removed files open or mapped, also on a mount with read-only keys, and spoilt the disk caches. Its runs added the store's own faults, a gateway's false answers, commands that were killed or given damaged objects,
+or an upgrade from ae38934 or 71999aae on the way. Eleven runs of three to four minutes made about 7,000 edits and 900 such steps. No file was lost or wrong, and nothing panicked.
+
+These held too:
+
+- 72 pairs of an uncommitted edit and another mount's change ended the same with and without two compactions before the close, in four set-ups.
+- A file with [generations of extents](../docs/format.md#keys-and-values) went through snapshots, forks, a crash, `tarn gc` and `destroy`. ae38934 refused exactly the relatives that had format 6.
+- Nine ways to end a daemon with uncommitted files saved all that ae38934 did.
+- 13 volume names with spaces, quotes and the like passed the checks on the store's answers, and `upgrade.py` passed from both earlier builds.
+
+A slow store showed [an unmount that was taken for a crash](bugs/slow-store-makes-a-crash-of-an-unmount.md) and [a first snapshot that starved](bugs/first-snapshot-starves-on-a-slow-store.md). Both are mended.
+
+One thing was left alone. If ae38934 destroyed a volume that had a fast log and forks, its name stays taken after the last fork, until `tarn destroy` is run on it again, as the error says.
+Its head looks like that of a run which was interrupted, and so may be all that names a log which still exists.
