@@ -168,3 +168,43 @@ Somebody who wrote neither change read them.
 | --- | --- |
 | `every_answer_is_right_beside_the_replay_and_its_faults` lets an `execve` give `ENOEXEC` as its daemon is killed (bb70cd7b) | **As strict about a mount that lives.** The error counts as the daemon's death only if the test has killed that daemon, and a `stat` of the mount then gives `ENOTCONN` or `ECONNABORTED`. Otherwise it still fails the test. A wrong `ENOEXEC` in the moment before a kill would pass, as a wrong output already did. |
 | The history checker no longer excuses old bytes from a mapping or a blind `sendfile` on a paused mount, and its test was replaced by two (b62112b6) | **Stricter.** It excuses only a part of what it did: a read that finds nothing. The old test's other half, that another mount's pause excuses nothing, is kept. No scenario of the short set makes such reads, so CI's verdicts cannot change, and CI does not try the rule on real mounts either. `lost-logs` and `contained-logs` do, and can fail if a sentinel is starved for 100 ms. The checker's pauses never stop a sentinel. |
+
+## When renames began to wait for the store, and slow stores got long leases
+
+Every other test, judge and reproducer whose code changed after 71999aae was read by somebody who wrote none of the changes. The verdicts come from reading, except where a run is mentioned.
+
+| Change | Verdict |
+| --- | --- |
+| Five reproducers that need a swap to be lost mount with `--async-close` (989c1b8d) | **As strict, but for one half of one, which is undone.** No other mount can lose such a swap now. In their old form three stop at their own set-up, two hold, and none shows a bug. Four of the new ones still fail on earlier builds. The fifth, `resumed-move-keeps-an-old-output-old`, guards against an attempt that was undone, and was not seen to fail. The second half of `read-link-or-old-lock-lapses-stalled-mount` loses only an `unlink`, so it has its ordinary mount back. |
+| `quota-evaded-by-ratcheting-rewrites` empties its files with `ftruncate`, and not `O_TRUNC` (d017fae1) | **As strict.** The old set-up now gets `EDQUOT`, and stays within the bound if it ignores that. The new one stores 45 MB under a quota of 20 MB on the build before its fix. |
+| `resumed-move-overtakes-a-bind-or-unseen-path` became two cases | **As strict.** They run one scene, and the half that still fails is listed. |
+| `resumed-move-overtakes-an-unseen-path` accepts a file that lands on the volume which was mounted below the moved directory (138d8b33) | **Looser, and as strict as `semantics.md`**, which lets such a mount be detached. So about one run in ten on a busy machine makes a file that is not at its path, and no case reports that. A file in the moved directory still counts, and the case fails on 71999aae. |
+| The long test of `EFBIG` halves its file, where it emptied it (89e85e0a) | **As strict.** It asserted a refusal that has been cured, and now asserts the one that is left. |
+| The simulator's reference places a removal where it was staged, however long it waited (ad5b89f3) | **As strict.** A removal always waits to see the file (`must_look` in `write/survey.rs`). The reference still predicts every byte. |
+| The simulator's mounts differ only in their ports (f9efb78d) | **As strict, and narrower than the code.** Every plan still takes a refusal for a crash, as before. A newcomer on another machine, which is the usual kind, meets a refusal only in one scripted test. |
+| `read_appends.rs` reads with and without the guard, and requires unread appends to move after three more faults | **Stricter.** The old faults and seeds are kept. |
+| Two tests lost `#[should_panic]`, and two in `witnesses.rs` now call a shared scene | **Stricter.** Their plans and seeds are the same. |
+| The test of `Bitmap` no longer counts stretches | **As strict.** The counter is gone, and every stretch is still compared with the model. |
+| Three patterns of `sabotage.sh` follow the code, `cli.rs` expects format 8, and three unit tests name new fields | **As strict.** |
+| The judge of promises forgets `steady` when it judges a record again, and has rules for quotas and links | **As strict for a first judgment, and stricter by the new rules.** |
+| `filler-of-a-huge-mapping-overwrites`, a new case, accepts an error from a commit that another mount's byte overtakes in the last page (0994b5e2) | **Looser, as the fix is:** the loss became an error. It also gained a byte in the first page, where no error is allowed. It fails on 71999aae. |
+| `moved-directory-stalls-a-create-behind-a-rename`, a new case, waits for a create between its moves (45a43531) | **A lighter load.** It fails on 71999aae. Moves without a pause went to `constant-moves-starve-calls-in-a-directory`, which has no rename under way, so no case has both. |
+| Two new cases that are expected to fail changed their set-up (6d1fce9f, 8d574c0c) | **As strict.** Their checks are the same, and both are still listed. |
+
+Every case that left `expected-failures.txt` did so with its code unchanged, but for the one that was divided. Some promise less in their docstrings than their bug's old description did, since their code only ever showed a part of it.
+The rest is listed under other names:
+
+| Holds | Still expected to fail |
+| --- | --- |
+| `fragmented-file-refuses-changes`, whose write succeeds only because its hole has removed the fragments | `fragmented-file-refuses-a-write-or-a-halving` |
+| `wholesale-truncation-fails-beside-an-append` | `wholesale-truncation-fails-beside-an-overwrite` |
+| `crowded-read-mixes-two-commits` | `read-across-a-compaction-mixes-two-commits` |
+| `munmap-of-many-stores-waits-out-an-outage` | `munmap-of-a-huge-mapping-waits-out-an-outage` |
+| `waiting-fault-outwaits-deadline` | `sendfile-behind-a-waiting-fault-outwaits-deadline` |
+| `open-file-keeps-a-volume-busy` | `mapped-file-keeps-a-volume-busy` |
+| `crash-fails-a-write-beside-appends` | `crash-fails-a-write-to-a-followed-log` |
+| `getcwd-below-a-layer-…` and `getcwd-during-a-move-…` | `getcwd-below-a-left-behind-directory-…` and `getcwd-during-a-lookup-…` |
+| `inotify-watch-of-a-brief-sender-is-deaf` | `inotify-watch-of-a-brief-sender-that-looks-first-is-deaf` |
+| `make-misses-old-times-put-in-place` | `make-misses-a-link-that-is-made-anew` |
+
+`unseen-child-writes-under-a-lost-lock` was traded for `lost-lock-stops-other-unseen-users`, which used to hold.
