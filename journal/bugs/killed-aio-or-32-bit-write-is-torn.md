@@ -18,5 +18,4 @@ newer kernels, and also for its writes to other filesystems, so it gives no more
 **Test.** `killed-aio-or-32-bit-write-is-torn`. `killed-unseen-write-is-torn` shows what is left.
 
 **Attacked.** Two adjoining writes in one `io_submit`, plain, vectored and direct, were killed in the first and in the second. Each was whole or absent.
-Two appends in one `io_submit` are still torn, since either could be a piece's (`killed-batch-of-aio-appends-is-torn`, expected to fail).
-To believe the wrong block could take back a finished append, or save another buffer's bytes. The context's ring of completions might show which block is under way, but that has not been tried.
+Two appends in one `io_submit` [were still torn](killed-batch-of-aio-appends-is-torn.md), since either could be a piece's.

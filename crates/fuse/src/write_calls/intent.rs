@@ -8,7 +8,7 @@ use std::ops::Range;
 use libc::*;
 use tarn_format::Ino;
 
-use super::queued::find_queued;
+use super::queued::{addresses_in_batch, find_queued};
 use super::unfinished::Status;
 use crate::threads::{Buffers, SystemCall, Thread};
 
@@ -47,6 +47,8 @@ pub(crate) struct Intent {
 pub(super) struct Source {
     pub(super) buffers: Buffers,
     pub(super) call: SystemCall,
+    /// The bytes may instead be those of another write in the same `io_submit`, which is just as long.
+    pub(super) has_twins: bool,
 }
 
 /// A piece whose call is to be found.
@@ -75,7 +77,7 @@ impl Intent {
             placement: Placement::of(flags),
             buffers: Some(buffers.count()),
             call: Some(call),
-            source: Some(Source { buffers, call }),
+            source: Some(Source { buffers, call, has_twins: false }),
         };
         let (one, vector) =
             (Buffers::One { address, length: count }, Buffers::Vector { address, count });
@@ -121,10 +123,24 @@ impl Intent {
     /// How many bytes the call is to write, if it has a vector of buffers.
     pub(super) async fn vector_length(&self, thread: Thread) -> Option<u64> {
         let buffers = self.source?.buffers;
-        let addresses = thread.look_apart(move || thread.addresses(buffers)).await?;
-        let lengths = addresses.into_iter().map(|it| it.end - it.start);
-        Some(lengths.fold(0, u64::saturating_add).min(CALL_BYTES_MAX))
+        thread.look_apart(move || length_of(thread, buffers)).await
     }
+}
+
+impl Source {
+    /// Every address at which the call's `bytes` may be. This can block.
+    pub(super) fn addresses_of(self, thread: Thread, bytes: Range<u64>) -> Option<Vec<Range<u64>>> {
+        match self.has_twins {
+            true => addresses_in_batch(thread, self.call, bytes),
+            false => thread.addresses_of(self.buffers, bytes),
+        }
+    }
+}
+
+/// How many bytes a call with these `buffers` is to write. This can block.
+pub(super) fn length_of(thread: Thread, buffers: Buffers) -> Option<u64> {
+    let lengths = thread.addresses(buffers)?.into_iter().map(|it| it.end - it.start);
+    Some(lengths.fold(0, u64::saturating_add).min(CALL_BYTES_MAX))
 }
 
 impl Placement {

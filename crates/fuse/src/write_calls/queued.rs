@@ -8,14 +8,17 @@
 //! been submitted, and a wrong length could have a finished call taken back.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
-use super::intent::{Intent, Placement, Sought, Source};
+use super::intent::{Intent, Placement, Sought, Source, length_of};
 use crate::threads::{Buffers, SystemCall, Thread, field};
 
 /// Both kinds of description are this many 64-bit words long.
 const WORDS: usize = 8;
 /// Twice as many as the largest ring has. A process with more is not searched.
 const DESCRIPTIONS_MAX: usize = 1 << 16;
+/// If it is not known which of a batch's writes is under way, all are looked at after every piece.
+const TWINS_MAX: usize = 128;
 /// The offset at which a ring's submission entries are mapped, as `/proc` prints it.
 const ENTRIES_OFFSET: &str = "10000000";
 const IOSQE_FIXED_FILE: u8 = 1;
@@ -61,9 +64,17 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             Placement::AtOffset => description.offset == Some(piece.bytes.start),
             Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
-        let source = (is_aio && is_first).then_some(Source { buffers, call });
+        let source = (is_aio && is_first).then_some(Source { buffers, call, has_twins: false });
         Some(Intent { placement, buffers: Some(buffers.count()), call: None, source })
     });
+    let either = |(one, other): (Source, Source)| {
+        let length = |it: Source| length_of(piece.thread, it.buffers);
+        match one.buffers == other.buffers {
+            true => Some(one),
+            false => (descriptions.len() <= TWINS_MAX && length(one)? == length(other)?)
+                .then_some(Source { has_twins: true, ..one }),
+        }
+    };
     candidates.reduce(|one, other| Intent {
         placement: if one.placement == other.placement {
             one.placement
@@ -72,8 +83,24 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
         },
         buffers: one.buffers.max(other.buffers),
         call: None,
-        source: one.source.filter(|_| one.source == other.source),
+        source: one.source.zip(other.source).and_then(either),
     })
+}
+
+/// The addresses of `bytes` in each write of an `io_submit` that is long enough to have them. This can block.
+pub(super) fn addresses_in_batch(
+    thread: Thread,
+    call: SystemCall,
+    bytes: Range<u64>,
+) -> Option<Vec<Range<u64>>> {
+    let batch = being_submitted(thread, call).filter(|batch| batch.len() <= TWINS_MAX)?;
+    let mut parts = Vec::new();
+    for Description { buffers, .. } in batch {
+        if length_of(thread, buffers)? >= bytes.end {
+            parts.extend(thread.addresses_of(buffers, bytes.clone())?);
+        }
+    }
+    (!parts.is_empty()).then_some(parts)
 }
 
 impl Description {

@@ -108,6 +108,7 @@ impl Unfinished {
 
     /// The bytes of the next piece. `writer` must be waiting for our reply.
     pub(super) async fn fetch(self, writer: Thread) -> Option<Vec<u8>> {
+        debug_assert!(!self.source.has_twins, "only a call that is certain is fetched");
         self.read_next(writer, WRITE_BYTES_MAX, drop).await?
     }
 
@@ -121,13 +122,16 @@ impl Unfinished {
     ) -> Option<Option<Vec<u8>>> {
         let start = self.total - self.rest;
         let next = start..self.total.min(start + length as u64);
-        let read = move |parts: &[Range<u64>]| {
-            let bytes = writer.read_memory(parts);
-            report(bytes.is_some());
-            bytes
-        };
         let look = move || {
-            let parts = writer.addresses_of(self.source.buffers, next)?;
+            let Some(parts) = self.source.addresses_of(writer, next) else {
+                report(false);
+                return Some(Break(None));
+            };
+            let read = move |parts: &[Range<u64>]| {
+                let bytes = writer.read_memory(parts);
+                report(bytes.is_some());
+                bytes
+            };
             Some(match writer.has_in_memory(&parts) {
                 true => Break(read(&parts)),
                 false => Continue(move || Some(read(&parts))),

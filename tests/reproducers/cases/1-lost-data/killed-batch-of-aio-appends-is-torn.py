@@ -1,8 +1,4 @@
-"""A large append is torn if its program is killed, and had submitted it to Linux's AIO together with another append to that file.
-
-Cause: a piece of an append has no offset that would show which control block it belongs to, so neither is believed (crates/fuse/src/write_calls/queued.rs).
-Fix: count the bytes since the `io_submit` began, which carries its blocks out in order. Nothing shows where one such call ends and the next begins.
-"""
+"""A killed program leaves all of a large append or none, even if it had submitted it to Linux's AIO together with another of that length."""
 import subprocess
 import time
 
