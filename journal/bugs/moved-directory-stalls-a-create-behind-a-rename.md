@@ -17,3 +17,4 @@ The thread's stack in the kernel tells it from a check during the walk.
 
 **Attacked.** `bind` and `setxattr` check a directory under its lock too, and were left out. They stalled it for 10 s and failed with `ESTALE`. They are now answered in the same way
 (`bind-beside-a-rename-in-a-moved-directory-stalls`). With the stack hidden from the daemon, they still do.
+That fix was tried with some 5,000 calls of `bind`, `mkdir`, `link`, `symlink`, `rename` and `open`, half of them through `..`, during 115 moves. None failed, took 2 s or landed in an old parent.

@@ -12,3 +12,5 @@ so the move gave up after a few tries, and the lookup made do with a stand-in.
 **What is left.** A daemon that cannot see its callers gives up as before. So does any, if what waits is the rename's check of permissions.
 
 **Test.** `waiting-rename-leaves-a-lock-behind`.
+
+**Attacked.** Three programs swapped links between two directories without a pause, on a store of 300 ms, during 30 moves. The lock stayed, except [under a daemon in a container](slow-rename-leaves-a-lock-behind.md).

@@ -1,0 +1,32 @@
+"""Under a daemon in a container, a directory's lock gets a second holder if another mount moves it while several programs rename without a pause.
+
+Cause: the move only tries to take the kernel's one rename lock, and those callers cannot be held back. See journal/bugs/slow-rename-leaves-a-lock-behind.md.
+"""
+import fcntl
+import os
+import subprocess
+import sys
+import time
+
+SWAPS = "import os\nwhile True: os.symlink('release', 'staging/{0}'); os.rename('staging/{0}', 'live/{0}')"
+
+
+def run(rig):
+    rig.start(latency="5")
+    there, here = rig.mount("there"), rig.mount("here", prefix=rig.container())
+    for directory in "left/work", "right", "staging", "live":
+        (there / directory).mkdir(parents=True)
+    fcntl.flock(os.open(here / "left/work", os.O_RDONLY), fcntl.LOCK_EX)
+    rig.control(latency_ms="300")
+    swappers = [subprocess.Popen([sys.executable, "-c", SWAPS.format(name)], cwd=here) for name in "abc"]
+    time.sleep(1)
+    for old, new in [("left", "right"), ("right", "left")] * 20:
+        (there / old / "work").rename(there / new / "work")
+        try:
+            fcntl.flock(os.open(here / new / "work", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            rig.expect(False, "the lock has two holders")
+            break
+        except BlockingIOError:
+            pass
+    for swapper in swappers:
+        swapper.kill()
