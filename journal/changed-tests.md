@@ -179,7 +179,7 @@ Every other test, judge and reproducer whose code changed after 71999aae was rea
 | `quota-evaded-by-ratcheting-rewrites` empties its files with `ftruncate`, and not `O_TRUNC` (d017fae1) | **As strict.** The old set-up now gets `EDQUOT`, and stays within the bound if it ignores that. The new one stores 45 MB under a quota of 20 MB on the build before its fix. |
 | `resumed-move-overtakes-a-bind-or-unseen-path` became two cases | **As strict.** They run one scene, and the half that still fails is listed. |
 | `resumed-move-overtakes-an-unseen-path` accepts a file that lands on the volume which was mounted below the moved directory (138d8b33) | **Looser, and as strict as `semantics.md`**, which lets such a mount be detached. So about one run in ten on a busy machine makes a file that is not at its path, and no case reports that. A file in the moved directory still counts, and the case fails on 71999aae. |
-| The long test of `EFBIG` halves its file, where it emptied it (89e85e0a) | **As strict.** It asserted a refusal that has been cured, and now asserts the one that is left. |
+| The long test of `EFBIG` halves its file, where it emptied it (89e85e0a) | **As strict.** It asserted a refusal that has been cured, and now asserts the one that is left. We ran it, and it passes. |
 | The simulator's reference places a removal where it was staged, however long it waited (ad5b89f3) | **As strict.** A removal always waits to see the file (`must_look` in `write/survey.rs`). The reference still predicts every byte. |
 | The simulator's mounts differ only in their ports (f9efb78d) | **As strict, and narrower than the code.** Every plan still takes a refusal for a crash, as before. A newcomer on another machine, which is the usual kind, meets a refusal only in one scripted test. |
 | `read_appends.rs` reads with and without the guard, and requires unread appends to move after three more faults | **Stricter.** The old faults and seeds are kept. |
@@ -188,7 +188,7 @@ Every other test, judge and reproducer whose code changed after 71999aae was rea
 | Three patterns of `sabotage.sh` follow the code, `cli.rs` expects format 8, and three unit tests name new fields | **As strict.** |
 | The judge of promises forgets `steady` when it judges a record again, and has rules for quotas and links | **As strict for a first judgment, and stricter by the new rules.** |
 | `filler-of-a-huge-mapping-overwrites`, a new case, accepts an error from a commit that another mount's byte overtakes in the last page (0994b5e2) | **Looser, as the fix is:** the loss became an error. It also gained a byte in the first page, where no error is allowed. It fails on 71999aae. |
-| `moved-directory-stalls-a-create-behind-a-rename`, a new case, waits for a create between its moves (45a43531) | **A lighter load.** It fails on 71999aae. Moves without a pause went to `constant-moves-starve-calls-in-a-directory`, which has no rename under way, so no case has both. |
+| `moved-directory-stalls-a-create-behind-a-rename`, a new case, waits for a create between its moves (45a43531) | **A lighter load, and undone.** Quick moves went to `constant-moves-starve-calls-in-a-directory`, which has no rename under way, so no case had both. That bug has since been fixed, and the old form held in 36 runs of 36 on a busy machine. |
 | Two new cases that are expected to fail changed their set-up (6d1fce9f, 8d574c0c) | **As strict.** Their checks are the same, and both are still listed. |
 
 Every case that left `expected-failures.txt` did so with its code unchanged, but for the one that was divided. Some promise less in their docstrings than their bug's old description did, since their code only ever showed a part of it.

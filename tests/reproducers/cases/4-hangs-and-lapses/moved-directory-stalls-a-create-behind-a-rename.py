@@ -5,7 +5,6 @@ Here that rename is the daemon's own, which raises the inotify events of another
 import ctypes
 import itertools
 import os
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -25,12 +24,10 @@ def run(rig):
         libc.inotify_add_watch(watches, bytes(a / path), IN_MOVE)
     here, moved, spool = (os.open(path, os.O_RDONLY) for path in (a / "0/moved", b / "0/moved", b / "spool"))
     numbers, end = itertools.count(), time.monotonic() + 10
-    has_made = threading.Event()
 
     def make():
         os.close(os.open("new", os.O_CREAT, dir_fd=here))
         os.unlink("new", dir_fd=here)
-        has_made.set()
 
     def rename():
         for source, target in (spool, moved), (moved, spool):
@@ -42,8 +39,7 @@ def run(rig):
         number = next(numbers)
         (b / str(number + 1)).mkdir()
         os.rename(b / f"{number}/moved", b / f"{number + 1}/moved")
-        # Moves that outrun the calls are another bug: constant-moves-starve-calls-in-a-directory.
-        has_made.clear(), has_made.wait(2)
+        time.sleep(0.02)
 
     def repeat(work):
         while time.monotonic() < end and not rig.findings:
