@@ -11,3 +11,7 @@ That does not hold once a truncation or a hole is staged, which has freed room.
 **Cost.** A look at the fragments beneath a write that would otherwise be refused.
 
 **Test.** `full-volume-keeps-lmdb-on-one-mount`.
+
+**Attacked.** On a full volume, overwrites that were followed by appends, writes into holes, a mapping's stores, a hole or an unlink gained no room.
+If another mount truncates or punches the file while the overwrite is staged, and takes the room, the volume goes over its quota, as it already did for a file without holes.
+Six such rounds never took it beyond twice its limit.

@@ -11,3 +11,7 @@ A symbolic link there counts too, for old versions of SQLite.
 **Cost.** One lookup for each unsaved file with such a name, at the end of a transaction.
 
 **Test.** `lost-log-fails-other-databases`.
+
+**Attacked.** We killed SQLite in mid-transaction, with a rollback journal and with a log. The database was attached, behind a symbolic link, hard-linked, copied with `cp -al`, or renamed, alone or with its directory, on either mount.
+Another mount saw half a transaction only when it had itself renamed the database and its rollback journal meanwhile (`killed-sqlite-in-a-renamed-database`, which is expected to fail).
+That held while all journals were committed, but fails at 71999aae too, and SQLite does not support renaming a database that is in use.

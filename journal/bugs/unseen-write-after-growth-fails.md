@@ -14,3 +14,6 @@ When three mounts append with an unseen `RWF_APPEND` and sync without a pause, m
 **What is left.** A write that comes [while the other mount is closing](unseen-writes-at-the-end-fail.md).
 
 **Test.** `unseen-write-after-growth-fails`.
+
+**Attacked.** Three mounts in containers overwrote, synced, appended to and truncated two files through write-only descriptors for 15 s. No call failed or took over 0.4 s, and nothing was lost.
+On a busy machine a debug build made half as many calls as a release build of 71999aae.

@@ -229,6 +229,11 @@ impl Filesystem {
         self.context.mount.is_in_outage()
     }
 
+    /// Says that a call has waited for the steward or the store for as long as any may.
+    pub fn note_giving_up(&self) {
+        self.context.mount.note_giving_up();
+    }
+
     /// Waits, for however long it takes, until a change is worth trying again.
     pub async fn outlast_outage(&self) {
         self.context.mount.outlast_outage().await;

@@ -8,10 +8,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use rangemap::RangeMap;
-use tarn_fs::Result;
-use tokio::sync::{Mutex, MutexGuard, OwnedRwLockReadGuard, RwLock};
+use tarn_fs::{Result, Timing};
+use tokio::sync::{Mutex, MutexGuard, OwnedRwLockReadGuard, RwLock, watch};
 
 /// A file's changes whose old pages have not been dropped yet.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct Bypass {
     changes: Mutex<Changes>,
     /// Shared by those changes.
     under_way: Arc<RwLock<()>>,
+    /// The bytes of the last one that was still waiting for its pages as its time ran out, and when that was.
+    overdue: watch::Sender<Option<(Range<u64>, Instant)>>,
 }
 
 #[derive(Default)]
@@ -93,6 +96,20 @@ impl Bypass {
     /// Returns once every change that has begun has ended.
     pub(crate) async fn outlast_changes(&self) {
         drop(self.under_way.write().await);
+    }
+
+    /// Tells whoever has pages of `bytes` locked that a change which must drop them is out of time.
+    pub(crate) fn note_overdue(&self, bytes: Range<u64>) {
+        self.overdue.send_replace(Some((bytes, Instant::now())));
+    }
+
+    /// Returns once that has lately been said of any of the pages in `held`. It still counts just after the
+    /// change has ended, since the kernel then drops those pages again.
+    pub(crate) async fn await_overdue(&self, held: Range<u64>) {
+        let is_held_up = |(bytes, said): &(Range<u64>, Instant)| {
+            bytes.start < held.end && held.start < bytes.end && said.elapsed() < Timing::READ_LEASE
+        };
+        let _ = self.overdue.subscribe().wait_for(|it| it.as_ref().is_some_and(is_held_up)).await;
     }
 
     /// Whether each of `length` bytes that are written back from `start` may be a mapping's store.

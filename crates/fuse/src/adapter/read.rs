@@ -1,5 +1,6 @@
 //! Reading.
 
+use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,7 +83,8 @@ impl Reads {
         read: Read,
     ) -> Result<Bytes> {
         let Read { offset, length, caller } = read;
-        let (ino, access) = self.files.get(handle).map(|file| (file.ino, file.access))?;
+        let (ino, access, bypass) =
+            self.files.get(handle).map(|file| (file.ino, file.access, file.bypass.clone()))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
@@ -120,6 +122,17 @@ impl Reads {
             let bytes = self.fill_pages(handle, ino, read).await?;
             self.cache.sentinel.follow_read_lease(self.filesystem);
             Ok(bytes)
+        };
+        // An earlier write can neither return nor fail while these pages are locked.
+        let give_way = async {
+            bypass.await_overdue(read.bytes()).await;
+            if thread.waiting_call().await.is_some_and(|call| call.sends_pages()) {
+                Began::LONG_AGO.make_current();
+            }
+            pending().await
+        };
+        let fill = async {
+            tokio::select! { biased; never = give_way => never, outcome = fill => outcome }
         };
         self.cache.holding_pages(ino, offset + u64::from(length), Box::pin(fill)).await
     }

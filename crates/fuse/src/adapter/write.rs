@@ -5,12 +5,16 @@ mod meaning;
 mod synchronous;
 mod write_back;
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
 use tarn_format::Ino;
-use tarn_fs::{Errno, Filesystem, Handle, Position, Result};
+use tarn_fs::{Began, Errno, Filesystem, Handle, Position, Result, Timing};
+use tokio::time::sleep;
 
 use self::meaning::{Meaning, Syncing};
 use super::logs::Logs;
@@ -23,6 +27,8 @@ use crate::kernel_cache::KernelCache;
 use crate::nodes::Nodes;
 use crate::notifier::Notifier;
 use crate::threads::Thread;
+
+const SILENCE_STEP: Duration = Duration::from_millis(250);
 
 /// A WRITE request.
 pub(crate) struct Write {
@@ -150,7 +156,11 @@ impl Writes {
             };
             let drop_pages = self.drop_pages_before(file, change);
             match file.access.is_direct || !self.nodes.may_be_mapped(ino) {
-                true => drop_pages.await,
+                true => tokio::select! {
+                    biased;
+                    () = drop_pages => {}
+                    never = async { Box::pin(self.hurry_readers(file, offset..end)).await } => match never {},
+                },
                 // This request may hold one of them. The FSYNC that follows it waits instead.
                 false => drop(tokio::spawn(drop_pages)),
             }
@@ -248,6 +258,26 @@ impl Writes {
                 notifier.drop_pages_at_once(ino.into(), change.bytes.clone()).await;
             }
             bypass.end(change).await;
+        }
+    }
+
+    /// Makes the deadline of a write that is waiting to drop the pages in `bytes` that of whoever has them locked.
+    /// A `sendfile` that began while the write was being staged would keep them until its own.
+    ///
+    /// To stop waiting would not do, since the kernel then drops those pages itself.
+    async fn hurry_readers(&self, file: &OpenFile, bytes: Range<u64>) -> Infallible {
+        let now = self.filesystem.begin_waiting().moment();
+        let age = Began::current().map_or(Duration::ZERO, |began| now - began.moment());
+        // Steps are counted and not time, so that a pause of the daemon is not taken for an outage.
+        let mut waited = age.min(tarn_fs::Writes::PATIENCE);
+        loop {
+            sleep(SILENCE_STEP).await;
+            waited = if self.cache.is_silent() { waited + SILENCE_STEP } else { Duration::ZERO };
+            // A read takes a moment to give up, and the kernel tries it again.
+            if waited + Timing::READ_LEASE >= Timing::OPERATION_DEADLINE {
+                self.filesystem.note_giving_up();
+                file.bypass.note_overdue(bytes.clone());
+            }
         }
     }
 

@@ -1,7 +1,7 @@
-"""On a mount that is cut off, a `write` at the end of a file waits for over 40 s if another program's `sendfile` of that page begins meanwhile.
+"""On a mount that is cut off, a `write` at the end of a file returns within 40 s, even if another program's `sendfile` of that page begins meanwhile.
 
-Cause: the write waits some seconds for its lease, and is then staged. It does not return until the kernel has dropped the page,
-which the later `sendfile` keeps locked for its own 40 s.
+The write waits some seconds for its lease, and is then staged. It does not return until the kernel has dropped the page,
+which the later `sendfile` keeps locked until it gives up.
 """
 import subprocess
 import sys

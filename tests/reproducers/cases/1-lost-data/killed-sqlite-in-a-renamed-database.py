@@ -1,0 +1,30 @@
+"""Another mount can see half the transaction of a killed SQLite with synchronous=OFF, if it has renamed the database and its journal during that transaction.
+
+Cause: the writer's mount knows the journal by its old name, which no longer leads to the database. So the database's locks end before
+the journal is committed (journal/bugs/lost-log-fails-other-databases.md).
+"""
+import runpy
+import sqlite3
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+
+def run(rig):
+    killed = runpy.run_path(next(Path(__file__).parents[1].glob("*/killed-sqlite-leaves-half-a-transaction.py")))
+    rig.start(latency="100")
+    here, there = rig.mount("here"), rig.mount("there")
+    database = sqlite3.connect(here / "old")
+    database.executescript("""CREATE TABLE t (version, bytes);
+        WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300) INSERT INTO t SELECT 0, randomblob(1000) FROM n""")
+    database.close()
+    writer = subprocess.Popen([sys.executable, "-c", killed["WRITER"], here / "old", "DELETE"], stdout=subprocess.PIPE)
+    writer.stdout.readline()
+    for suffix in "-journal", "":
+        (there / f"old{suffix}").rename(there / f"new{suffix}")
+    reader = ThreadPoolExecutor().submit(killed["versions"], there / "new")
+    time.sleep(0.5)
+    writer.kill(), writer.wait()
+    rig.expect(reader.result() == [1], f"the rows had versions {reader.result()}")

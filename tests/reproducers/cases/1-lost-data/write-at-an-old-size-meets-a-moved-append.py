@@ -1,0 +1,26 @@
+"""A write at the size that `lseek` has just given can replace part of another mount's closed append, if a third mount's close comes between the two calls.
+
+Cause: that close commits an earlier write, and moves the record behind it. A size does not count as a read, and so does not fix the record's place
+(journal/bugs/crash-fails-a-write-beside-appends.md).
+"""
+import contextlib
+import os
+
+START, RECORD = b"start\n", b"a long record\n"
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b, c = (rig.mount(name) for name in "abc")
+    (a / "log").write_bytes(START)
+    job = os.open(a / "log", os.O_WRONLY)
+    os.pwrite(job, b"early\n", len(START))
+    with open(b / "log", "ab") as log:
+        log.write(RECORD)
+    late = os.open(c / "log", os.O_WRONLY)
+    os.lseek(late, 0, os.SEEK_END)
+    for call in lambda: os.close(job), lambda: os.write(late, b"XX"), lambda: os.close(late):
+        with contextlib.suppress(OSError):
+            call()
+    log = (b / "log").read_bytes()
+    rig.expect(RECORD in log, f"the log is {log}")
