@@ -12,3 +12,6 @@ guard or no guard. Nor does a guard count against the suspension of such a mount
 **What is left.** The silent steward may come back itself (`append-moves-after-its-poller-has-gone`), or the mount may never have joined one that the writer knew.
 
 **Test.** `polled-append-moves-under-a-new-steward`.
+
+**Attacked.** A handover, and such mounts coming and going, failed no close. But word of a new one was deferred for up to 0.15 s, and a steward that died just then took it along, so the record moved.
+It is now sent at once (`every_mount_hears_at_once_that_one_may_poll`, among the steward's tests).

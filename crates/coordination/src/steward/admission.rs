@@ -176,6 +176,9 @@ impl Steward {
         if let Some(writer) = poller {
             let report = ToMount::Unheard { writer, keys: Vec::new(), may_have_polled: true };
             self.reports.send(&report, &mut self.peers);
+            for outgoing in self.peers.iter_mut().filter_map(|peer| peer.outgoing()) {
+                outgoing.flush();
+            }
         }
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);

@@ -76,13 +76,17 @@ impl Rig {
     }
 
     fn join(&mut self, writer: WriterId) {
+        self.join_with_keys(writer, true);
+    }
+
+    fn join_with_keys(&mut self, writer: WriterId, may_store: bool) {
         let (segments, leases, offers, progress, lapse, suspended_at) = Default::default();
         let join = Join {
             writer: Some(writer),
             address: writer.to_string(),
             epoch: Epoch(2),
             number: self.steward.links_opened + 1,
-            may_store: true,
+            may_store,
             heartbeat: self.heartbeat(),
             segments,
             leases,
@@ -304,4 +308,20 @@ fn a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards() {
     assert_eq!(rig.steward.peers[LATE].standing, Standing::Joined);
     rig.run(GRACE);
     assert!(rig.messages(LATE).iter().any(|message| matches!(message, ToMount::Recall { .. })));
+}
+
+#[test]
+fn every_mount_hears_at_once_that_one_may_poll() {
+    let mut rig = Rig::taking_over();
+    rig.join(PREDECESSOR);
+    rig.join(LATE);
+    rig.run(2 * READ_LEASE);
+    // The second comes just after deferred messages have been sent.
+    for poller in [PREDECESSOR, LATE] {
+        rig.messages(PROMPT);
+        rig.join_with_keys(poller, false);
+        let is_warning =
+            |it: &ToMount| matches!(it, ToMount::Unheard { may_have_polled: true, .. });
+        assert!(rig.messages(PROMPT).iter().any(is_warning));
+    }
 }
