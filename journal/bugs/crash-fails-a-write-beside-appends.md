@@ -15,6 +15,9 @@ A mount that [polls](../../docs/architecture.md#failure) takes no leases, so it 
 **What is left.** The guard is lost to a mount that reads the file while it is blank or ends in an append, to another that writes beyond its end, and by the suspension of a holder that is not the steward. Word of reads then decides, as before
 (`crash-fails-a-write-to-a-followed-log`). To do better, every read of a new record would have to wait for the store.
 
+A steward that stalls together with another mount has no guard by the time it hears that its successor has suspended that one (`two-stalls-fail-a-write-beside-appends`). Its old guard would
+do only if that mount had never joined the successor, and the report does not say so.
+
 A mount that has polled, and stalls or ends before it has joined a steward, leaves no sign anywhere, since its keys cannot write (`append-moves-after-its-poller-has-gone`). That was so already if the silent steward came back.
 If it is replaced, [only a mount that had never joined](polled-append-moves-under-a-new-steward.md) goes unnoticed. It takes a volume whose head has stood still for 2.6 s. To allow for it would refuse these writes after most crashes again, on volumes that have no such mount.
 
