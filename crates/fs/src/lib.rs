@@ -51,6 +51,7 @@ mod watch;
 mod write;
 mod xattr;
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -232,6 +233,11 @@ impl Filesystem {
     /// Says that a call has waited for the steward or the store for as long as any may.
     pub fn note_giving_up(&self) {
         self.context.mount.note_giving_up();
+    }
+
+    /// Waits for `work`. That may take any time, but in an outage no longer than the running call's deadline.
+    pub async fn unless_outage_lasts<F: Future>(&self, work: Pin<&mut F>) -> Result<F::Output> {
+        Ok(self.context.mount.await_fetch(work).await?)
     }
 
     /// Waits, for however long it takes, until a change is worth trying again.
