@@ -82,7 +82,12 @@ impl Inodes {
     /// Keeps other mounts from changing `ino` for a moment, for a call that is about to be tried again. If that
     /// is `to_change` its attributes, they cannot read them either.
     pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
-        self.context.mount.reserve(ino, to_change).await
+        self.context.mount.reserve_patiently(ino, to_change).await
+    }
+
+    /// EIO if this mount has lapsed, and so can change no inode.
+    pub fn check_lease(&self) -> Result<()> {
+        Ok(self.context.mount.check_lease()?)
     }
 
     /// A symbolic link's target.

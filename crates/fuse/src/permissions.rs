@@ -83,8 +83,10 @@ impl Check {
     pub(crate) async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
         let Checks { cache, referrals, reservations } = self.checks;
         self.end_reservation();
+        let mut is_sent_back = false;
         if let Err(errno) = &outcome {
             let mut doubts = std::mem::take(&mut *self.doubts.lock());
+            is_sent_back = *errno == Errno(libc::ESTALE) && !doubts.nodes.is_empty();
             // The second try is checked against both nodes again, so a change of the other would fail it too.
             for node in self.locked {
                 if !doubts.kept.is_empty() && !doubts.kept.contains_key(&node) {
@@ -94,7 +96,7 @@ impl Check {
             }
             for (node, to_change) in doubts.kept {
                 let (inodes, ino) = (&cache.filesystem.inodes, cache.nodes.ino(node));
-                if *errno == Errno(libc::ESTALE)
+                if is_sent_back
                     && let Some(reservation) = Box::pin(inodes.reserve(ino, to_change)).await
                 {
                     reservations.keep((node, self.caller.user), reservation);
@@ -111,6 +113,10 @@ impl Check {
         }
         for node in self.locked {
             cache.nodes.copy(node, |copy| copy.note_check_ended());
+        }
+        if is_sent_back {
+            // A lapsed mount would refuse the second try anyway, and can keep no inode for it.
+            cache.filesystem.inodes.check_lease()?;
         }
         outcome
     }

@@ -164,7 +164,7 @@ impl State {
         self.may_go_on() && !(self.is_valid() && self.has_room())
     }
 
-    fn may_go_on(&self) -> bool {
+    pub(super) fn may_go_on(&self) -> bool {
         self.lapse.is_none() && !self.is_leaving
     }
 }

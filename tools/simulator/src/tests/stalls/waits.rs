@@ -13,7 +13,7 @@ use crate::history::{Call, Fact};
 use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
 use crate::run::{audit, simulate};
-use crate::tests::{assert_sound, mount};
+use crate::tests::{assert_sound, make_file, mount};
 use crate::{Activity, Ending, Fault, Outcome, Plan, run, workload};
 
 /// Every mount builds in one directory, with a log open and a lock held, and one of them stalls.
@@ -161,4 +161,28 @@ fn others_wait(victims: &[usize], fault: Fault, seed: u64) -> (Duration, Outcome
         audit(world).await;
     });
     (outcome.longest_wait(|process| process <= 8 && !victims.contains(&(process - 1))), outcome)
+}
+
+/// A request for one used to count as granted if it was lost with the link to the steward.
+#[test]
+fn a_reservation_outlasts_a_change_of_steward() {
+    for (seed, fault) in (0..4).flat_map(|seed| STALLS.map(|fault| (seed, fault))) {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, caller, rival) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let file = make_file(&rival, "file").await;
+            let race = async {
+                sleep(Duration::from_millis(10 + seed * 400)).await;
+                let filesystem = caller.filesystem.clone();
+                let reserve = async move { filesystem.inodes.reserve(file, true).await };
+                let _reservation = caller.process.run(reserve).await.flatten().expect("it is made");
+                let began = Instant::now();
+                rival.call(Call::Stat(file)).await.unwrap();
+                let waited = began.elapsed();
+                assert!(waited > Duration::from_millis(250), "seed {seed}, {fault:?}: {waited:?}");
+            };
+            join(world.stall(&steward, fault, seconds(10)), race).await;
+        });
+        assert_sound(&outcome);
+    }
 }

@@ -1,0 +1,15 @@
+# Root's call gave `ESTALE` after a cut or the steward's death, under a daemon that could not see it
+
+**How it showed.** Another mount kept changing the owners of four directories, while root changed their modes. When the steward was killed, a `chmod` nearly always failed.
+
+**Cause.** Such a call spends much of its time waiting for the lease that [keeps its inode for the second try](unseen-root-loses-races.md). If the request was lost with the link to the steward, it counted as granted.
+If the mount had no read lease, none was made.
+
+**Fix.** The call waits for a steward, as any other would, and asks again until it has been granted the lease (`Mount::reserve_patiently`).
+
+**What is left.** The lease can still be lost between its grant and the second try, and the kernel makes no third. That is the likely cause of the 3 failures in 40 runs that remained.
+So `unseen-root-loses-a-race-with-a-new-steward` and `unseen-root-loses-a-race-across-a-cut` are expected to fail, though they usually hold.
+
+**Cost.** None: the call would have waited for the steward next. No format or protocol changed.
+
+**Test.** `a_reservation_outlasts_a_change_of_steward`, in the simulator.
