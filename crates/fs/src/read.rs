@@ -354,9 +354,13 @@ impl Reads {
                 let mut part = self.fetch(fill, is_fragmented, &mut content).await?;
                 if copies {
                     part = Bytes::copy_from_slice(&part);
-                    consume_budget().await;
                 }
                 parts.push((order, at, part));
+            }
+            // The other groups run while this one yields, so it must not have its chunk then.
+            drop(content);
+            if copies {
+                consume_budget().await;
             }
             Ok::<_, Failure>(parts)
         };
