@@ -5,7 +5,7 @@ when the steward stalled for good, the other mount waited for 4.9 s.
 
 **Cause.** [Long read leases](slow-store-serves-nothing.md) go by how long the last two swaps took, and that included the steward's own pauses.
 
-**Fix.** A swap during which the steward was paused is not counted.
+**Fix.** A swap during which the steward was paused is not counted, unless it is still unanswered 0.3 s after the pause.
 
 **Cost.** A mount that is paused for over 1.6 s during every swap serves nothing until it runs for long enough to finish one.
 
@@ -13,3 +13,6 @@ when the steward stalled for good, the other mount waited for 4.9 s.
 that mount waits for up to 10 s (9.2 s was measured). Waking the idle mounts would have each of them read the head of a store that may already be overloaded.
 
 **Test.** `a_steward_that_keeps_stalling_does_not_take_the_store_for_slow`, and `a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer`, which is expected to fail.
+
+**Attacked.** At first no swap that spanned a pause counted. With a store that was truly slow and a steward that paused for 0.8 s every second or two, the read leases then never grew, and another mount's calls failed
+in 17 of 40 runs. Hence the exception (`a_slow_store_serves_a_steward_that_is_paused_now_and_then`).

@@ -126,8 +126,9 @@ impl Renewal {
             self.restart_graces(now);
         }
         self.latency = (self.latency * 3 + (now - sent).min(timing::TRIP)) / 4;
-        // A steward that keeps stalling is the last that should make the others wait longer for it.
-        if self.awake_since <= sent {
+        // A steward that keeps stalling is the last that should make the others wait longer for it. So a
+        // swap that spans a pause counts only if the store has kept it waiting since.
+        if self.awake_since <= sent || now - self.awake_since > timing::EXCHANGE {
             self.long_read_leases.note_latency(now - sent);
         }
         self.long_read_leases.note_swap(&current.head, sent);

@@ -169,6 +169,31 @@ fn a_steward_that_keeps_stalling_does_not_take_the_store_for_slow() {
     }
 }
 
+/// The swaps that span a pause say nothing of the store, and the rest must be enough.
+#[test]
+fn a_slow_store_serves_a_steward_that_is_paused_now_and_then() {
+    for seed in 0..40 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, other) = (mount(world).await, mount(world).await);
+            let ino = make_file(&other, "file").await;
+            slow_down(world, &[&steward, &other]);
+            let (began, time) = (Instant::now(), Duration::from_secs(90));
+            let pauses = async {
+                while began.elapsed() < time {
+                    sleep(Duration::from_millis(1000 + seed * 50)).await;
+                    steward.process.pause();
+                    sleep(Duration::from_millis(800)).await;
+                    steward.process.resume();
+                }
+            };
+            assert!(join(keep_looking(&other, ino, time), pauses).await.0, "seed {seed}");
+            speed_up(world);
+            sleep(Duration::from_secs(15)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// The other mount is idle, and so does not find out that it would do better.
 #[test]
 #[should_panic(expected = "the other mount waited")]
