@@ -14,3 +14,5 @@ its batches had survived.
 
 **Attacked.** Seed 880107255 met the case that remains, with a steward that changed after the maker had left. It is now
 `a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward`, which is expected to fail.
+Witnesses know how far that maker's batches went, but not whether it ended in the middle of a redo, and so used a number twice. Going by them alone could pass a lost change as stored,
+so a cure must hand the steward's own list on, through the mounts and the head.

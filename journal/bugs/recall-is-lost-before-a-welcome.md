@@ -9,3 +9,6 @@
 **Cost.** Whoever needs those keys waits for the checkpoint that lets the welcome go.
 
 **Test.** `a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards`.
+
+**Attacked.** In a trial build of the simulator, every welcome with a tail of over 1,500 bytes was put off. In 1,000 seeds no unharmed mount was suspended, and no answer was wrong.
+In one, a newcomer failed to mount during a storm of writes to the store, which was not traced. So short a tail does not bring a checkpoint forward, as a real one does.

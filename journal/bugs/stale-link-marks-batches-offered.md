@@ -10,3 +10,6 @@ If its thread stalled just before it took the mount's lock, it could build its j
 **Cost.** None.
 
 **Test.** None. It takes a thread that stalls between two instructions for a whole join. The simulator switches tasks only where they wait, and a case cannot aim at that.
+
+**Attacked.** In a trial build of the simulator, links that were given up ran on, and one in three stalled for seconds before it built its join. Without the check 9 of 1,000 seeds failed, with wrong answers and
+unreachable inodes. With it, none did.
