@@ -19,6 +19,9 @@ A witness that has heard of the marker has heard of the open. If none has, or th
 **Cost of that.** During an absence, one PUT when the steward's mount opens an older file for writing, unless it has nothing new to report. The wait of up to 30 s follows a true crash only if that came within about 0.15 s
 of such an open, or no witness is left, as on a volume with two mounts. A marker that nobody has heard of counts as an unheard write, so it makes a lost move of a directory conflict if the steward never returns.
 
+**Not covered.** By reading, and with no test: an open on another mount that only the steward has heard of, if a firewall then rejects that mount while the steward crashes or is rejected too.
+A marker for every mount's opens would cover it, at a PUT each.
+
 **Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the four that follow it in `tools/simulator/src/tests/witnesses.rs`.
 
 **Attacked.** On real mounts, a mount that was cut off with a removal while the steward was killed did not wait for the dead one. 25,000 fresh seeds of the simulator showed no fault in this wait.
