@@ -17,3 +17,6 @@ caller has let go. Later kernels splice from a direct handle without pages, whic
 **Test.** `chmod-zeros-the-last-page` shows it every time. `kernel_cache/pages.rs` allows no zeros to a reader that cannot have the padded page. `sendfile-zeros-in-last-page` is expected to fail, rarely.
 
 **Attacked.** 850 synced appends, each followed by a `sendfile` on another mount, beside loops of `futimens` and `fchown` there. No zeros, and no old size.
+
+**Seen since.** On an overloaded machine, `a_change_of_attributes_does_not_zero_what_another_mount_has_added` failed once, with zeros from the start of the file's *new* last page. It then passed 52 times.
+That was not traced. It is what the kernel would leave if it still took a larger size from the reply to a SETATTR, and cleared the partial pages at both ends of the growth.
