@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, join, join4};
 use parking_lot::Mutex;
 use tarn_format::ObjectId;
 use tarn_fs::Timing;
@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{assert_sound, mount};
-use crate::history::Call;
+use crate::history::{Call, Fact};
 use crate::machine::process::Process;
 use crate::machine::store::{Bucket, LATENESS_MAX, Service, Wire};
 use crate::run::{end_mounts, simulate_for, work_under_faults};
@@ -39,6 +39,11 @@ struct Family {
 }
 
 impl Family {
+    fn new(world: &Arc<World>) -> Arc<Self> {
+        let buckets = Mutex::new([(ROOT.to_owned(), world.bucket.clone())].into());
+        Arc::new(Self { world: world.clone(), buckets, living: Mutex::default() })
+    }
+
     fn store(self: &Arc<Self>, process: &Arc<Process>, url: &str) -> Store {
         let process_id = process.id;
         let wire = move |bucket| -> Arc<dyn Backend> {
@@ -149,8 +154,7 @@ impl Family {
 }
 
 async fn script(world: &Arc<World>) {
-    let buckets = Mutex::new([(ROOT.to_owned(), world.bucket.clone())].into());
-    let family = Arc::new(Family { world: world.clone(), buckets, living: Mutex::default() });
+    let family = Family::new(world);
     let last_strike = world.plan.strikes.iter().map(|strike| strike.at).max().unwrap_or_default();
     let span_ms = (last_strike + world.plan.aftermath).as_millis() as u64;
     let run = |number| family.clone().run_command(number, world.dice.millis(0, span_ms));
@@ -200,4 +204,69 @@ fn no_relative_loses_an_object_and_all_space_returns() {
         forks += outcome.mentions("a fork has been made") as u64;
     }
     assert!(forks >= seeds, "only {forks} forks were made");
+}
+
+/// A fork marks the head at about the moment at which the steward does, since somebody has asked it to.
+/// Meanwhile the steward stays, leaves, dies, or stalls until it has been replaced.
+#[test]
+fn rival_marks_neither_get_lost_nor_depose_the_steward() {
+    let seeds = std::env::var("TARN_FORK_SEEDS").map_or(SEEDS, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut plan, is_unreliable) = (Plan::calm(), seed % 8 >= 4);
+        if is_unreliable {
+            plan.service = Service { lost_reply: 0.03, late: 0.02, repeated: 0.1, ..plan.service };
+        }
+        let outcome = simulate_for(Duration::from_secs(600), &plan, seed, async |world| {
+            let (family, dice) = (Family::new(world), &world.dice);
+            work_under_faults(world).await;
+            *world.bucket.service.lock() = plan.service;
+            let (head, steward) = (world.head().await, world.steward().await.unwrap());
+            let process = world.tool().0;
+            let network = world.switch.plug(process.clone(), "command".to_owned());
+            // Each begins around the next renewal.
+            let ask = tarn_coordination::request_mark(&*network, &head);
+            let fork = async {
+                sleep(dice.millis(0, 400)).await;
+                let url = "s3://bucket/fork";
+                let (store, target) = (family.store(&process, ROOT), family.store(&process, url));
+                let network = dice.chance(0.5).then_some(&*network as &dyn tarn_host::Network);
+                tarn_volume::fork(store, target, None, network).await.unwrap();
+                family.living.lock().insert(url.to_owned(), None);
+            };
+            let mishap = async {
+                sleep(dice.millis(0, 800)).await;
+                match seed % 4 {
+                    0 => {}
+                    1 => world.leave(&steward).await,
+                    2 => world.kill(&steward),
+                    _ => {
+                        chronicle::record(steward.process.id, Fact::Harmed);
+                        steward.process.pause();
+                        sleep(dice.millis(500, 4000)).await;
+                        steward.process.resume();
+                    }
+                }
+            };
+            let watch = async {
+                let mut was_marked = false;
+                for _ in 0..4000 {
+                    let is_marked = world.head().await.has_pins();
+                    assert!(is_marked || !was_marked, "seed {seed}: the mark has gone");
+                    was_marked = is_marked;
+                    sleep(Duration::from_millis(2)).await;
+                }
+            };
+            join4(ask, fork, mishap, watch).await;
+            if seed % 8 == 0 {
+                assert_eq!(world.head().await.epoch, head.epoch, "seed {seed}");
+            }
+            *world.bucket.service.lock() = Service::default();
+            end_mounts(world).await;
+            let collector = mount(world).await;
+            sleep(2 * Timing::LEASE).await;
+            collector.call(Call::CollectGarbage).await.unwrap();
+            family.check_living().await;
+        });
+        assert!(outcome.violations.is_empty(), "seed {seed}: {:#?}", outcome.violations);
+    }
 }
