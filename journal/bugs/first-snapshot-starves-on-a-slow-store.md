@@ -11,3 +11,7 @@ deletes look for pins, so it does not matter who sets it. A steward whose swap i
 **Cost.** One more kind of greeting, on which an earlier steward hangs up. A command that cannot reach the steward can still lose twenty times, and each loss takes up to 0.3 s longer.
 
 **Test.** `first-snapshot-starves-on-a-slow-store`.
+
+**Attacked.** Only a mark and a retirement keep a head's revision and nonce, and a retired head does not decode, so the second try of a swap can replace nothing but a mark. It is still conditional.
+The simulator's `rival_marks_neither_get_lost_nor_depose_the_steward` races both marks with handovers, crashes, stalls, lost replies and late writes, and then collects garbage. 1,500 seeds found nothing.
+With the earlier condition in `swap` it fails, since the steward is deposed. Anybody who can read the head can ask for the mark, which costs the steward a listing for each deletion.

@@ -15,3 +15,5 @@ One of each kind, on two mounts, can double a file with holes. So the second kin
 `quota-evaded-by-merging-rewrites` doubles a file, and its mount cannot know in time that another has staged an overwrite. The other way to bound that is to fail a `close`, which loses accepted writes.
 
 **Test.** `full-quota-empties-a-rewritten-sparse-file`, `full-quota-empties-a-sparse-copy`, and for the bound, `quota-evaded-by-merging-sparse-rewrites`.
+
+**Attacked.** Three mounts raced to punch, empty and refill one sparse file, over its data, in its first bytes and in new places, for up to eight rounds on each of 25 files. No close failed, and no file passed 2.5 times the limit.

@@ -7,6 +7,9 @@ With a fast log, the last mount to leave could be one that was still recovering,
 
 **Fix.** That wait grows with the read leases, as a silent mount's grace does (`steward/retirement.rs`). The longest wait in the same run is now 20 s.
 
-**Cost.** None on a usual store. On a slow one, a steward whose nominees truly cannot write leaves up to 8.4 s later.
+**Cost.** None on a usual store. On a slow one, a steward whose nominees truly cannot write waits up to 8.4 s longer for them, and one that must give way asks again that much later.
 
-**Test.** `slow-store-makes-a-crash-of-an-unmount`.
+**Test.** `slow-store-makes-a-crash-of-an-unmount`, and the simulator's `a_steward_that_is_leaving_gives_up_on_its_nominees`.
+
+**Attacked.** With requests of 3 s and a nominee whose writes were refused, the unmount took 9 s. But a steward that had also lost the fast log asked its nominees again every 3.2 s, which restarted the longer wait.
+In the simulator its unmount took 20 to 60 s, against 8 s at most before. The interval now grows as the wait does (`steward/handover.rs`), and the same runs take 2 to 20 s.

@@ -5,6 +5,8 @@
 //! successor that cannot swap the head would stall everybody for seconds, so a mount is named only
 //! once it has shown that it can write to the store.
 
+use std::time::Duration;
+
 use tarn_format::{Epoch, WriterId};
 use tarn_host::Moment;
 
@@ -61,11 +63,12 @@ impl Handover {
             || self.nominate_next(now, peers)
     }
 
-    /// Asks every candidate, and asks again those that could not accept a while ago.
-    pub(super) fn nominate_all(&self, now: Moment, peers: &mut Peers) {
+    /// Asks every candidate, and asks again those that could not accept a while ago. That while grows
+    /// with `slowness`, so that a steward that is also leaving still gives up first.
+    pub(super) fn nominate_all(&self, now: Moment, peers: &mut Peers, slowness: Duration) {
+        let interval = timing::RENOMINATION + slowness;
         for peer in peers.iter_mut() {
-            if matches!(peer.candidacy, Candidacy::Nominated(at) if now - at > timing::RENOMINATION)
-            {
+            if matches!(peer.candidacy, Candidacy::Nominated(at) if now - at > interval) {
                 peer.candidacy = Candidacy::Unasked;
             }
         }

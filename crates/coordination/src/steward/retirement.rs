@@ -116,7 +116,7 @@ impl Steward {
             }
             // Every candidate is asked at once, since the steward has stopped renewing the head and
             // read leases are running out.
-            None => self.handover.nominate_all(self.now, &mut self.peers),
+            None => self.handover.nominate_all(self.now, &mut self.peers, self.renewal.slowness()),
         }
     }
 

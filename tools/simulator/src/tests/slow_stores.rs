@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, make_file, mount};
 use crate::client::Client;
+use crate::fault::Side;
 use crate::history::{Call, Fact};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
@@ -179,5 +180,31 @@ fn a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer() {
             sleep(Duration::from_secs(12)).await;
         });
         assert!(waited.as_millis() <= 2500, "seed {seed}: the other mount waited for {waited:?}");
+    }
+}
+
+/// Nobody can reach the fast log, so no nominee accepts. The steward wants to give way too, and so asks them
+/// again and again, which must not keep it from giving up on them.
+#[test]
+fn a_steward_that_is_leaving_gives_up_on_its_nominees() {
+    for seed in 0..20 {
+        let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+        let outcome = simulate(&plan, seed, async |world| {
+            let (steward, other) = (mount(world).await, mount(world).await);
+            let ino = make_file(&other, "file").await;
+            slow_down(world, &[&steward, &other]);
+            keep_looking(&other, ino, Duration::from_secs(20)).await;
+            make_file(&other, "last").await;
+            world.log_bucket.outages.lock().push((None, Outage::Failing));
+            keep_looking(&other, ino, Duration::from_secs(30)).await;
+            let leave = async {
+                let began = Instant::now();
+                world.leave(&world.node(steward.process.id).unwrap()).await;
+                began.elapsed()
+            };
+            let (took, _) = join(leave, keep_looking(&other, ino, Duration::from_secs(70))).await;
+            assert!(took < Timing::LEASE, "seed {seed}: {took:?}");
+        });
+        assert!(outcome.violations.is_empty(), "seed {seed}: {:#?}", outcome.violations);
     }
 }
