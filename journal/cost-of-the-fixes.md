@@ -6,7 +6,7 @@ Each bug's file has its own cost, and this one has the sum.
 ## The main job
 
 These are cold rounds of `tarn-bench resume --mounts 1,25 --resumes 1 --cold-only`. The two builds took turns, three times each, on an otherwise
-idle virtual machine of 32 cores. Each set has more of the fixes than the one before. The last lacks only a dozen small ones and the present rule for quotas.
+idle virtual machine of 32 cores. Each set has more of the fixes than the one before. The last lacks about a hundred, among them [the later fixes](#the-later-fixes) below.
 
 | Seconds: median (worst) | ae38934 | 1d336bd | ae38934, again | 0eb4483 | ae38934, again | eb2fe79 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -45,13 +45,45 @@ so some of that difference is the machine's. Its least disturbed run took 25.5 a
 
 Those timings are rough. Most are from a busy machine, and several compare a release build before with a debug build after.
 
+## The later fixes
+
+These came after 71999aae.
+
+**Time**
+
+- **After every resume**, for 1.65 s, a close, fsync, unlock or truncation that changes an older file in place [waits](bugs/polling-mount-keeps-old-pages.md), and so do the closes behind it.
+- **A rename that puts old times in another's place** [waits for a PUT](bugs/make-misses-old-times-put-in-place.md). An `rsync -a` that replaced 30 files went from 3.4 to 4.9 s, and from 0.2 to 1.8 s under `tarn batch`.
+- **A write beyond the end of a shared file** takes [a guard](bugs/crash-fails-a-write-beside-appends.md): one round trip for each commit, and one for the next mount that reads the appends.
+- **`truncate`** [waits for the other mounts' kernels](bugs/truncate-outruns-other-mounts-mappings.md). A close waits for up to 0.3 s for [those of writers that their daemon cannot see](bugs/unseen-write-after-growth-fails.md).
+- **Scattered stores to a mapping** can be [uploaded again](bugs/scattered-stores-outnumber-a-commit.md), and their commit can [hold other mounts up](bugs/other-mounts-commits-starve-scattered-stores.md) for about a second.
+- **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms.
+- **Small additions.** [`unlink` and `rename`](bugs/link-fails-beside-an-unlink.md) look at their name once more, and [a directory's move](bugs/moved-directory-shows-a-made-up-name.md) takes one more lookup.
+  [A removed file that is still held](bugs/thousands-of-nameless-files-count-twice.md) costs a message to each mount. A read-only mount with no steward makes a GET every 0.6 s while it is in use.
+- **Memory.** The [sentinel](bugs/stale-pages-after-daemon-ends.md) takes 1.1 MB and not 0.1. Under attack, a daemon can have [about 1,600 more threads](bugs/stalled-callers-take-the-threads.md).
+
+**Availability**
+
+- **A program with a mapping or a shared library** [stops while its daemon is paused](bugs/stale-pages-after-daemon-ends.md), and gets `SIGBUS` as soon as the daemon has ended, even for an upgrade.
+- **On a slow store**, a mount that fails [holds the others' writes up for up to 10 s](bugs/slow-store-serves-nothing.md). So can [a steward whose own route is slow](bugs/stalling-steward-lengthens-read-leases.md).
+- **After a crash of every mount**, one on another machine [starts 8 or 9 s after the last renewal](bugs/mount-behind-a-firewall-lapses-healthy-mounts.md) at the soonest, where it took 0.4 s. Some other recoveries take [0.9 s longer](bugs/new-steward-blames-its-only-peer.md).
+- **A resuming mount with an unsaved removal** can [wait for up to 30 s](bugs/late-removal-takes-a-stewards-open.md) after a change of steward, which can fail its calls.
+- **While the store refuses segments**, a rename that waits for it holds up listings of its directories for up to 40 s. A `write` from a mapping [fails after 40 s of an outage](bugs/waiting-fault-outwaits-deadline.md), where it used to wait.
+- **Under a daemon in a container**, a lost lock [stops every writer](bugs/lost-lock-stops-other-unseen-users.md) after a rejoin. Racing appends with `RWF_APPEND` [fail a quarter of their fsyncs](bugs/unseen-write-after-growth-fails.md), against 3%.
+- **Quotas.** A dead machine's uncommitted writes [count for 30 s](bugs/stalled-rewrites-take-a-volume-over-its-quota.md) and not for 2. [A synced `O_TRUNC`](bugs/synced-rewrite-finds-its-room-taken.md) frees no room.
+  Near twice the limit, [only writes in place](bugs/close-fails-at-twice-the-quota.md) are accepted.
+
+**Answers**
+
+- A failed read of one of SQLite's files [gives `ENOLCK`](bugs/sqlite-calls-an-intact-database-corrupt.md), where the documents promised `EIO`.
+- So that two mounts' `>` do not fail each other in containers, [a record with `RWF_APPEND` just after `O_TRUNC`](bugs/unseen-rewrites-fail-each-other.md) can be lost there again, as at ae38934.
+
 ## Compatibility
 
-The protocol goes from version 11 at ae38934, through 12 at d77f543, to 13. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
+The protocol goes from version 11 at ae38934, through 12 at d77f543 and 13 at 71999aae, to 14. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
 conversion, whether they were unmounted or crashed (`tests/reproducers/upgrade.py`).
 
-[Formats 4 to 7](../docs/operations.md#upgrades) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only
-[from being closed with a suspended writer](bugs/steward-change-lapses-without-conflict.md) until it is next mounted. It has 6 for good, once [a truncation has removed over 262,144 fragments](bugs/fragmented-file-cannot-be-emptied.md).
+[Formats 4 to 8](../docs/operations.md#upgrades) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only
+[from being closed with a suspended writer](bugs/steward-change-lapses-without-conflict.md) until it is next mounted. It has 8 only [while its store is slow](bugs/slow-store-serves-nothing.md). It has 6 for good, once [a truncation or a hole has removed over 262,144 fragments](bugs/fragmented-file-cannot-be-emptied.md).
 
-Three changes need no new format. [A quota's reservations](bugs/rewrite-finds-its-room-taken.md) have a new key, which earlier builds ignore. They read [a lock's traces](bugs/shared-lock-lapses-stalled-mount.md) as void locks,
-and leave alone a regular file's `device`, into which [its count of rewrites](bugs/rewrite-count-wraps.md) now carries.
+Some changes need no new format. [A quota's reservations](bugs/rewrite-finds-its-room-taken.md) and [what a volume held when its limit was set](bugs/close-fails-at-twice-the-quota.md) have new keys, which earlier builds ignore. They read [a lock's traces](bugs/shared-lock-lapses-stalled-mount.md) as void locks,
+and leave alone a regular file's `device`, into which [its count of rewrites](bugs/rewrite-count-wraps.md) now carries, and which [counts its edits](bugs/wholesale-truncation-fails-beside-an-append.md).
