@@ -171,7 +171,7 @@ Somebody who wrote neither change read them.
 
 ## When renames began to wait for the store, and slow stores got long leases
 
-Every other test, judge and reproducer whose code changed after 71999aae was read by somebody who wrote none of the changes. The verdicts come from reading, except where a run is mentioned.
+Every other test, judge and reproducer whose code changed between 71999aae and 3ac16e4f was read by somebody who wrote none of the changes. The verdicts come from reading, except where a run is mentioned.
 
 | Change | Verdict |
 | --- | --- |
@@ -183,7 +183,7 @@ Every other test, judge and reproducer whose code changed after 71999aae was rea
 | The simulator's reference places a removal where it was staged, however long it waited (ad5b89f3) | **As strict.** A removal always waits to see the file (`must_look` in `write/survey.rs`). The reference still predicts every byte. |
 | The simulator's mounts differ only in their ports (f9efb78d) | **As strict, and narrower than the code.** Every plan still takes a refusal for a crash, as before. A newcomer on another machine, which is the usual kind, meets a refusal only in one scripted test. |
 | `read_appends.rs` reads with and without the guard, and requires unread appends to move after three more faults | **Stricter.** The old faults and seeds are kept. |
-| Two tests lost `#[should_panic]`, and two in `witnesses.rs` now call a shared scene | **Stricter.** Their plans and seeds are the same. |
+| Four tests lost `#[should_panic]`, and two in `witnesses.rs` now call a shared scene | **Stricter.** Their plans and seeds are the same. |
 | The test of `Bitmap` no longer counts stretches | **As strict.** The counter is gone, and every stretch is still compared with the model. |
 | Three patterns of `sabotage.sh` follow the code, `cli.rs` expects format 8, and three unit tests name new fields | **As strict.** |
 | The judge of promises forgets `steady` when it judges a record again, and has rules for quotas and links | **As strict for a first judgment, and stricter by the new rules.** |
@@ -205,6 +205,7 @@ The rest is listed under other names:
 | `crash-fails-a-write-beside-appends` | `crash-fails-a-write-to-a-followed-log` |
 | `getcwd-below-a-layer-…` and `getcwd-during-a-move-…` | `getcwd-below-a-left-behind-directory-…` and `getcwd-during-a-lookup-…` |
 | `inotify-watch-of-a-brief-sender-is-deaf` | `inotify-watch-of-a-brief-sender-that-looks-first-is-deaf` |
-| `make-misses-old-times-put-in-place` | `make-misses-a-link-that-is-made-anew` |
+| `make-misses-old-times-put-in-place` | `make-misses-a-link-that-is-made-anew`, `make-misses-a-swap-that-gave-way` |
+| `killed-batch-of-aio-appends-is-torn` | `killed-batch-of-unequal-aio-appends-is-torn` |
 
 `unseen-child-writes-under-a-lost-lock` was traded for `lost-lock-stops-other-unseen-users`, which used to hold.
