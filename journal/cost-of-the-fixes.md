@@ -66,8 +66,10 @@ These came after 71999aae.
 - **A program with a mapping or a shared library** [stops while its daemon is paused](bugs/stale-pages-after-daemon-ends.md), and gets `SIGBUS` as soon as the daemon has ended, even for an upgrade.
 - **On a slow store**, a mount that fails [holds the others' writes up for up to 10 s](bugs/slow-store-serves-nothing.md). So can [a steward whose own route is slow](bugs/stalling-steward-lengthens-read-leases.md).
 - **After a crash of every mount**, one on another machine [starts 8 or 9 s after the last renewal](bugs/mount-behind-a-firewall-lapses-healthy-mounts.md) at the soonest, where it took 0.4 s. Some other recoveries take [0.9 s longer](bugs/new-steward-blames-its-only-peer.md).
-- **A resuming mount with an unsaved removal** can [wait for up to 30 s](bugs/late-removal-takes-a-stewards-open.md) after a change of steward, which can fail its calls.
+- **A resuming mount with an unsaved removal** can [wait for up to 30 s](bugs/late-removal-takes-a-stewards-open.md) after a change of steward, which can fail its calls. With only two mounts, any crash of the steward does that.
+  While a mount is absent, an open for writing on the steward's own mount takes a PUT, and [each checkpoint](bugs/crash-at-a-checkpoint-voids-the-witnesses.md) a message to every mount.
 - **While the store refuses segments**, a rename that waits for it holds up listings of its directories for up to 40 s. A `write` from a mapping [fails after 40 s of an outage](bugs/waiting-fault-outwaits-deadline.md), where it used to wait.
+  A `sendfile` that holds up a write [shares that write's deadline](bugs/write-behind-a-later-sendfile-outwaits-deadline.md).
 - **Under a daemon in a container**, a lost lock [stops every writer](bugs/lost-lock-stops-other-unseen-users.md) after a rejoin. Racing appends with `RWF_APPEND` [fail a quarter of their fsyncs](bugs/unseen-write-after-growth-fails.md), against 3%.
 - **Quotas.** A dead machine's uncommitted writes [count for 30 s](bugs/stalled-rewrites-take-a-volume-over-its-quota.md) and not for 2. [A synced `O_TRUNC`](bugs/synced-rewrite-finds-its-room-taken.md) frees no room.
   Near twice the limit, [only writes in place](bugs/close-fails-at-twice-the-quota.md) are accepted.
