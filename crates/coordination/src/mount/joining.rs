@@ -1,7 +1,7 @@
 //! Presenting a mount to a steward, and catching up from its welcome.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

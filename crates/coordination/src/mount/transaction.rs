@@ -3,6 +3,9 @@
 //! A missing lease does not stop the attempt. It runs on against a view that may be stale, so that
 //! it can ask for all its keys at once, and is then thrown away.
 
+#[cfg(test)]
+mod tests;
+
 use bytes::Bytes;
 use tarn_format::{
     ChunkId, InlineChunk, Ino, Key, KeyRange, Part, Place, Seat, Tally, Value, WriterId,

@@ -30,7 +30,7 @@ impl Network for Alone {
     }
 }
 
-async fn mount() -> Mount {
+pub(in crate::mount) async fn mount() -> Mount {
     let (host, objects) = (TokioHost::seeded(0), Arc::new(MemoryBackend::new()));
     let head = Head::new(VolumeId::default(), [0; 32], Manifest::default());
     objects.put(Head::KEY, head.encode(), Condition::Absent).await.unwrap();
