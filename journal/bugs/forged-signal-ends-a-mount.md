@@ -10,3 +10,5 @@ The sentinel had only a process group of its own, and stayed in the caller's ses
 **Cost.** None.
 
 **Test.** `forged-signal-ends-a-mount`.
+
+**Attacked.** Daemons in the foreground and the background, in a container and as its first process, met a hang-up of their terminal, Ctrl-C, `SIGKILL` and `tarn umount`, some with the sentinel stopped. In all 30 runs the sentinel lasted just as long as the daemon.

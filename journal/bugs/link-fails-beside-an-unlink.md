@@ -15,3 +15,5 @@ failed in 0.4% of their links. The code before all these fixes failed in 1.6%. I
 To keep the higher count for longer would make the kernel miss the removal of the last name, and raise no `DELETE_SELF`.
 
 **Test.** `link-fails-beside-an-unlink` and `link-fails-beside-a-rename`.
+
+**Attacked.** Two of three names were removed or replaced at once, on one mount or two, beside a loop of `stat`, and after renames that fail or do nothing. The counts were right, the file could be linked, and its last removal raised `DELETE_SELF`.

@@ -11,3 +11,6 @@ And a read decoded a whole chunk for each stretch of it that showed between the 
 **Cost.** Other mounts can wait for that reservation, which ends after about a second at most.
 
 **Test.** `other-mounts-commits-starve-scattered-stores`. It is a race, which a debug build lost more often than a release build.
+
+**Attacked.** The read [kept too many chunks](read-of-slivers-holds-their-chunks.md). Two mounts stored all over files of up to 64 MiB, or of 260,000 writes, while a third kept committing: no mount was suspended, each side's last stores were kept, and no `fsync` took 7 s.
+A transaction that begins as the reservation ends has only half a second before its mount is late with a recall, but that was not seen to happen.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `outage-fails-a-truncation-that-it-has-made`.
+
+**Attacked.** A truncation that lengthens the file holds too. A mount that is cut off alone for the whole 40 s now reports success for a `chown` that its lapse then takes back, as it already did for `truncate`.
+It cannot tell that from an outage of all. It refuses writes afterwards, and an `fsync` of the truncated file gave `EIO`.

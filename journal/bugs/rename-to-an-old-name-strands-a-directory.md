@@ -11,3 +11,5 @@ But the rename's own lookup had found nothing there, so the kernel replaced noth
 **Cost.** One look into the table of directories for each lookup that finds none.
 
 **Test.** `rename-to-an-old-name-strands-a-directory`.
+
+**Attacked.** The old name was given to a file, a link or a new directory by either mount, and was then removed or replaced; or the directory was moved back. In all ten orders nothing went wrong with its lock, its path or making names in it.

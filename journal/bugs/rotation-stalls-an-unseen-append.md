@@ -9,3 +9,5 @@
 **Cost.** None. Such an append still waits for 20 ms.
 
 **Test.** `rotation-stalls-an-unseen-append`.
+
+**Attacked.** No append stalled when the log was removed, replaced, moved into a directory, or written with `O_SYNC` in calls of 200 KB.

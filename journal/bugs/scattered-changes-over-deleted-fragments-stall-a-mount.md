@@ -10,3 +10,5 @@ kept its daemon busy for up to 73 s. It was suspended, and lapsed. For writes th
 **Cost.** None.
 
 **Test.** `scattered-changes-over-deleted-fragments-stall-a-mount`, whose two files took 17 and 9 s of processor without the fix.
+
+**Attacked.** 100,000 random scans, mixed with writes, agreed with a plain map (`mount/transaction/tests.rs`). That test fails for each of three faults that were put into the remembered scan. A scan asks for its lease before it is answered.
