@@ -230,6 +230,11 @@ impl Filesystem {
         self.context.mount.is_in_outage()
     }
 
+    /// Says that a call has waited for the steward or the store for as long as any may.
+    pub fn note_giving_up(&self) {
+        self.context.mount.note_giving_up();
+    }
+
     /// Waits for `work`. That may take any time, but in an outage no longer than the running call's deadline.
     pub async fn unless_outage_lasts<F: Future>(&self, work: Pin<&mut F>) -> Result<F::Output> {
         Ok(self.context.mount.await_fetch(work).await?)

@@ -1,7 +1,7 @@
 //! Presenting a mount to a steward, and catching up from its welcome.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -95,6 +95,7 @@ impl Shared {
             next_report: state.reporting.next,
             unheard: state.reporting.unconfirmed(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
+            next_index: state.uses.next_index.clone(),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
         (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })
