@@ -10,3 +10,5 @@ Nothing held those waits to the deadline of the call that they served.
 **Cost.** None.
 
 **Test.** `call-behind-a-move-outwaits-deadline`.
+
+**Attacked.** The directory held a `flock` while its check gave up. Three seconds after the outage, `..` and `getcwd` were right, the lock still had one holder, and two more moves were followed at once.

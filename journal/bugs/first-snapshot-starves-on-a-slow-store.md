@@ -15,3 +15,4 @@ deletes look for pins, so it does not matter who sets it. A steward whose swap i
 **Attacked.** Only a mark and a retirement keep a head's revision and nonce, and a retired head does not decode, so the second try of a swap can replace nothing but a mark. It is still conditional.
 The simulator's `rival_marks_neither_get_lost_nor_depose_the_steward` races both marks with handovers, crashes, stalls, lost replies and late writes, and then collects garbage. 1,500 seeds found nothing.
 With the earlier condition in `swap` it fails, since the steward is deposed. Anybody who can read the head can ask for the mark, which costs the steward a listing for each deletion.
+Two first snapshots and a fork were taken at once, with requests of 0.8 s, and twice more with the steward killed meanwhile. All succeeded within 16 s, and kept a file that was then removed and collected.

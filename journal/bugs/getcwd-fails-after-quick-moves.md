@@ -11,3 +11,6 @@
 **Still open.** If the moves never pause, `getcwd` fails as before (`getcwd-fails-during-constant-moves`). Without the limit it did not, but every call in the directory stalled for seconds.
 
 **Test.** `getcwd-fails-after-quick-moves`.
+
+**Attacked.** Three threads called `getcwd` during 400 moves in bursts of five, while a directory, a symbolic link or a FIFO took each old name, and again under a daemon in a container.
+None of 16,000 calls failed or ended in another name, against 69 at 71999aae. None took over 40 ms, and the path was right after every burst.

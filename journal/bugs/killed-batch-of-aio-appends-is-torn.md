@@ -15,3 +15,7 @@
 **Cost.** After each piece of such a call, a look at every block of its batch, and at one page of each. Batches of more than 128 writes are not believed. No format or protocol changed.
 
 **Test.** `killed-batch-of-aio-appends-is-torn` and `killed-batch-of-aio-appends-keeps-finished-ones`.
+
+**Attacked.** A program was killed 566 times while it submitted batches of two to five blocks, and another of its threads collected the results. The batches mixed vectors, reads, short appends, bad addresses, `RWF_APPEND`,
+`RWF_DSYNC`, `O_DIRECT` and writes to another file, and blocks and buffers were reused or freed as they finished. All 2,219 appends that had been reported were there, each with its reported length.
+The killed one was never torn in the 92 runs that had no short or synchronous append, bad address, freed buffer or vector of tiny buffers. In the others it often was.

@@ -9,3 +9,5 @@
 **Cost.** Such a call gives `EIO` even if its second try would have been refused with `EACCES`. No format or protocol changed.
 
 **Test.** `lapsed-mount-refuses-unseen-root-with-estale`.
+
+**Attacked.** Somebody else read the change, and ran its case three times. Nothing else was tried.

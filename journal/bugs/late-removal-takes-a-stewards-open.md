@@ -25,3 +25,5 @@ A marker for every mount's opens would cover it, at a PUT each.
 **Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the four that follow it in `tools/simulator/src/tests/witnesses.rs`.
 
 **Attacked.** On real mounts, a mount that was cut off with a removal while the steward was killed did not wait for the dead one. 25,000 fresh seeds of the simulator showed no fault in this wait.
+The marker was tried on real mounts, with 32 opens by eight threads and a snapshot during the absence. No open took over 40 ms. After a kill or an unmount of the steward, the mount that came back waited 0.3 s at most.
+When a firewall rejected the steward just after its open, the file was spared and its write saved. A removal of another file waited for the firewall's 8 s, and was then stored.

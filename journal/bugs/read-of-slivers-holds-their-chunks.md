@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `read-of-slivers-holds-their-chunks`.
+
+**Attacked.** Eight threads read a file with slivers of 600 chunks and 3,000 scattered bytes, directly and not, from a store that took 5 to 40 ms. The bytes were right, and the daemon grew by 131 MiB, against 161 MiB at 71999aae.

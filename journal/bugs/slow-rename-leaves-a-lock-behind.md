@@ -18,4 +18,6 @@ queues behind it, and keeps the daemon's own lookup out. `slow-rename-beside-a-c
 
 **Test.** `slow-rename-leaves-a-lock-behind`, `stalled-rename-leaves-a-lock-behind` and `slow-rename-beside-a-create-leaves-a-lock-behind`.
 
-**Attacked.** The first fix was tried with a swap in the old parent and a `mkdir` in the new one, which gave two holders, and was replaced. Nobody but its author has attacked the present one.
+**Attacked.** The first fix was tried with a swap in the old parent and a `mkdir` in the new one, which gave two holders, and was replaced.
+The present fix met unceasing swaps of links in the old parent, between two other directories, and both, with requests of 0.1 to 0.4 s. None of 36 locks was left behind, no call failed, and every link was stored.
+With unceasing swaps in the *new* parent all 12 were left behind, as at 71999aae (`busy-parent-leaves-a-lock-behind`).

@@ -13,3 +13,4 @@ With a fast log, the last mount to leave could be one that was still recovering,
 
 **Attacked.** With requests of 3 s and a nominee whose writes were refused, the unmount took 9 s. But a steward that had also lost the fast log asked its nominees again every 3.2 s, which restarted the longer wait.
 In the simulator its unmount took 20 to 60 s, against 8 s at most before. The interval now grows as the wait does (`steward/handover.rs`), and the same runs take 2 to 20 s.
+With requests of 1.8 s, the steward was unmounted while its only peer was paused, and while that was cut off from the store. It left in 17 s and 5 s, and the peer then carried on.

@@ -13,3 +13,6 @@ So `unseen-root-loses-a-race-with-a-new-steward` and `unseen-root-loses-a-race-a
 **Cost.** None: the call would have waited for the steward next. No format or protocol changed.
 
 **Test.** `a_reservation_outlasts_a_change_of_steward`, in the simulator.
+
+**Attacked.** Eight such calls met a lasting cut from everything, one from the other mounts alone, and an outage of the store. Each gave `EIO` after 40 s, or 41.7 s at most.
+After a SIGTERM during the cut they did the same, and the daemon ended in 50 s, as at 71999aae. With no outage it ended in 0.1 s.
