@@ -10,3 +10,5 @@ With one other writer that check asks nobody, and a read-only mount does not cou
 **Cost.** If the steward and one of the two other writers stop together, a read-only mount no longer shortens the survivor's wait, which is 0.9 s longer. So is a recovery in which the live mounts take over 100 ms to answer.
 
 **Test.** `a_new_steward_that_is_briefly_cut_off_suspends_no_healthy_mount`, and `a_new_steward_whose_roll_call_was_answered_late_gives_the_full_grace`.
+
+**Attacked.** On real mounts, with two or four surviving writers under light load. The steward was killed, and its successor cut off for a second, about 0 to 0.3 s after it took over. No healthy mount was suspended, and no call failed. Read-only credentials and further simulator seeds were not tried.

@@ -12,3 +12,5 @@
 the pages of a program that only computes every few seconds, or let them go out of date in a cut. Freshness wins over the count of requests.
 
 **Test.** `open-file-keeps-a-volume-busy`, and `first-sendfile-after-a-stall` for the size. `mapped-file-keeps-a-volume-busy` is expected to fail.
+
+**Attacked.** With files that were open and idle for 6 s: only read, read ahead with `fadvise`, mapped but untouched, or given their first page just before the fault. Another mount rewrote them while theirs was cut off or paused. Mappings and `sendfile` gave the new bytes each time.

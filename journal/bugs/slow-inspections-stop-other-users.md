@@ -10,3 +10,5 @@ does not come counts as one that cannot be inspected, and [those are all refused
 **Cost.** Up to 60 more threads while a lock is lost. One user's calls are looked at two at a time, and not four.
 
 **Test.** `slow-inspections-stop-other-users`.
+
+**Attacked.** With two such users at once, of 150 calls each. A third user's `mkdir`, write, rename, append and removal all succeeded, in 0.1 s.

@@ -10,3 +10,5 @@ that were queued behind it share its deadline, so each swap gave the next call a
 **Cost.** None.
 
 **Test.** `swaps-of-links-outwait-deadline`.
+
+**Attacked.** With three swaps, the removal and the rename of a lock file, and a `mkdir`, queued together in an outage of 54 s. Each ended within 42 s.

@@ -12,3 +12,5 @@ The rewrite wins, since its old bytes are gone. That case now empties its files 
 **Cost.** A synced `O_TRUNC` frees no room while its descriptor is open, like any other (`open-with-o-trunc-frees-no-quota`).
 
 **Test.** `synced-rewrite-finds-its-room-taken`.
+
+**Attacked.** With `fdatasync`, a synced header, the sync and close of a second descriptor, the close of a duplicate, a child's end, a sync of the directory, a wait of 8 s, and a rival on another mount. The rewrite kept its room each time.

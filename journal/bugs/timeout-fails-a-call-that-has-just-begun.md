@@ -13,3 +13,5 @@
 Only watching every thread on the machine throughout an outage would tell them apart, and a worker has hundreds of mounts. Such a call fails early, and a thread that was at work as the outage began can too.
 
 **Test.** `timeout-fails-a-call-that-has-just-begun`. `timeout-fails-a-call-queued-behind-it` is expected to fail.
+
+**Attacked.** With a `stat`, a listing, a read, a `readlink` and a `mkdir` in subdirectories, all begun as another call timed out. Each waited for the last 10 s of the outage, and succeeded.

@@ -12,3 +12,5 @@
 `filemap_fault` (`mm/filemap.c`) tries a failed read at most once more, and then gives `SIGBUS`. So the choice is between a late `sendfile` and a dead program.
 
 **Test.** `waiting-fault-outwaits-deadline` and `failed-write-spares-a-waiting-fault`. `sendfile-behind-a-waiting-fault-outwaits-deadline` is expected to fail.
+
+**Attacked.** With `pwrite`, `writev`, `send`, `sendmsg` and a write to a pipe, each from a mapping, in an outage of 54 s. Each ended after 40 s, and the mappings read right afterwards.

@@ -1,0 +1,31 @@
+"""A watch that was sent to an old process, which makes no call on the mount, is deaf if its sender ends before it is received.
+
+Cause: the daemon sweeps all processes once, while the descriptor is in a socket and no process has it.
+See journal/bugs/inotify-watch-of-a-brief-sender-is-deaf.md.
+"""
+import ctypes
+import os
+import select
+import socket
+import time
+
+IN_CREATE = 0x100
+libc = ctypes.CDLL(None)
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    here, there = socket.socketpair()
+    a.stat()
+    time.sleep(2)
+    if not (adder := os.fork()):
+        watcher = libc.inotify_init()
+        libc.inotify_add_watch(watcher, bytes(a), IN_CREATE)
+        socket.send_fds(there, [b"w"], [watcher])
+        os._exit(0)
+    os.waitpid(adder, 0)
+    time.sleep(1.5)
+    [watcher] = socket.recv_fds(here, 1, 1)[1]
+    (b / "file").touch()
+    rig.expect(select.select([watcher], [], [], 5)[0], "the watch did not hear of the file")
