@@ -13,3 +13,6 @@ Success would say that the next holder finds those writes, which may yet be lost
 An unlock with nothing to store could succeed early, but other mounts would find the lock held for a moment after the outage, although its unlock had returned. We have not traded a wait for that wrong answer.
 
 **Test.** `waiting-unlock-cannot-be-killed`. `unlock-outwaits-deadline` is expected to fail.
+
+**Attacked.** With `flock` and POSIX locks, with and without a child that shares the descriptor, and a waiter on another mount. The store was down, or refused only large PUTs, for 90 to 130 s.
+No waiter got the lock before the killed program's bytes were stored, and each read them all. The programs ended about 80 s after `SIGKILL`, but those with a POSIX lock took 118 s when only large PUTs were refused.
