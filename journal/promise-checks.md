@@ -159,6 +159,44 @@ Of the waits that were within the slack:
 SQLite never gave `SQLITE_CORRUPT`. Its reads now fail with `ENOLCK` where 67 says `EIO`, which the record cannot show, since it has only SQLite's codes.
 Once, in a cut of 50 s, it gave `SQLITE_IOERR_CORRUPTFS`, so some read still gave `EIO`. That may have been the one of the header, which comes before any lock.
 
+## Runs at 5a7990ae and 7852a405
+
+Release builds, fresh seeds, each run once, with nothing allowed and the judge unchanged. Up to four ran at once, and the check itself never lagged. No run lost confirmed data, and no daemon crashed.
+
+| Commit | Profile | Seed | Operations | Broken at the root |
+| --- | --- | --- | ---: | --- |
+| 5a7990ae | `mixed` | 121561 | 390,110 | 67, one unlock |
+| 5a7990ae | `rough` | 519463 | 282,524 | none |
+| 5a7990ae | `aimed` | 503384 | 169,637 | none |
+| 5a7990ae | `flags` | 892426 | 259,322 | none |
+| 5a7990ae | `fast-log` | 974257 | 246,025 | 67, five unlocks |
+| 7852a405 | `mixed` | 897027 | 386,400 | 67, two unlocks and one create |
+| 7852a405 | `load` | 48020 | 533,697 | none; 2,168 changes and 352 fsyncs a second |
+| 7852a405 | `overlaps` | 8747 | 206,318 | none |
+| 7852a405 | `last-calls` | 219780 | 197,573 | none |
+| 7852a405 | `rough` | 742331 | 278,787 | 49, 115 times |
+| 7852a405 | `aimed` | 108 | 169,941 | 49, 43 times |
+
+| Root | Reproducer |
+| --- | --- |
+| 67, for unlocks | `unlock-outwaits-deadline`. |
+| 67, for a create | **None yet.** On a mount that was cut off from everything for 50 s, an `open` with `O_CREAT` gave `EIO` after 49.9 s, just after the cut ended. A `stat` of another name in that directory had begun 0.3 s earlier, and failed after its 40 s. Probably the create was queued in the kernel for the directory's lock, and its own 40 s began only then. That is not proved. |
+| 49 | A moved directory's lock had two holders on one mount, as in `busy-parent-leaves-a-lock-behind` and `repeated-moves-leave-a-lock-behind`. Neither run was traced to one of those causes. In `aimed` it began before any fault. |
+
+65 held only within the slack in three runs at 5a7990ae, where one killed steward held the others up for 2.6 to 3.2 s. In the three kills that we traced, its successor took office after 2.4 s.
+We did not find out why, and there is no reproducer. It is not new. These runs of `short` had eight kills of the steward and no other fault:
+
+| Commit | Seed | Longest wait | Broken at the root |
+| --- | --- | ---: | --- |
+| ae38934 | 14138 | 3.1 s | 13, 14, 25, 26, 28, 29, 32, 42, 46, 64 |
+| 71999aae | 1012 | 3.0 s | 64, a close beside appends |
+| 5a7990ae | 11451 | 1.7 s | none |
+
+**SIGTERM and 13.** `semantics.md` at ae38934 says that SIGTERM "commits what programs have written so far", so it allows the state that broke 13 at 3dc1aa73, going by the account above. That run's record was no longer there to read.
+The judge's rule is too narrow there, and is still unchanged.
+
+At 71999aae, in the maintainer's own runs, `scripts/conformance.sh` passed all six suites: pjdfstest, fsx, fio, dbench, stress-ng and cpython.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
