@@ -11,8 +11,7 @@ One of each kind, on two mounts, can double a file with holes. So the second kin
 
 **Cost.** None.
 
-**What is left.** A rewrite that appends, or writes in other places, is still refused there (`full-quota-empties-a-file-refilled-by-appends`), where it was accepted before that rule. It is the very call with which
-`quota-evaded-by-merging-rewrites` doubles a file, and its mount cannot know in time that another has staged an overwrite. The other way to bound that is to fail a `close`, which loses accepted writes.
+**What was left.** A rewrite that appends, or writes in other places, was still refused there. That has [an entry of its own](full-quota-empties-a-file-refilled-by-appends.md).
 
 **Test.** `full-quota-empties-a-rewritten-sparse-file`, `full-quota-empties-a-sparse-copy`, and for the bound, `quota-evaded-by-merging-sparse-rewrites`.
 

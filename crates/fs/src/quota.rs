@@ -208,11 +208,11 @@ impl Quotas {
             if after.is_far_over(after.utmost())
                 && !is_in_place(staged, committed, former, (position, length))
             {
-                // Beside a rewrite in place these can double a file with holes, but not from far over.
+                // Beside a rewrite in place these can double a file, but not from far over.
                 require(!after.is_far_over(after.expected()), libc::EDQUOT)?;
-                let is_over_data =
-                    is_over_data(transaction, (file.ino, committed), (position, length))?;
-                require(is_over_data, libc::EDQUOT)?;
+                let has_room = bytes <= account.promise(committed)
+                    || is_over_data(transaction, (file.ino, committed), (position, length))?;
+                require(has_room, libc::EDQUOT)?;
             }
             // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it,
             // unless the room of what it replaces has been freed.

@@ -241,8 +241,14 @@ pub(super) fn is_in_place(
     former: u64,
     (position, length): (Position, u64),
 ) -> bool {
-    let (Position::At(offset) | Position::InDoubt(offset)) = position else { return false };
-    offset + length <= former && (committed.allocated == committed.size || staged.cut == Some(0))
+    let is_emptied = staged.cut == Some(0);
+    let offset = match position {
+        Position::At(offset) | Position::InDoubt(offset) => offset,
+        // The truncation fixes where appends go.
+        Position::End if is_emptied => staged.size(committed.size),
+        Position::End => return false,
+    };
+    offset + length <= former && (committed.allocated == committed.size || is_emptied)
 }
 
 /// Whether a write lies only where the committed file has data, as those of a copy that skips the same holes do.

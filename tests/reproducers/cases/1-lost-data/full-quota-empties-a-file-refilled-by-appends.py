@@ -1,8 +1,4 @@
-"""On a volume that a crash has left over its quota, a rewrite that appends can get EDQUOT and leave the file cut short.
-
-Near twice the limit a write must lie in the file's first bytes or over its old data, since two mounts could otherwise double it
-again and again (journal/bugs/full-quota-empties-a-rewritten-sparse-file.md).
-"""
+"""On a volume that a crash has left over its quota, a file can be rewritten with O_TRUNC and O_APPEND, with as many bytes as it held."""
 import os
 
 SIZE = 8 << 20
