@@ -5,7 +5,7 @@
 
 **Cause.** The end of a transaction [committed all open journals and logs](killed-sqlite-leaves-half-a-transaction.md), whoever's they were, and failed with the first that failed.
 
-**Fix.** It commits only a file that is where the database's next user will look: its name, without the suffix, must lead to that database (`Sqlite::is_unsaved_journal`).
+**Fix.** It commits only a file that is where the database's next user will look: its name, without the suffix, must lead to that database (`Sqlite::is_journal_of`).
 A symbolic link there counts too, for old versions of SQLite.
 
 **Cost.** One lookup for each unsaved file with such a name, at the end of a transaction.
@@ -13,5 +13,5 @@ A symbolic link there counts too, for old versions of SQLite.
 **Test.** `lost-log-fails-other-databases`.
 
 **Attacked.** We killed SQLite in mid-transaction, with a rollback journal and with a log. The database was attached, behind a symbolic link, hard-linked, copied with `cp -al`, or renamed, alone or with its directory, on either mount.
-Another mount saw half a transaction only when it had itself renamed the database and its rollback journal meanwhile (`killed-sqlite-in-a-renamed-database`, which is expected to fail).
+Another mount saw half a transaction only when it had itself renamed the database and its rollback journal meanwhile ([since fixed](killed-sqlite-in-a-renamed-database.md)).
 That held while all journals were committed, but fails at 71999aae too, and SQLite does not support renaming a database that is in use.

@@ -9,6 +9,7 @@ use super::ioctls::batch_tag;
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
 use super::set_id::SetId;
+use super::sqlite::Sqlite;
 use crate::bypass::Bypass;
 use crate::caller::{Caller, READ, WRITE};
 use crate::dentry::Dentry;
@@ -52,6 +53,7 @@ pub(crate) struct Handles {
     files: &'static OpenFiles,
     locks: &'static Locks,
     set_id: &'static SetId,
+    sqlite: Sqlite,
 }
 
 impl Handles {
@@ -64,7 +66,19 @@ impl Handles {
         set_id: &'static SetId,
     ) -> Self {
         let KernelCache { filesystem, nodes, own_calls, .. } = cache;
-        Self { cache, filesystem, nodes, own_calls, namespace, replay, files, locks, set_id }
+        let sqlite = Sqlite::new(cache, files);
+        Self {
+            cache,
+            filesystem,
+            nodes,
+            own_calls,
+            namespace,
+            replay,
+            files,
+            locks,
+            set_id,
+            sqlite,
+        }
     }
 
     pub(crate) async fn open(&'static self, ino: Ino, open: Open) -> Result<Opened> {
@@ -182,6 +196,7 @@ impl Handles {
     async fn open_file(&self, ino: Ino, open: Open, proof: Proof) -> Result<Opened> {
         let is_direct = open.writes_directly() || open.can_call_read();
         let access = Access { reads: open.reads(), writes: open.writes(), is_direct };
+        let named_after = if access.writes { self.sqlite.database_of(ino).await } else { None };
         // The node counts as open before its attributes are read, so that another mount's commit is
         // either in `stat` or heeded as an alert.
         let (write_calls, bypass) = self.nodes.open(ino, access);
@@ -204,6 +219,7 @@ impl Handles {
             unfinished_unlocks: Default::default(),
             first_reader,
             is_database: Default::default(),
+            named_after,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),

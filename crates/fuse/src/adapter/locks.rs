@@ -353,7 +353,7 @@ impl Locks {
     ) -> Option<Result<()>> {
         let handed_over = Box::pin(self.sqlite.commit_journals(file, request, proof))
             .await
-            .and(self.sqlite.hand_over_database(file.ino, request, proof).await)
+            .and(self.sqlite.hand_over_database(file, request, proof).await)
             .and(self.lmdb.hand_over_database(file.ino, request, proof).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;

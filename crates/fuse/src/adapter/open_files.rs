@@ -26,6 +26,8 @@ pub(super) struct OpenFile {
     pub(super) first_reader: OnceLock<u64>,
     /// Whether SQLite has locked the file through this handle.
     pub(super) is_database: AtomicBool,
+    /// The SQLite database whose journal, log or shared memory it was, by its name, when it was opened for writing.
+    pub(super) named_after: Option<Ino>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.

@@ -37,6 +37,16 @@ impl Sqlite {
         Self { filesystem, nodes, files }
     }
 
+    /// The database that `ino`, which is being opened, is named after, if it could be the journal, log or shared memory
+    /// of one that is in use here. Another mount may rename them all while they are open, and this one is not told.
+    pub(super) async fn database_of(&self, ino: Ino) -> Option<Ino> {
+        let Dentry { directory, name } = self.nodes.dentry_of(ino.into())?;
+        let name = database_name(&name).or_else(|| name.strip_suffix(SHARED_MEMORY_SUFFIX))?;
+        self.files.find(|file| file.is_database.load(Ordering::Relaxed))?;
+        let lookup = self.filesystem.names.lookup(self.nodes.ino(directory), name);
+        Some(Box::pin(lookup).await.ok()?.ino)
+    }
+
     /// Notes that `file` is a database, if `request` is for the lock under which SQLite reads one.
     pub(super) fn note_lock(file: &OpenFile, request: LockRequest) {
         if request.family == LockFamily::Range && request.first == FIRST_SHARED_BYTE {
@@ -90,7 +100,9 @@ impl Sqlite {
             return Ok(());
         }
         for journal in self.files.writers() {
-            if self.is_unsaved_journal(journal.ino, file.ino).await? {
+            if self.filesystem.commits.is_unsaved(journal.ino)
+                && self.is_journal_of(&journal, file.ino).await?
+            {
                 let commit = self.filesystem.commits.commit_inode(journal.ino);
                 self.files.committing(&journal, proof, commit).await?;
             }
@@ -98,11 +110,13 @@ impl Sqlite {
         Ok(())
     }
 
-    /// Whether `ino` has staged writes, and is where the next user of `database` will look for its journal or log.
-    async fn is_unsaved_journal(&self, ino: Ino, database: Ino) -> Result<bool> {
-        let Some(dentry) = self.nodes.dentry_of(ino.into()) else { return Ok(false) };
-        let name = database_name(&dentry.name).filter(|_| self.filesystem.commits.is_unsaved(ino));
-        let Some(name) = name else { return Ok(false) };
+    /// Whether `file` was opened as the journal or log of `database`, or is where its next user will look for one.
+    async fn is_journal_of(&self, file: &OpenFile, database: Ino) -> Result<bool> {
+        let Some(dentry) = self.nodes.dentry_of(file.ino.into()) else { return Ok(false) };
+        let Some(name) = database_name(&dentry.name) else { return Ok(false) };
+        if file.named_after == Some(database) {
+            return Ok(true);
+        }
         match self.filesystem.names.lookup(self.nodes.ino(dentry.directory), name).await {
             // Before 3.10, SQLite kept a journal beside the link by which it had opened the database.
             Ok(found) => Ok(found.ino == database || found.attributes.kind == Kind::Symlink),
@@ -116,23 +130,29 @@ impl Sqlite {
     /// them, but another mount may start using the database at once.
     pub(super) async fn hand_over_database(
         &'static self,
-        ino: Ino,
+        file: &OpenFile,
         unlock: LockRequest,
         proof: Proof,
     ) -> Result<()> {
         let is_farewell = (unlock.first..=unlock.last).contains(&PRESENCE_BYTE);
-        let Some(shared) = self.shared_memory(ino).filter(|_| is_farewell) else {
+        let Some(shared) = self.shared_memory(file.ino).filter(|_| is_farewell) else {
             return Ok(());
         };
+        let mut inodes = Vec::new();
+        if let Some(database) = file.named_after {
+            let logs = self.files.writers().into_iter();
+            let logs = logs.filter(|it| it.named_after == Some(database) && it.ino != file.ino);
+            inodes.extend(logs.map(|log| log.ino).chain([database]));
+        }
         let database = shared.name.strip_suffix(SHARED_MEMORY_SUFFIX).unwrap_or_default();
         for name in [[database, WAL_SUFFIX].concat(), database.to_vec()] {
             let found = self.filesystem.names.lookup(self.nodes.ino(shared.directory), &name).await;
-            let Ok(found) = found else { continue };
-            let writer = self.files.find(|file| file.ino == found.ino);
-            if let Some(file) = writer {
-                self.files
-                    .committing(&file, proof, self.filesystem.commits.commit_inode(file.ino))
-                    .await?;
+            inodes.extend(found.ok().map(|it| it.ino).filter(|ino| !inodes.contains(ino)));
+        }
+        for ino in inodes {
+            if let Some(writer) = self.files.find(|file| file.ino == ino) {
+                let commit = self.filesystem.commits.commit_inode(ino);
+                self.files.committing(&writer, proof, commit).await?;
             }
         }
         Ok(())

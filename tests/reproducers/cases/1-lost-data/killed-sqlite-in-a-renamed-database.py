@@ -1,8 +1,4 @@
-"""Another mount can see half the transaction of a killed SQLite with synchronous=OFF, if it has renamed the database and its journal during that transaction.
-
-Cause: the writer's mount knows the journal by its old name, which no longer leads to the database. So the database's locks end before
-the journal is committed (journal/bugs/lost-log-fails-other-databases.md).
-"""
+"""The transaction of a killed SQLite with synchronous=OFF is rolled back, even if another mount has renamed the database and its journal during it."""
 import runpy
 import sqlite3
 import subprocess
