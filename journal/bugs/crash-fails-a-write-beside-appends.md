@@ -24,5 +24,5 @@ If it is replaced, [only a mount that had never joined](polled-append-moves-unde
 **Attacked.** Four mounts appended, read and wrote beyond the ends of two logs for 80 s, with pauses of up to 5 s. No call took over 5.5 s, no mount lapsed, and with one such writer for each log none of 2,624 records was lost.
 With four, one of 1,716 was overwritten. We then timed every call of four such writers for each log. In every overwrite the plain write had returned after the append began, and 71999aae showed the same.
 When no seek and write overlapped an append or a close, none of 8,607 records was lost. When they could overlap the writers' closes, 7 of 3,137 were: a size from `lseek` does not count as a read, so a record can move to where
-another writer is about to write (`write-at-an-old-size-meets-a-moved-append`, which is expected to fail, as it does at 71999aae). To count sizes would refuse the earlier write after any `ls -l`.
+another writer is about to write (as at 71999aae, and [since fixed](write-at-an-old-size-meets-a-moved-append.md)). To count sizes would refuse the earlier write after any `ls -l`.
 The guard [did hide a poller's read](polled-append-moves-under-a-new-steward.md), which is mended.

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::losses::Loss;
 use crate::merge::Merge;
+use crate::old_ends::End;
 use crate::open::{OpenFile, OpenHandle};
 use crate::pieces::{Piece, Pieces};
 use crate::quota::Quotas;
@@ -274,8 +275,9 @@ impl Commits {
             {
                 return Ok(Attempt::Unfounded);
             }
-            let mut staged = file.staged.lock();
             let old = inode::load(transaction, file.ino)?;
+            self.context.open.check_end(file, &old);
+            let mut staged = file.staged.lock();
             if !staged.filler.is_empty() {
                 staged.baseline.iter_mut().for_each(|baseline| baseline.be_thorough(&old));
                 let merge = Merge::of(transaction, file.ino, &old, &mut staged)?;
@@ -305,6 +307,8 @@ impl Commits {
                 self.clock_times.note(file.ino, attributes.modified);
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
+            // Every size that this mount has shown allowed for what its own commit moves.
+            *file.shown_end.lock() = Some(End::of(&attributes));
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             file.round.fetch_add(1, Ordering::Relaxed);
             let committed = std::mem::replace(&mut *staged, Staged::new(life));

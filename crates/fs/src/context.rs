@@ -10,6 +10,7 @@ use tarn_host::HostRef;
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
 use crate::merge::Merge;
+use crate::old_ends::End;
 use crate::open::OpenFiles;
 use crate::{Errno, References, Result};
 
@@ -72,9 +73,11 @@ impl Context {
             return Ok(Stat { ino, attributes });
         }
         if let Some(file) = self.open.file(ino) {
+            self.open.check_end(&file, &attributes);
             let mut staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {
                 let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
+                *file.shown_end.lock() = (size == attributes.size).then(|| End::of(&attributes));
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
                 // Another mount's commit can push staged appends over the limit. Their own commit
                 // will say so, but the kernel would give up on an inode of such a size.

@@ -8,7 +8,7 @@
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
 //! lays the staged bytes over the committed ones, and `merge` reconciles them with what other mounts
-//! have committed meanwhile (`baseline`, `origin`, `lineage`). `limits` and `write::crowding` bound the work of
+//! have committed meanwhile (`baseline`, `origin`, `lineage`, `old_ends`). `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
@@ -31,6 +31,7 @@ mod lookups;
 mod losses;
 mod merge;
 mod names;
+mod old_ends;
 mod open;
 mod origin;
 mod orphans;

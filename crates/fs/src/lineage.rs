@@ -5,7 +5,7 @@
 //!
 //! Those counts wrap. A rewrite has no other sign of a rival, so the count of rewrites carries over into the
 //! device number, which a regular file does not otherwise use. The rest of that counts the *edits*: the commits
-//! that did more than add to the file's end.
+//! that did more than add to the file's end. Its highest bits count those among them that have moved appends.
 
 use tarn_format::Attributes;
 
@@ -13,6 +13,7 @@ const REWRITES: u64 = 0xffff_0000_0000_0000;
 const TRUNCATIONS: u64 = 0x0000_ffff_0000_0000;
 /// The part of the device number that the count of rewrites carries into.
 const CARRIES: u32 = 0xff;
+const MOVES: u32 = 0xf000_0000;
 
 pub(crate) fn of(version: u64) -> u32 {
     (version >> TRUNCATIONS.trailing_zeros()) as u32
@@ -30,7 +31,16 @@ pub(crate) fn edits(file: &Attributes) -> u32 {
 }
 
 pub(crate) fn count_edit(file: &mut Attributes) {
-    file.device = file.device.wrapping_add(CARRIES + 1);
+    file.device = moves(file) | file.device.wrapping_add(CARRIES + 1) & !MOVES;
+}
+
+/// A number that changes whenever a commit moves appends in `file`.
+pub(crate) fn moves(file: &Attributes) -> u32 {
+    file.device & MOVES
+}
+
+pub(crate) fn count_move(file: &mut Attributes) {
+    file.device = file.device.wrapping_add(1 << MOVES.trailing_zeros());
 }
 
 pub(crate) fn is_truncated(then: u64, now: u64) -> bool {

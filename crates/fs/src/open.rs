@@ -11,6 +11,7 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
+use crate::old_ends::{End, OldEnds};
 use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
@@ -39,6 +40,8 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
+    /// The committed size that it last showed, unless a move has overtaken that.
+    pub(crate) shown_end: Mutex<Option<End>>,
     /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
     /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
     pub(crate) rewriter: Mutex<Option<Handle>>,
@@ -64,6 +67,7 @@ pub(crate) struct OpenHandle {
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
     /// and the version of the bytes unless some were only staged.
     pub(crate) read_unsaved: Mutex<Option<(u64, Option<u64>)>>,
+    pub(crate) old_ends: Mutex<OldEnds>,
     pub(crate) losses: Mutex<HandleLosses>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
@@ -181,6 +185,7 @@ impl OpenFiles {
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 largest_size: AtomicU64::new(0),
+                shown_end: Mutex::new(Some(End::of(&stat.attributes))),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),
                 nameless: Mutex::default(),
@@ -202,6 +207,7 @@ impl OpenFiles {
             wrote_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
+            old_ends: Mutex::default(),
             losses: Mutex::default(),
             stream: Mutex::default(),
             whole_in: Mutex::default(),

@@ -95,6 +95,7 @@ impl Reads {
         let open = self.context.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
         let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
+        open.old_ends.lock().note_read(&range);
         self.read_range(&open, range, ahead).await
     }
 

@@ -173,8 +173,11 @@ impl Writes {
             self.spiller.admit(file).await?;
             self.quotas.admit_write(file, Position::At(offset), data.len() as u64).await?;
         }
-        let spares =
-            if intent == Intent::InDoubt { Spares::in_doubt(open) } else { Spares::Nothing };
+        let spares = match (intent, &edit) {
+            (Intent::InDoubt, _) => Spares::in_doubt(open),
+            (Intent::Plain, Edit::Write(..)) => Spares::MovedAppends,
+            _ => Spares::Nothing,
+        };
         let removal = edit.as_removal();
         let patience = (intent == Intent::Stores).then_some(mapped::PATIENCE);
         let surveyed = match self.admit_edit(file, edit.replaces(), patience).await {

@@ -100,6 +100,9 @@ pub(super) fn write_record(
     if replaced.overlaps(&(0..committed_size)) {
         lineage::count_edit(&mut attributes);
     }
+    if !merge.moved.is_empty() {
+        lineage::count_move(&mut attributes);
+    }
     lineage::advance(
         &mut attributes,
         random,

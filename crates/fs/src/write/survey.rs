@@ -15,7 +15,7 @@ use crate::baseline::{Baseline, find_all};
 use crate::errno::require;
 use crate::extents::Located;
 use crate::merge::Merge;
-use crate::open::{OpenFile, OpenHandle};
+use crate::open::OpenHandle;
 use crate::origin::Origin;
 use crate::staged::{Edit, Staged};
 use crate::{Result, inode, lineage};
@@ -24,6 +24,8 @@ use crate::{Result, inode, lineage};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Spares {
     Nothing,
+    /// The next kind, but only if it begins at an [old end](crate::old_ends).
+    MovedAppends,
     /// Those that are or may be appends.
     Appends,
     Everything,
@@ -44,9 +46,10 @@ impl Spares {
         }
     }
 
-    fn covers(self, located: &Located) -> bool {
+    fn covers(self, located: &Located, is_at_old_end: bool) -> bool {
         match self {
             Self::Nothing => false,
+            Self::MovedAppends => is_at_old_end && Self::Appends.covers(located, is_at_old_end),
             Self::Appends => Origin::of(located.extent.chunk) != Origin::Write,
             Self::Everything => true,
         }
@@ -79,7 +82,7 @@ impl Writes {
         patience: Duration,
     ) -> Result<Edit<'a>> {
         let file = &open.file;
-        let mut survey = self.look(file, &edit, spares, patience).await?;
+        let mut survey = self.look(open, &edit, spares, patience).await?;
         if let Some(Survey { merge, .. }) = &survey
             && !matches!(edit, Edit::Truncate(0))
             && (merge.is_conflict || counts_on_arrivals(&edit, merge, &file.staged.lock()))
@@ -90,7 +93,7 @@ impl Writes {
             } else {
                 Box::pin(self.commits.commit_in_turn(file)).await?;
             }
-            survey = self.look(file, &edit, spares, patience).await?;
+            survey = self.look(open, &edit, spares, patience).await?;
         }
         let staged = &mut *file.staged.lock();
         let Some(Survey { committed, hearing, merge, mut chunks, is_misplaced }) = survey else {
@@ -123,13 +126,17 @@ impl Writes {
     /// `None` if the edit can do without looking, and this mount knows nothing of that part of the file.
     async fn look(
         &self,
-        file: &OpenFile,
+        open: &OpenHandle,
         edit: &Edit<'_>,
         spares: Spares,
         patience: Duration,
     ) -> Result<Option<Survey>> {
-        let survey =
-            |transaction: &mut Transaction<'_>| Survey::take(transaction, file, edit, spares);
+        let file = &open.file;
+        let survey = |transaction: &mut Transaction<'_>| {
+            let committed = inode::load(transaction, file.ino)?;
+            self.context.open.check_end(file, &committed);
+            Survey::take(transaction, (open, committed), edit, spares)
+        };
         let (must_look, is_out_of_touch) = {
             let staged = file.staged.lock();
             (depends_on_end(edit, &staged), staged.is_out_of_touch)
@@ -154,13 +161,13 @@ impl Writes {
 impl Survey {
     fn take(
         transaction: &mut Transaction<'_>,
-        file: &OpenFile,
+        (open, committed): (&OpenHandle, Attributes),
         edit: &Edit<'_>,
         spares: Spares,
     ) -> Result<Self> {
-        let (ino, range) = (file.ino, edit.replaces());
-        let committed = inode::load(transaction, ino)?;
-        let staged = &mut *file.staged.lock();
+        let (ino, range) = (open.file.ino, edit.replaces());
+        let is_at_old_end = open.old_ends.lock().contains(range.start);
+        let staged = &mut *open.file.staged.lock();
         let merge = Merge::of(transaction, ino, &committed, staged)?;
         // What is beyond a staged truncation has been noted already, unless this one takes its place.
         let end = match staged.is_superseded_by(edit) {
@@ -170,8 +177,9 @@ impl Survey {
         };
         let found = find_all(transaction, ino, range.start..range.end.min(end))?;
         let chunks = found.iter().map(|it| it.extent.chunk).collect();
-        let is_misplaced = found.iter().chain(&merge.spared).any(|it| spares.covers(it))
-            && merge.has_bytes_in(transaction, ino, staged, range)?;
+        let is_misplaced =
+            found.iter().chain(&merge.spared).any(|it| spares.covers(it, is_at_old_end))
+                && merge.has_bytes_in(transaction, ino, staged, range)?;
         if wants_guard(edit, staged, committed.size) {
             staged.guard = transaction.guard(ino);
         }

@@ -1,8 +1,4 @@
-"""A write at the size that `lseek` has just given can replace part of another mount's closed append, if a third mount's close comes between the two calls.
-
-Cause: that close commits an earlier write, and moves the record behind it. A size does not count as a read, and so does not fix the record's place
-(journal/bugs/crash-fails-a-write-beside-appends.md).
-"""
+"""A write at the size that `lseek` has just given replaces no part of another mount's closed append, even if a third mount's close moves that between the two calls."""
 import contextlib
 import os
 
