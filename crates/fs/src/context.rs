@@ -13,6 +13,8 @@ use crate::merge::Merge;
 use crate::open::OpenFiles;
 use crate::{Errno, References, Result};
 
+// Each is a flag of `tarn mount`. What it gains, why it is off and when to turn it on are said
+// beside that flag, in `crates/tarn/src/commands/mount.rs`.
 /// How a mount behaves.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

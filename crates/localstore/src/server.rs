@@ -38,6 +38,10 @@ pub struct Args {
     /// How many directories of a key make its prefix, for limits and counters
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub prefix_depth: usize,
+    // Takes the disk's syncs out of a request's time. That gain was not measured; at 20 to 80 ms
+    // the syncs hide within the latency. It is off because a real store keeps what it has
+    // confirmed. Turn it on for throwaway data with little or no latency. See
+    // `journal/local-store.md`.
     /// Skip fsync: objects survive the death of the store, but not of its machine
     #[arg(long)]
     pub no_sync: bool,

@@ -32,9 +32,16 @@ pub struct Settings {
     /// Reads a second for each prefix, then 503 SlowDown; 0 is no limit
     #[arg(long, value_name = "N", default_value_t = 5500)]
     pub reads_per_second: u32,
+    // Imitates a bucket that S3 has not yet split by prefix, so there is no gain to measure. It is
+    // off because one volume would throttle the others. Turn it on to try many volumes in a new
+    // bucket. See `journal/earlier-figures.md`.
     /// Put all prefixes under one limit
     #[arg(long)]
     pub shared_limit: bool,
+    // The settings from here on inject faults, so they have no gain to measure, and are off so that
+    // the store is healthy. Turn one on to see how mounts bear that fault, and never under data
+    // that matters. `journal/hedging.md` uses the first, and `docs/local-store.md` describes them
+    // all.
     /// Share of requests that take 2 to 100 times as long
     #[arg(long, value_name = "P", default_value_t = 0.0, help_heading = "Faults")]
     pub tail_rate: f64,

@@ -216,6 +216,9 @@ impl S3Config {
             Some(("https", _)) => false,
             _ => return Err(ConfigError::Scheme(endpoint)),
         };
+        // `AWS_ALLOW_HTTP` gains stores that have no TLS; no gain in speed was measured. It is off
+        // because files and the volume's secret would cross the network in the clear. Turn it on
+        // for `tarn store` or a network that you trust. No journal entry covers it.
         if is_plain && !self.first_of(&["AWS_ALLOW_HTTP"]).is_some_and(is_yes) {
             return Err(ConfigError::Unencrypted(endpoint));
         }

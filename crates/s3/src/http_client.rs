@@ -39,6 +39,9 @@ impl PlainClient {
     ) -> reqwest::Result<Self> {
         let option = |key| options.get_config_value(&key);
         let is_on = |key| option(key).is_some_and(|value| is_yes(&value));
+        // `AWS_ALLOW_INVALID_CERTIFICATES` gains a store whose certificate cannot be checked, which
+        // is nothing to measure. It is off because anybody could then pose as the store. Turn it on
+        // only for a trial, and otherwise set `AWS_CA_BUNDLE`. No journal entry covers it.
         let mut builder = reqwest::Client::builder()
             .redirect(redirect::Policy::none())
             .user_agent(concat!("tarn/", env!("CARGO_PKG_VERSION")))

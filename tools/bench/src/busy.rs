@@ -27,6 +27,9 @@ use crate::timeline::Timeline;
 /// How far the rates of two hosts' clocks may differ.
 const CLOCK_DRIFT_MAX: f64 = 200e-6;
 
+// The switches here vary the load, and gain only the answer to another question. They are off so
+// that a plain run gives the figures in `docs/benchmarks.md`. Turn one on to measure its case. See
+// `journal/many-mounts.md`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The load")]
 pub(crate) struct Options {

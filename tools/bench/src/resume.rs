@@ -16,6 +16,9 @@ use crate::parallel;
 use crate::testbed::{Target, Testbed, Traffic, Volume};
 use crate::workspace::git;
 
+// The switches here and in `Job` vary the job, and gain only the answer to another question. They
+// are off so that a plain run gives the figures in `docs/benchmarks.md`. Turn one on to measure its
+// case. See `journal/main-job-benchmark.md`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "The job")]
 pub(crate) struct Options {

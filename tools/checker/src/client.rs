@@ -42,6 +42,9 @@ const FAILING_UNTIL_LOST: Duration = Duration::from_secs(12);
 /// Lower numbers belong to the process that mounts and unmounts.
 const FIRST_SEQUENCE: u64 = 10;
 
+// Each switch widens what is checked, by an amount that was not measured. They are off so that the
+// everyday work keeps its share of the run, and each scenario turns on those that it is about. See
+// `journal/history-checker.md`.
 /// What a mount's programs do besides the everyday work.
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct Load {

@@ -49,6 +49,9 @@ pub(crate) struct Options {
     /// The kind of store that `tarn store` imitates.
     #[arg(long, default_value = "uniform", value_parser = ["uniform", "s3", "express"])]
     pub profile: String,
+    // Puts the fast log under the same faults, which is nothing to measure. It is off because
+    // volumes have none by default. Turn it on after changing the store or the lanes. See
+    // `journal/fast-log.md`.
     /// Gives every scenario's volume a fast log, in a second store that imitates S3 Express.
     #[arg(long)]
     pub fast_log: bool,

@@ -13,6 +13,9 @@ struct Args {
     /// The scenarios to check [default: the small ones]
     #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|it| it.name)))]
     scenarios: Vec<String>,
+    // Gains ten searches of far more states. It is off because they take about five hours of one
+    // core, and 10 GB. Turn it on after changing the model's rules. See
+    // `journal/protocol-model.md`.
     /// Check the large scenarios instead
     #[arg(long, conflicts_with = "scenarios")]
     large: bool,

@@ -50,6 +50,9 @@ enum Command {
         /// How many run at once.
         #[arg(long, default_value_t = 4)]
         threads: usize,
+        // Puts the fast log under the same faults, which is nothing to measure. It is off because
+        // volumes have none by default. Turn it on after changing the store or the lanes. See
+        // `journal/fast-log.md`.
         /// Give each volume a fast log.
         #[arg(long)]
         fast_log: bool,

@@ -25,9 +25,17 @@ pub(crate) struct Args {
     /// Fill it with a copy of this tree
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    // With a simulated S3 Express, the main job took 12.4 s and not 27.8, for a fifteenth of the
+    // price. It is off because it needs a second bucket, in one zone: losing that zone and the
+    // mounts together loses the last ten seconds or so, fsyncs included. Turn it on if quick closes
+    // are worth that risk. See `journal/fast-log.md`.
     /// Commit to this quicker bucket, which alone then holds the last few seconds of work
     #[arg(long, value_name = "URL")]
     log: Option<VolumeUrl>,
+    // This limit and the next keep a tenant from growing a volume without bound; their cost in time
+    // was not measured. They are off because no figure suits every volume, and because every change
+    // must then keep a tally. Set them if you do not trust the volume's users. See
+    // `journal/quotas.md`.
     /// The most that its files may hold, as in 30GB or 2GiB; `tarn quota` changes it later
     #[arg(long, value_name = "SIZE")]
     quota: Option<ByteSize>,

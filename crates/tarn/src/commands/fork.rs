@@ -20,6 +20,9 @@ pub(crate) struct Args {
     url: VolumeUrl,
     /// The new volume
     new_url: VolumeUrl,
+    // Gains what `tarn create --log` does: the main job took 12.4 s and not 27.8. It is off because
+    // losing that bucket's zone and the mounts together loses the last seconds of work. Turn it on
+    // if quick closes are worth that risk. See `journal/fast-log.md`.
     /// Give it a fast log, as `tarn create` does; its parent's is not inherited
     #[arg(long, value_name = "URL")]
     log: Option<VolumeUrl>,

@@ -17,6 +17,9 @@ Examples:
 pub(crate) struct Args {
     /// The volume, as s3://BUCKET/VOLUME, or a snapshot, as s3://BUCKET/VOLUME@NAME
     url: VolumeUrl,
+    // Finds damaged bytes before a program reads them; its cost was not measured. It is off because
+    // it downloads every file. Turn it on after a restore, or when `tarn_damaged_reads_total`
+    // rises. No journal entry covers it; see `docs/operations.md`.
     /// Also read every file's bytes and check their checksums
     #[arg(long)]
     data: bool,

@@ -33,6 +33,9 @@ Git runs this itself, in a work tree that is on Tarn. Anywhere else it has git l
 Example:
   git config core.fsmonitor 'tarn fsmonitor'
   git config core.untrackedCache true")]
+// With the hook, `git status` in Django took 98 ms and not 4 s. It is off because it is a setting
+// of each repository, which Tarn does not change, and git must be able to run `tarn`. Turn it on
+// for large repositories, if every machine mounts at the same path. See `journal/fsmonitor.md`.
 pub(crate) struct Args {
     /// The version of git's interface, which must be 2
     #[arg(value_parser = clap::value_parser!(u8).range(2..=2))]

@@ -51,25 +51,52 @@ pub(crate) struct Args {
     /// Append the daemon's log here [default: /var/log/tarn.log, or ~/.local/state/tarn.log]
     #[arg(long, value_name = "FILE", conflicts_with = "foreground")]
     log_file: Option<PathBuf>,
+    // Gains a daemon that a supervisor can own, and changes nothing else, so no gain was measured.
+    // It is off so that `tarn mount` returns once the mount is usable. Turn it on under systemd or
+    // in a container. No journal entry covers it.
     /// Serve from this process, and log to standard error
     #[arg(long)]
     foreground: bool,
+    // Gains a mount that needs only keys that may read; no gain in speed was measured. It is off
+    // because most mounts write, and because with such keys a mount takes no locks, and while it is
+    // alone waits one or two requests for each operation. Turn it on for a machine that must not
+    // change the volume. See `journal/visitors.md`.
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
+    // Saves the PUT that each close waits for: 30,000 files unpack in 12.4 to 18.9 s, by the
+    // machine (`journal/earlier-figures.md`; that job was not timed without it). It is off because
+    // a crash can then lose any closed file, an editor's saves included. Turn it on only if all
+    // that the mount writes can be made again, and otherwise prefer `tarn batch`. See
+    // `journal/batches.md`.
     /// Do not wait for the store in close(), so that only fsync() promises to survive a crash
     #[arg(long)]
     async_close: bool,
+    // Cuts the main job on one mount from 3,386 PUTs to 929, and from $0.017 to $0.005. It is off
+    // because that round then takes 38.4 s and not 27.7. Turn it on if requests cost more than the
+    // wait, or the bucket is near its limit of requests. See `journal/racing-commits.md`, and
+    // `journal/earlier-figures.md` for these figures.
     /// Never race copies of a commit: fewer PUTs, and a longer wait when closing many files in a row
     #[arg(long)]
     frugal: bool,
+    // With 4 a volume kept up with eight times its usual load in two runs of three, and with 2 in
+    // none. The default is 2 because an idle mount would keep the extra threads too. Raise it on
+    // every mount of a volume that makes over about 10,000 changes a second, since any may become
+    // the steward. See `journal/many-mounts.md`.
     /// Threads for everything but the kernel's requests; the steward of a very busy volume can use 4
     #[arg(long, value_name = "COUNT", default_value_t = runtime::FEW_THREADS)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=64))]
     threads: u8,
+    // Spares a lapsed mount's programs the remount; that gain was not measured. It is off because a
+    // process that writes under another program's lock can then go on writing, though the lock has
+    // gone. Turn it on for unattended workers whose programs take their own locks. See
+    // `journal/rejoining.md`.
     /// After a lapse, write again as a new writer; files opened before it go on failing
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
+    // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
+    // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
+    // address that tenants cannot reach. No journal entry covers it; see `docs/operations.md`.
     /// Serve Prometheus metrics at http://ADDR/metrics, to anybody who can reach it
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,

@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// Keep its log in the volume's own bucket
     #[arg(long, conflicts_with = "to")]
     remove: bool,
+    // Gains a usable volume when its log is gone for good, which is nothing to measure. It is off
+    // because it discards confirmed commits, which `tarn gc` recovers if the log is only down. Give
+    // it only once you are sure that the log is lost. See `journal/fast-log.md`.
     /// The old log is lost: give up the last seconds of work before its mounts died
     #[arg(long)]
     accept_loss: bool,

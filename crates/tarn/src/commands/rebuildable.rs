@@ -20,6 +20,9 @@ lists the marks.
 Examples:
   tarn rebuildable node_modules target .venv
   tarn rebuildable --remove target")]
+// A mark saves the wait at each close, as a batch does; its own gain was not measured. No directory
+// has one by default, because a crash can then lose closed files there. Mark those that a build or
+// an install can make again. See `journal/batches.md`.
 pub(crate) struct Args {
     /// Directories of your own in a mount. Those that do not exist are made
     #[arg(required = true, value_name = "DIR")]

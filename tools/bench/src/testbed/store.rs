@@ -16,6 +16,9 @@ use crate::figures::Column;
 use crate::parallel;
 use crate::process::{Daemon, wait_until};
 
+// The switches here vary the store, and gain only the answer to another question. They are off so
+// that a plain run gives the figures in `docs/benchmarks.md`. Turn one on to measure its case. See
+// `journal/hedging.md`.
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "The store", about = None)]
 #[group(id = "store")]
