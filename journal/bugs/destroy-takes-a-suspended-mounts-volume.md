@@ -1,0 +1,10 @@
+# `tarn destroy` deleted a volume whose mount had stalled for 3 s (open)
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One of two mounts was stopped, and the other was unmounted. `tarn destroy` succeeded 2.5 s after the stop, though `tarn status` listed the suspended mount.
+That mount came back at once, and its next fsync waited for 46 s and gave `EIO`.
+
+**Cause.** `unmounted` in `destroy.rs` looks at `live_members`, which leaves out a suspended mount. `move_log` looks at all members.
+
+**Test.** `destroy-takes-a-suspended-mounts-volume`, which is expected to fail.

@@ -1,0 +1,9 @@
+# An export into a Tarn mount was not durable when it succeeded (open)
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** `tarn export` copied one volume into a mount of another, and that mount's daemon was killed as soon as the command had succeeded. All the files were back in `.tarn-unfinished-*`, named by their numbers.
+
+**Cause.** `Staging::publish` waits for its renames and attributes with `syncfs` alone, which [does nothing on FUSE](syncfs-saves-nothing.md).
+
+**Test.** `export-into-a-mount-is-not-durable`, which is expected to fail.

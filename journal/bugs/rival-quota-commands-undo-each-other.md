@@ -1,0 +1,9 @@
+# Two `tarn quota` commands undid each other (open)
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One set the limit on bytes while the other set that on inodes. Both succeeded, and one limit was back at its old value.
+
+**Cause.** `update` reads both limits and then has `Quotas::set` write both, in another transaction. `count` likewise writes no limits over whatever a rival has set.
+
+**Test.** `rival-quota-commands-undo-each-other`, which is expected to fail.

@@ -1,0 +1,18 @@
+"""One `tarn quota` sets the limit on bytes while another sets that on inodes. Both succeed, and one limit is back at its old value.
+
+Cause: each reads both limits, and later writes both, in another transaction.
+Fix: pass only the limits that were given, and merge them in the transaction that stores them.
+"""
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+
+def run(rig):
+    rig.start("--quota", "1GiB", "--quota-inodes", "100")
+    mount = rig.mount("a")
+    for step in range(2, 30):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda limit: rig.tarn("quota", rig.url, *limit, check=True), [[f"{step}GiB"], ["--inodes", step * 100]]))
+        space = os.statvfs(mount)
+        if not rig.expect((space.f_blocks * space.f_frsize, space.f_files) == (step << 30, step * 100), "a limit that was set is gone"):
+            return
