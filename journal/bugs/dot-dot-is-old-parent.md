@@ -14,13 +14,13 @@ A rename is let through when the locks are taken, since they may be its own. The
 A contended rename of a directory waits some 20 ms for each end, or half a second under a daemon that cannot see its callers.
 
 **Still open.** A lookup holds the new parent's lock, so it cannot wait for ever. After 2 s, or once the lock seems to be its own, it gets a new node as before.
-If a program then uses that, the locks and watches stay behind, though `..` is right (`busy-parent-leaves-a-lock-behind`).
+If a program then uses that, the locks and watches stay behind, though `..` is right. For locks that is [mended since](busy-parent-leaves-a-lock-behind.md).
 
-**Why no fix is possible** for that. `__d_unalias` in `fs/dcache.c` only tries the old parent's lock, and `__down_read_trylock` in `kernel/locking/rwsem.c` fails while anybody holds it exclusively or is queued for it.
+**Why the lookup cannot do better.** `__d_unalias` in `fs/dcache.c` only tries the old parent's lock, and `__down_read_trylock` in `kernel/locking/rwsem.c` fails while anybody holds it exclusively or is queued for it.
 `fuse_dir_fsync` takes it before it sends any request, so the daemon cannot hold such calls back. Only a rename waits for that lock, but it needs the new parent's too, which the waiting lookup has.
 So the lookup could only wait for as long as programs keep the old parent busy, with every change in the new parent stalled behind it, or fail.
 A call that is queued for the new parent's lock also keeps the daemon's lookup out, so a directory that is moved again and again beside busy programs loses its lock within about a hundred moves
-(`repeated-moves-leave-a-lock-behind`). `ESTALE` would have the program let go and try again, but uses up the one restart that the kernel allows. That was not built.
+(`repeated-moves-leave-a-lock-behind`). `ESTALE` would have the program let go and try again, but uses up the one restart that the kernel allows. It is now used where the directory is open.
 
 **Test.** `dot-dot-is-old-parent`, `directory-lock-has-two-holders-after-a-move`, `inotify-watch-left-behind`, `moved-directory-keeps-its-place` and `dot-dot-among-busy-parents`.
 

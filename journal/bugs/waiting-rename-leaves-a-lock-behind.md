@@ -9,7 +9,7 @@ so the move gave up after a few tries, and the lookup made do with a stand-in.
 
 **Cost.** One look at `/proc` for each LOOKUP that takes over a millisecond.
 
-**What is left.** A daemon that cannot see its callers gives up as before. So does any, if what waits is the rename's check of permissions.
+**What is left.** A daemon that cannot see its callers gives up as before. So does any, if what waits is the rename's check of permissions. That [no longer costs the lock](busy-parent-leaves-a-lock-behind.md).
 
 **Test.** `waiting-rename-leaves-a-lock-behind`.
 

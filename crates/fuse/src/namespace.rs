@@ -5,6 +5,7 @@ mod changes;
 mod contests;
 mod moves;
 mod parents;
+mod rivals;
 
 use std::sync::Arc;
 use std::time::Duration;

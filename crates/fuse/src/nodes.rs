@@ -5,6 +5,7 @@ mod directories;
 mod family;
 mod former;
 mod former_sizes;
+mod open_directories;
 mod receipts;
 mod staleness;
 mod twins;
@@ -27,6 +28,8 @@ use self::directories::Directories;
 pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
+pub(crate) use self::open_directories::Claim;
+use self::open_directories::OpenDirectory;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
 use self::staleness::Staleness;
 pub(crate) use self::twins::Twins;
@@ -63,6 +66,7 @@ pub(crate) struct Nodes {
     nodes: Sharded<NodeId, Node>,
     /// Lock this before changing a directory's dentry or removing its node.
     directories: Mutex<Directories>,
+    open_directories: Sharded<Ino, OpenDirectory>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
     /// Spares the other mounts the search for a layer of overlayfs above each directory.
@@ -184,6 +188,7 @@ impl Nodes {
         let nodes = Self {
             nodes: sharded(),
             directories: Mutex::default(),
+            open_directories: sharded(),
             clock: AtomicU64::new(0),
             has_had_layer: AtomicBool::new(false),
             needs_names,

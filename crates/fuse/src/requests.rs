@@ -244,8 +244,9 @@ impl Dispatcher {
 
             // Open directories.
             FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
+                let claim = adapter.namespace.claim(thread, node).await?;
                 adapter.cache.settle_owner(node, thread).await;
-                adapter.listings.open_directory(node).await
+                adapter.listings.open_directory(node, claim).await
             }),
             FUSE_READDIR => {
                 let fuse_read_in { fh, offset, size, .. } = request.take()?;

@@ -10,7 +10,7 @@ use tarn_fs::{Errno, Filesystem, Handle, Listed, OpenMode, Result};
 
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::nodes::Nodes;
+use crate::nodes::{Claim, Nodes};
 use crate::notifier::Notifier;
 
 const NAMES_PER_FETCH: usize = 512;
@@ -40,7 +40,7 @@ pub(crate) struct Listings {
     notifier: &'static Arc<Notifier>,
     listings: Mutex<BTreeMap<Handle, Arc<tokio::sync::Mutex<Listing>>>>,
     /// The node that each of those is of.
-    open_nodes: Mutex<BTreeMap<Handle, NodeId>>,
+    open_nodes: Mutex<BTreeMap<Handle, (NodeId, Option<Claim>)>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
 }
@@ -58,7 +58,11 @@ impl Listings {
         }
     }
 
-    pub(crate) async fn open_directory(&self, node: NodeId) -> Result<Handle> {
+    pub(crate) async fn open_directory(
+        &self,
+        node: NodeId,
+        claim: Option<Claim>,
+    ) -> Result<Handle> {
         let ino = self.nodes.ino(node);
         let (handle, stat) = self.filesystem.handles.open(ino, OpenMode::default()).await?;
         let listing = Listing {
@@ -69,19 +73,19 @@ impl Listings {
             total_bytes: self.listed_bytes.clone(),
         };
         self.listings.lock().insert(handle, Arc::new(listing.into()));
-        self.open_nodes.lock().insert(handle, node);
+        self.open_nodes.lock().insert(handle, (node, claim));
         Ok(handle)
     }
 
     /// The nodes through which any directory is open.
     pub(super) fn open_nodes(&self) -> BTreeSet<NodeId> {
-        self.open_nodes.lock().values().copied().collect()
+        self.open_nodes.lock().values().map(|(node, _)| *node).collect()
     }
 
     /// The nodes through which the directory `ino` is open.
     pub(super) fn open_nodes_of(&self, ino: Ino) -> BTreeSet<NodeId> {
         let open = self.open_nodes.lock();
-        open.values().copied().filter(|node| self.nodes.ino(*node) == ino).collect()
+        open.values().map(|(node, _)| *node).filter(|node| self.nodes.ino(*node) == ino).collect()
     }
 
     /// Offers `add` the lines from `offset`, each with the offset after it, until it is full.

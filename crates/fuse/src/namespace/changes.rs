@@ -138,7 +138,7 @@ impl Namespace {
             tokio::select! {
                 biased;
                 () = self.store_change_of(renamed.antedated) => {}
-                // That lookup would give up, and leave its directory's locks and watches behind for good.
+                // That lookup would give up, and leave its directory's watches behind for good.
                 // Going without the store does harm only if this mount then stalls.
                 () = self.until_in_way_of_lookup(thread, [from.directory, to.directory]) => {}
             }

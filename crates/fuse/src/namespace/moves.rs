@@ -56,11 +56,13 @@ pub(super) struct Moves {
     names_made: AtomicU64,
     /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
     may_use_longest_name: AtomicBool,
-    /// The lookups that wait for a move, each as the node and its new parent. They hold a lock, but not for long.
-    lookups: Mutex<Vec<Weak<(NodeId, NodeId)>>>,
+    /// The lookups that wait for a move. They hold a lock, but not for long.
+    lookups: Waiters,
+    /// The calls that wait for one in order to open or enter its directory. They hold none.
+    opens: Waiters,
     /// Each GETATTR that waits for a move has a share in this.
     pub(super) checks: Arc<()>,
-    /// The threads whose renames have stopped waiting for the store, for the sake of those lookups.
+    /// The threads whose renames have stopped waiting for the store, for the sake of those lookups and calls.
     obstructors: Mutex<Vec<Thread>>,
 }
 
@@ -74,13 +76,36 @@ impl Moves {
     }
 
     pub(super) fn has_waiting_lookup(&self) -> bool {
-        !self.waiting_lookups().is_empty()
+        !self.lookups.all().is_empty()
     }
 
-    fn waiting_lookups(&self) -> Vec<(NodeId, NodeId)> {
-        let mut lookups = self.lookups.lock();
-        lookups.retain(|lookup| lookup.strong_count() > 0);
-        lookups.iter().filter_map(|lookup| Some(*lookup.upgrade()?)).collect()
+    pub(super) fn add_waiting_open(&self, node: NodeId, parent: NodeId) -> Arc<Awaited> {
+        self.opens.add((node, parent))
+    }
+
+    /// The moves that renames must not keep waiting.
+    fn urgent(&self) -> Vec<Awaited> {
+        [self.lookups.all(), self.opens.all()].concat()
+    }
+}
+
+/// A node, and the parent to which it is to be moved.
+type Awaited = (NodeId, NodeId);
+
+#[derive(Default)]
+struct Waiters(Mutex<Vec<Weak<Awaited>>>);
+
+impl Waiters {
+    /// The wait lasts until what this returns is dropped.
+    fn add(&self, awaited: Awaited) -> Arc<Awaited> {
+        let (awaited, mut waiters) = (Arc::new(awaited), self.0.lock());
+        waiters.retain(|waiter| waiter.strong_count() > 0);
+        waiters.push(Arc::downgrade(&awaited));
+        awaited
+    }
+
+    fn all(&self) -> Vec<Awaited> {
+        self.0.lock().iter().filter_map(|waiter| Some(*waiter.upgrade()?)).collect()
     }
 }
 
@@ -138,11 +163,10 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
-            if !self.moves.has_waiting_lookup() {
+            if self.moves.urgent().is_empty() {
                 self.moves.obstructors.lock().clear();
             }
-            let waiting = Arc::new((node, dentry.directory));
-            self.moves.lookups.lock().push(Arc::downgrade(&waiting));
+            let _waiting = self.moves.lookups.add((node, dentry.directory));
             let route = Route {
                 parent: dentry.directory,
                 arrival: None,
@@ -153,7 +177,7 @@ impl Namespace {
         }
     }
 
-    /// Returns once a lookup is waiting for a move that needs a lock of `thread`'s rename between `parents`.
+    /// Returns once a lookup or an open is waiting for a move that needs a lock of `thread`'s rename between `parents`.
     pub(super) async fn until_in_way_of_lookup(&self, thread: Thread, parents: [NodeId; 2]) {
         let is_held_up = |(node, new): (NodeId, NodeId)| {
             let Some(Position { parent: old, .. }) = self.nodes.position(node) else {
@@ -162,7 +186,7 @@ impl Namespace {
             let both_need_rename_lock = old != new && parents[0] != parents[1];
             both_need_rename_lock || parents.contains(&old) || parents.contains(&new)
         };
-        while !self.moves.waiting_lookups().into_iter().any(is_held_up) {
+        while !self.moves.urgent().into_iter().any(is_held_up) {
             sleep(LOOK_INTERVAL).await;
         }
         // Its next request could not be told from that of another rename, which has the lock by then.
@@ -179,7 +203,7 @@ impl Namespace {
             return;
         }
         let lookups_end = async {
-            while moves.has_waiting_lookup() {
+            while !moves.urgent().is_empty() {
                 sleep(LOOK_INTERVAL).await;
             }
         };
@@ -309,12 +333,12 @@ impl Namespace {
         }
     }
 
-    /// Whether `dentry` belongs to no other inode, and to no other node that a program has used. The kernel
-    /// would detach whatever is mounted on or below that one.
+    /// Whether `dentry` belongs to no other inode, and to no node with a better right. The kernel would
+    /// detach whatever is mounted on or below that one.
     pub(super) async fn may_take_name(&self, node: NodeId, dentry: &Dentry) -> Result<bool> {
         let (ino, parent) = (self.nodes.ino(node), self.nodes.ino(dentry.directory));
         let owner = self.filesystem.names.resolve(parent, &dentry.name).await?;
-        let gives_way = |other| self.nodes.is_stand_in(other) && self.nodes.ino(other) == ino;
+        let gives_way = |other| self.nodes.outranks(node, other);
         Ok(owner.is_none_or(|owner| owner == ino)
             && self.nodes.directory_at(dentry).is_none_or(gives_way))
     }

@@ -31,7 +31,7 @@ const UNSEEN_TRIES_MAX: usize = 24;
 /// How often it is tried before a caller is turned back, if it may hold the directory's lock.
 const TRIES_BEFORE_TURNING_BACK: usize = 2;
 /// How often a parent must prove to be out of reach, since other moves can make it seem so.
-const UNREACHABLE_TRIES_MAX: usize = 4;
+pub(super) const UNREACHABLE_TRIES_MAX: usize = 4;
 /// How many tries other moves may outrun, before a place without a name will do.
 const OUTRUNS_MAX: usize = 16;
 const NAMES_PER_FETCH: usize = 512;
@@ -73,6 +73,13 @@ impl Namespace {
         let takes_lock = call.is_some_and(|call| {
             call.changes_names() || call.checks_under_lock() || call.number == libc::SYS_bind
         });
+        // It could not open the directory from inside. If the stand-in has no name, a restart would not avoid it.
+        if call.is_some_and(|call| call.is_made && call.number == libc::SYS_chdir)
+            && self.nodes.is_stand_in(directory)
+            && self.nodes.dentry_of(directory).is_some()
+        {
+            self.give_way_to_rival(caller, directory).await?;
+        }
         // Such calls keep nothing of a stand-in, so the main node may still take its place.
         if !call.is_some_and(|call| call.renames() || call.only_looks()) {
             self.nodes.promote(directory);
@@ -144,7 +151,7 @@ impl Namespace {
         Ok(())
     }
 
-    async fn bring_to_parent(
+    pub(super) async fn bring_to_parent(
         &'static self,
         caller: Thread,
         directory: NodeId,

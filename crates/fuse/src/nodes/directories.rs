@@ -7,7 +7,8 @@
 //! kernel from taking the source and the target of a rename for one directory, which would let two mounts
 //! win that rename.
 //!
-//! A stand-in that a program uses becomes the main node. The old one goes on working for those inside it.
+//! A stand-in that a program uses becomes the main node, unless the directory is open by another
+//! (`open_directories.rs`). The old one goes on working for those inside it.
 
 use std::collections::{HashMap, HashSet};
 use std::iter::successors;
@@ -74,6 +75,7 @@ impl Nodes {
 
     /// Sees to it that `directory`'s inode gets a new node, since the kernel takes this one for removed.
     pub(crate) fn note_dead(&self, directory: NodeId) {
+        self.void_claims(directory);
         let directories = &mut self.directories.lock();
         self.dentry_of(directory).map(|dentry| self.vacate(directories, &dentry));
         self.with(directory, |node| {
@@ -192,14 +194,33 @@ impl Nodes {
         self.nodes.get(&node).is_some_and(|node| node.is_stand_in)
     }
 
-    /// Makes a stand-in the main node, unless it has given way already.
+    /// Makes a stand-in the main node, unless it has given way already or has a rival.
     pub(crate) fn promote(&self, stand_in: NodeId) {
+        if self.rival_of(stand_in).is_some() {
+            return;
+        }
         let directories = &mut self.directories.lock();
         self.with(stand_in, |node| {
             if std::mem::take(&mut node.is_stand_in) && node.dentry.is_some() {
                 directories.main.insert(node.ino, stand_in);
             }
         });
+    }
+
+    pub(crate) fn make_main(&self, directory: NodeId) {
+        let directories = &mut self.directories.lock();
+        self.with(directory, |node| {
+            if !node.is_dead {
+                node.is_stand_in = false;
+                directories.main.insert(node.ino, directory);
+            }
+        });
+    }
+
+    /// Whether `node` may take the dentry of `other`.
+    pub(crate) fn outranks(&self, node: NodeId, other: NodeId) -> bool {
+        self.ino(node) == self.ino(other)
+            && (self.is_stand_in(other) || (node != other && self.is_open(node)))
     }
 
     pub(crate) fn position(&self, directory: NodeId) -> Option<Position> {
@@ -245,8 +266,7 @@ impl Nodes {
         let directories = &mut self.directories.lock();
         self.with(directory, |node| node.position.parent = parent);
         let Some(dentry) = dentry.filter(|_| !self.is_dead(directory)) else { return };
-        let gives_way = |other| self.is_stand_in(other) && self.ino(other) == self.ino(directory);
-        if directories.by_dentry.get(&dentry).is_none_or(|other| gives_way(*other)) {
+        if directories.by_dentry.get(&dentry).is_none_or(|other| self.outranks(directory, *other)) {
             self.vacate(directories, &dentry);
             self.dentry_of(directory).map(|former| self.vacate(directories, &former));
             self.put(directories, directory, dentry);
@@ -294,7 +314,7 @@ impl Nodes {
         directories.main.get(&ino).copied().or(first)
     }
 
-    fn is_dead(&self, directory: NodeId) -> bool {
+    pub(crate) fn is_dead(&self, directory: NodeId) -> bool {
         self.with(directory, |node| node.is_dead)
     }
 

@@ -1,9 +1,6 @@
-"""A directory's lock gets a second holder if another mount moves it while its old parent stays locked in the kernel for seconds.
+"""A directory's lock must keep its one holder if another mount moves it while its old parent stays locked in the kernel for seconds.
 
-Here that is a slow `fsync` of the parent. A call that is queued for the new parent's lock at the wrong moment does the same, and a watch
-on the directory then misses its own mount's changes.
-Cause: the kernel cannot move the node while those locks are held, so crates/fuse/src/namespace/moves.rs gives up, and the program
-enters a stand-in. Fix: unknown, since a lookup that waited for ever could hold the very lock that it waits for.
+Here that is a slow `fsync` of the parent.
 """
 import fcntl
 import os

@@ -1,8 +1,4 @@
-"""A directory's lock gets a second holder if another mount keeps moving it, while some programs work inside it and others open its new name.
-
-Cause: a lookup that cannot have the node moved at once gets a stand-in, as when anybody is queued for the new parent's lock, even the daemon.
-See journal/bugs/dot-dot-is-old-parent.md.
-"""
+"""A directory's lock must keep its one holder while another mount keeps moving it, some programs work inside it and others open its new name. None of their calls may fail."""
 import fcntl
 import os
 import subprocess

@@ -1,7 +1,4 @@
-"""Under a daemon in a container, a directory's lock gets a second holder if another mount moves it while several programs rename without a pause.
-
-Cause: the move only tries to take the kernel's one rename lock, and those callers cannot be held back. See journal/bugs/slow-rename-leaves-a-lock-behind.md.
-"""
+"""Under a daemon in a container, a directory's lock must keep its one holder if another mount moves it while several programs rename without a pause."""
 import fcntl
 import os
 import subprocess

@@ -1,0 +1,22 @@
+# A moved directory's lock had two holders
+
+**Found by** attacks on [the move of nodes](dot-dot-is-old-parent.md), and by the promise check (49).
+
+**How it showed.** A program held a directory's `flock`, and another mount moved the directory. A second program on the first mount opened the new name, and got the lock too.
+
+**Cause.** A lookup holds the new parent's lock, so it cannot wait long for the node to be moved, and makes do with a stand-in. The kernel keeps locks by node. Each earlier fix removed one reason for giving up,
+but there is always another: a busy parent, a queued call, a rename that cannot be seen, or a second move that overtakes the first.
+
+**Fix.** A lock needs an open descriptor, and the daemon answers every open. So a directory is now open by one node at a time (`fuse/src/nodes/open_directories.rs`), however a second node came about.
+An open of another node holds no lock, and so can wait. Unless the first is closed within 0.1 s, the daemon has it moved to the true name and answers `ESTALE`, for which the kernel walks the path again (`fuse/src/namespace/rivals.rs`).
+A `chdir` that can be seen does the same. A stand-in does not become the main node while another is open.
+
+**Cost.** Such a call waits for as long as the parents are busy, up to 15 s for each of its two tries. It fails with `ESTALE` if the second meets another node too. That takes two such moves, or a path that starts inside the wrong node:
+a program that has been left behind cannot open `.` while another has the directory open (`left-behind-program-cannot-open-its-directory`). The daemon cannot know whether either will lock it.
+A filesystem that was mounted below the second node is detached. No format or protocol changed.
+
+**What is left.** A watch, or a working directory, does not show as a descriptor does, so those can still be left behind (`busy-parent-leaves-a-watch-behind`). Turning back every call that uses a stand-in would keep them.
+But it would spend the one restart of calls that merely pass through, and so bring back [the `ESTALE` that stand-ins cured](../a-node-for-each-place.md).
+A node in [a layer of overlayfs](overlay-goes-through-a-moved-directory.md) must not move, so the rule does not hold there.
+
+**Test.** `busy-parent-leaves-a-lock-behind`, `busy-parent-leaves-a-lock-behind-for-one-who-enters`, `repeated-moves-leave-a-lock-behind` and `unseen-renames-leave-a-lock-behind`.
