@@ -19,8 +19,7 @@ A witness that has heard of the marker has heard of the open. If none has, or th
 **Cost of that.** During an absence, one PUT when the steward's mount opens an older file for writing, unless it has nothing new to report. The wait of up to 30 s follows a true crash only if that came within about 0.15 s
 of such an open, or no witness is left, as on a volume with two mounts. A marker that nobody has heard of counts as an unheard write, so it makes a lost move of a directory conflict if the steward never returns.
 
-**Not covered.** By reading, and with no test: an open on another mount that only the steward has heard of, if a firewall then rejects that mount while the steward crashes or is rejected too.
-A marker for every mount's opens would cover it, at a PUT each.
+Every mount's opens [now store a marker](late-removal-takes-a-rejected-mounts-open.md).
 
 **Test.** `a_removal_spares_a_file_that_a_mount_opened_for_writing_as_it_was_cut_off`, and the four that follow it in `tools/simulator/src/tests/witnesses.rs`.
 

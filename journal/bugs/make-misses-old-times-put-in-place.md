@@ -14,8 +14,12 @@ makes today. So it traded one wrong answer for the same one, and moved the times
 
 **Cost.** One PUT's time for each such rename, as for each file that `rsync -t` replaces, and each `ln -sfn`. Editors' saves and renames to new names do not wait, and nothing does under `--async-close`.
 
-**Still open.** A `symlink` or `link` after an `unlink` does not wait (`make-misses-a-link-that-is-made-anew`, which is expected to fail). Programs use those pairs as locks, many times a second.
-Nor does a rename that is [in the way of a directory's move](slow-rename-leaves-a-lock-behind.md) (`make-misses-a-swap-that-gave-way`).
+**Links that are made anew.** A `symlink` or `link` to a name whose removal is not yet stored now waits in the same way (`make-misses-a-link-that-is-made-anew`, `make-misses-a-hard-link-that-is-made-anew`).
+Programs use those pairs as locks, and each turn at such a lock now costs one PUT's time.
+
+**A call that gives way.** One that is [in the way of a directory's move](slow-rename-leaves-a-lock-behind.md) cannot wait for the store. It now offers its batch to the steward, and waits up to 0.1 s for an answer
+(`make-misses-a-swap-that-gave-way`). That does not cover the steward's own mount (`make-misses-a-stewards-swap-that-gave-way`, which is expected to fail), one that is cut off, or over 256 KiB of unsaved changes.
+Calling such a change a conflict, if its old name has been read, would cover them all. It has not been tried, since a mount would lose all its unsaved work for a mere read.
 
 **Test.** `make-misses-old-times-put-in-place`, and `resumed-move-keeps-an-old-output-old` for what the first attempt broke. The cases that need such a rename to be lost now defer their closes.
 

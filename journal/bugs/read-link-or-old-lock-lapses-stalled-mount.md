@@ -14,8 +14,9 @@ then writes to what it found, no longer stops a late swap. It looks the same as 
 
 **Test.** `read-link-or-old-lock-lapses-stalled-mount`, `resumed-change-takes-the-path-of-a-lock`.
 
-**Why no fix is possible** for a lock on a directory (`resumed-removal-takes-a-locked-directory`). FUSE's operations for directories (`fuse_dir_operations` in `fs/fuse/dir.c`) have
+**Still open** is a lock on a directory (`resumed-removal-takes-a-locked-directory`). FUSE's operations for directories (`fuse_dir_operations` in `fs/fuse/dir.c`) have
 neither `flock` nor `lock`, so the kernel keeps such a lock to itself. The daemon sees only an open directory, as for any `ls` or watcher, and must not lapse a mount for that.
-Such a lock excludes no other mount in any case.
+Such a lock excludes no other mount in any case. A daemon that sees its callers could look for one in `/proc/locks` before it gives an absent writer the directory's lease, and have that writer lapse. That has not been tried.
+A daemon in another pid namespace is not shown those locks, so for it no fix is possible.
 
 **Attacked.** With a holder that was stalled too during the redo. Its lock file was removed ([since mended](redo-misjudges-old-and-dormant-locks.md)).

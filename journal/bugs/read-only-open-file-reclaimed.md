@@ -11,6 +11,7 @@ every second (`mount/polling.rs`). A steward reclaims no orphan in its first 2.5
 read-only mounts until it has compacted (`steward/retirement.rs`).
 
 **What is left.** A mount that cannot write cannot make anybody wait for it. If it has no steward, and is stalled or cut off throughout those 2.5 s, the file can still go (`stalled-read-only-mount-loses-open-file`, expected to fail).
+No fix is possible: the writer sees the same store and the same silence whether or not such a mount exists, and must reclaim in the end. A longer wait only takes a longer stall.
 
 **Cost.** One GET a second on such a mount. `tarn gc` of a paused volume takes up to 2.5 s longer if there are orphans, and so does an unmount that compacts just after the mount.
 

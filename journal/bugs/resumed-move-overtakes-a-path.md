@@ -20,4 +20,5 @@ in their paths, and each name is sent twice. Of two that use the same name, only
 mistake: one walk's restart had the kernel detach the mount in which another was held up, and that one's file was made there. It now looks there too.
 
 **Not covered.** `bind` (`resumed-move-overtakes-a-bind`, which is expected to fail). `unix_bind_bsd` in `net/unix/af_unix.c` hands `ESTALE` to its program and does not walk again. The request
-looks the same as one from a program that works inside the moved directory, which must not fail.
+looks the same as one from a program that works inside the moved directory, which must not fail. A daemon that sees its callers could report as written each directory that a `bind` looks up during an absence.
+That has not been tried: for 30 s after any crash, no name could be cached and each lookup of a directory would read `/proc`. Under any other daemon no fix is possible.

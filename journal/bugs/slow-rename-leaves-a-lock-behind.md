@@ -12,7 +12,7 @@ If its thread can be seen, that thread's next call then waits at its first step 
 queues behind it, and keeps the daemon's own lookup out. `slow-rename-beside-a-create-leaves-a-lock-behind` has such a change.
 
 **Cost.** That next call waits for some milliseconds, and 2 s at most. A rename that has given way is as all of them were before they waited: if the mount then stalls, and another builds from the old source, `make` misses it
-(`make-misses-a-swap-that-gave-way`, which is expected to fail). That takes a move, a swap and a stall together, where the lock was lost by the first two alone.
+([since narrowed](make-misses-old-times-put-in-place.md)). That takes a move, a swap and a stall together, where the lock was lost by the first two alone.
 
 **Left open then, and [mended since](busy-parent-leaves-a-lock-behind.md).** Callers that cannot be seen cannot be held back, so three that rename without a pause still leave the move no gap, as they did before renames waited (`unseen-renames-leave-a-lock-behind`).
 

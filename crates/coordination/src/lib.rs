@@ -17,6 +17,7 @@
 
 mod checkpoint;
 mod config;
+mod dismissed;
 mod election;
 mod error;
 mod head;

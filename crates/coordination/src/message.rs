@@ -95,6 +95,8 @@ pub(crate) struct Join {
     pub(crate) next_report: Option<ReportId>,
     /// The inodes of which a [`Shown`] of the mount's may not have reached every other.
     pub(crate) unheard: Vec<Ino>,
+    /// A revision of the head, and how much longer read leases can last if no steward has renewed that one.
+    pub(crate) read_leases_left: Option<(u64, Duration)>,
     /// Present if the mount knows that it has been suspended, in which case it brings no leases or
     /// batches and asks to resume. The value is the last slot that it knew its lane to hold.
     #[serde(deserialize_with = "or_default")]
@@ -117,6 +119,8 @@ pub(crate) struct Testimony {
     pub(crate) accounts: Vec<Account>,
     /// As in [`Roster`].
     pub(crate) crashed: Vec<WriterId>,
+    /// As in [`ToMount::Dismissed`].
+    pub(crate) dismissed: Vec<Watermark>,
 }
 
 /// What other mounts have done during one writer's absence.
@@ -329,6 +333,8 @@ pub(crate) enum ToMount {
     },
     /// The runs of the index that the next head will name, in case the steward fails before it can say that it does.
     NextIndex(Vec<Place>),
+    /// How far these dismissed writers' batches went, for the next steward's benefit.
+    Dismissed(Vec<Watermark>),
 }
 
 /// The place of a [`ToMount::Shown`] or a [`ToMount::Unheard`] among all those of one term.

@@ -189,6 +189,11 @@ impl Handles {
         self.unless_deferred(ino, async { Ok(self.context.mount.store_changes().await?) }).await
     }
 
+    /// The next best thing to [`Self::store_as_close_would`], in the time of a round trip to the steward.
+    pub async fn entrust_changes(&self) {
+        self.context.mount.entrust_changes().await;
+    }
+
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;

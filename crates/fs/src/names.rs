@@ -120,6 +120,12 @@ impl Names {
             .await
     }
 
+    /// Whether `name` has a change that is not yet stored. If it is free, the store may still have what it named.
+    pub async fn is_unsaved(&self, parent: Ino, name: &[u8]) -> Result<bool> {
+        let key = inode::entry_key(parent, name)?;
+        self.context.inspect(|transaction| Ok(!transaction.is_key_saved(&key))).await
+    }
+
     /// A name that has been found to refer to a directory goes on doing so for as long as this stays the
     /// same. It is nothing on a mount that cannot promise that.
     pub async fn tenure(&self) -> Result<Option<Tenure>> {

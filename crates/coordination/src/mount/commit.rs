@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
+use tokio::time::timeout;
 
 use super::doubts::Opening;
 use super::losses::Loss;
@@ -22,7 +23,7 @@ use crate::Unavailable;
 use crate::lease::Mode;
 use crate::message::ToSteward;
 use crate::previews::{News, Preview};
-use crate::timing::FLUSH;
+use crate::timing::{FLUSH, MOMENT};
 
 /// The most that is normally offered at once. More would hold up the lease messages that queue
 /// behind it on the link.
@@ -67,6 +68,18 @@ impl Mount {
             Ok(everything.map(|barrier| Barrier { sequence: 0, ..barrier }))
         })
         .await
+    }
+
+    /// Hands this mount's changes to the steward, which stores them even if this mount then stalls. For a
+    /// caller that cannot wait for the store. It does nothing for the steward's own mount, or for large changes.
+    pub async fn entrust_changes(&self) {
+        let is_offered = self.shared.with_state(|state| {
+            state.session.as_ref().is_some_and(|session| !session.hosts_steward)
+                && self.shared.reveal_if_small(state).is_none()
+        });
+        if is_offered {
+            let _ = timeout(MOMENT, self.shared.round_trip()).await;
+        }
     }
 
     /// Succeeds only if this mount may still write, which takes a steward's recent word: a lane
@@ -185,10 +198,10 @@ impl Mount {
         .await
     }
 
-    /// On the steward's own mount, waits until a marker that follows all its uses is durable (`uses.rs`).
+    /// Waits until a marker that follows all this mount's uses is durable (`uses.rs`).
     pub(super) async fn store_marker(&self) -> Result<(), Unavailable> {
         self.pass(|state| {
-            if !state.session.as_ref().is_some_and(|session| session.hosts_steward) {
+            if state.session.is_none() {
                 return Ok(None);
             }
             if state.uses.take_unmarked() {

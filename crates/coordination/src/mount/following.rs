@@ -129,6 +129,9 @@ impl Shared {
             }
             ToMount::Used { absent, uses } => state.uses.note_reported(absent, uses),
             ToMount::Account(account) => state.uses.note_account(account),
+            ToMount::Dismissed(writers) => {
+                writers.into_iter().for_each(|last| state.uses.dismissed.note(last))
+            }
             ToMount::ShareLane(share) => state.shares_lane = share,
             ToMount::Condemn(orphans) if self.in_use.find_held.get().is_some() => {
                 self.condemn_unless_held(state, orphans);

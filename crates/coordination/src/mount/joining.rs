@@ -96,6 +96,9 @@ impl Shared {
             unheard: state.reporting.unconfirmed(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
             next_index: state.uses.next_index.clone(),
+            read_leases_left: state
+                .read_leases_end
+                .map(|(revision, end)| (revision, end - state.now)),
         };
         let settled_slot = lane.map_or(0, |lane| lane.settled_slot());
         (join, Joining { link_number, hosts_steward, heartbeat, settled_slot })

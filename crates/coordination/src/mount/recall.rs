@@ -121,7 +121,7 @@ impl Shared {
 
     /// Offers all the changes so far to the steward, if they are small. Otherwise it starts storing
     /// them, and returns the ticket to wait for.
-    fn reveal_if_small(self: &Arc<Self>, state: &mut State) -> Option<u64> {
+    pub(super) fn reveal_if_small(self: &Arc<Self>, state: &mut State) -> Option<u64> {
         self.close_batch(state);
         let outbox = &state.writer.as_ref()?.outbox;
         let bytes: usize =

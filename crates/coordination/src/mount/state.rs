@@ -21,6 +21,7 @@ use super::view::View;
 use super::writer::{Life, Writer};
 use crate::MountError;
 use crate::message::{Roster, ToSteward};
+use crate::timing::drift_over;
 
 pub(super) struct State {
     /// The time when the lock was taken.
@@ -37,6 +38,8 @@ pub(super) struct State {
     pub(super) epoch: Epoch,
     /// What the last steward to welcome this mount said of its read leases, and its epoch.
     pub(super) read_lease_max: Option<(Epoch, Duration)>,
+    /// The last revision of that steward's head to have been read, and when the read leases that it allows end.
+    pub(super) read_leases_end: Option<(u64, Moment)>,
     pub(super) roster: Roster,
     /// Set while mounts that the roster cannot list may have pages of the files before this one.
     pub(super) first_new_file: Option<Ino>,
@@ -104,6 +107,7 @@ impl State {
             link_number: 0,
             epoch: head.epoch,
             read_lease_max: None,
+            read_leases_end: None,
             roster: Roster::default(),
             first_new_file: None,
             uses: Uses::default(),
@@ -133,6 +137,17 @@ impl State {
 
     pub(super) fn writer_id(&self) -> Option<WriterId> {
         self.writer.as_ref().map(|writer| writer.id)
+    }
+
+    /// Takes in a `head` that has just been read.
+    pub(super) fn note_head(&mut self, head: &Head) {
+        self.hear_of(head.epoch);
+        if let Some((_, longest)) = self.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch)
+            && self.read_leases_end.is_none_or(|(revision, _)| revision < head.revision)
+        {
+            let longest = longest.max(head.long_read_lease());
+            self.read_leases_end = Some((head.revision, self.now + longest + drift_over(longest)));
+        }
     }
 
     pub(super) fn hear_of(&mut self, epoch: Epoch) {

@@ -85,7 +85,7 @@ impl Supervisor {
         self.request = None;
         if let Answer::Head { current, .. } = &answer {
             match current.head.volume == self.shared.reader.volume() {
-                true => self.shared.with_state(|state| state.hear_of(current.head.epoch)),
+                true => self.shared.with_state(|state| state.note_head(&current.head)),
                 false => answer = Answer::Unreadable(MountError::NoVolume),
             }
         }

@@ -7,22 +7,24 @@
 //! A use is reported before the lease under which it was made is given back. So the absent writer has
 //! heard of it by the time that it is granted the inode. A mount that is cut off loses its leases without
 //! a word, so an open for writing also waits until the steward has heard of it. A steward can take
-//! that word with it, so an open on its own mount also stores a *marker*, which is an empty batch. Either
+//! that word with it, so the open then stores a *marker*, which is an empty batch. Either
 //! the other mounts hear of that, and of the open before it, or the next steward finds it in the lane.
 //!
 //! The mount also keeps a copy of what the steward knows about each absence, for the next steward
 //! (`steward/witnesses.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tarn_format::{DurableBatch, Ino, Key, KeyRange, Manifest, Place, WriterId};
 use tarn_host::Link;
 
-use super::shared::Mount;
+use super::shared::{Mount, Shared};
 use super::writer::Writer;
 use crate::Unavailable;
+use crate::dismissed::Dismissed;
 use crate::message::{Account, Roster, Sender, Testimony, ToSteward, Use, Welcome};
 use crate::missed::Missed;
 
@@ -33,12 +35,13 @@ const MISSED_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 8;
 #[derive(Default)]
 pub(super) struct Uses {
     by_absent: Mutex<BTreeMap<WriterId, Noted>>,
-    /// Whether a use other than a read has been noted since the last marker.
+    /// Whether a use other than a read has been noted, or brought by a join, since the last marker.
     is_unmarked: AtomicBool,
     /// How far the copies go, as in [`Testimony`].
     index: Option<Vec<Place>>,
     pub(super) next_index: Option<Vec<Place>>,
     published: BTreeMap<WriterId, u64>,
+    pub(super) dismissed: Dismissed,
 }
 
 struct Noted {
@@ -53,22 +56,33 @@ struct Noted {
 }
 
 impl Mount {
-    /// Waits until the steward has heard of this mount's uses so far, if an absent writer may know of `ino`.
+    /// Waits until this mount's uses so far will outlast the steward, if an absent writer may know of `ino`.
     pub async fn confirm_use(&self, ino: Ino) -> Result<(), Unavailable> {
         let shared = &self.shared;
-        if !shared.with_state(|state| state.uses.concerns(ino)) {
-            return Ok(());
+        while shared.with_state(|state| state.uses.concerns(ino)) {
+            // Links are ordered, and a join on a new link brings all the uses again.
+            let link = shared.round_trip().await?;
+            self.store_marker().await?;
+            // Otherwise a suspension may have dropped the marker.
+            if shared.with_state(|state| state.link_number == link) {
+                break;
+            }
         }
-        // Links are ordered, and a join on a new link brings all the uses again.
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// Waits until a steward has answered a heartbeat that was sent after now, and returns the number of its link.
+    pub(super) async fn round_trip(self: &Arc<Self>) -> Result<u64, Unavailable> {
         let asked_at = {
-            let mut liveness = shared.liveness.lock();
-            let now = shared.setup.host.now();
+            let mut liveness = self.liveness.lock();
+            let now = self.setup.host.now();
             liveness.beat(now);
             now
         };
-        let is_answered = || shared.liveness.lock().answered_for() >= Some(asked_at);
-        shared.wait(|_| is_answered().then_some(())).await?;
-        self.store_marker().await
+        let is_answered = || self.liveness.lock().answered_for() >= Some(asked_at);
+        self.wait(|state| is_answered().then_some(state.link_number)).await
     }
 }
 
@@ -119,6 +133,7 @@ impl Uses {
     /// The copies lack what has happened since the last link broke, until the steward sends its accounts.
     pub(super) fn note_welcome(&mut self, welcome: &Welcome) {
         self.note_index(&welcome.manifest);
+        *self.is_unmarked.get_mut() = true;
         self.published = welcome.published.iter().map(|it| (it.writer, it.sequence)).collect();
         for noted in self.by_absent.get_mut().values_mut() {
             (noted.unheard, noted.missed) = (None, None);
@@ -175,6 +190,7 @@ impl Uses {
             members: roster.members.iter().map(|(writer, _)| *writer).collect(),
             accounts: roster.absent.iter().map(|it| it.writer).map(account).collect(),
             crashed: roster.crashed.clone(),
+            dismissed: self.dismissed.iter().collect(),
         }
     }
 }

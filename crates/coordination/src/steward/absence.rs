@@ -31,7 +31,7 @@ pub(super) struct Backlog {
 pub(super) struct Inheritance {
     /// As in [`Account`].
     pub(super) unheard: Option<BTreeSet<WriterId>>,
-    /// Those of them that may have opened files unheard, as stewards. `None` if anybody may have.
+    /// Those of them that may have opened files unheard. `None` if anybody may have.
     pub(super) openers: Option<BTreeSet<WriterId>>,
     /// As in [`Account`], until the writer's join shows when its absence began.
     pub(super) since: Option<u64>,

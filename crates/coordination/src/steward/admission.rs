@@ -8,7 +8,7 @@ use super::outgoing::Outgoing;
 use super::peer::{Peer, PeerLink, Standing};
 use super::{End, Steward};
 use crate::election::enrol;
-use crate::message::{Join, ToMount, Watermark, Welcome};
+use crate::message::{Join, Message, ToMount, Watermark, Welcome};
 use crate::missed::Missed;
 use crate::timing;
 
@@ -188,6 +188,10 @@ impl Steward {
         }
         self.holders.welcome(writer, &mut self.peers);
         self.peers[writer].send_uses();
+        let dismissed: Vec<_> = self.ledger.dismissed().collect();
+        if !dismissed.is_empty() {
+            self.peers[writer].defer(ToMount::Dismissed(dismissed).encode());
+        }
         let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
         let accounts: Vec<_> = others.filter_map(Peer::account).collect();
         accounts.into_iter().for_each(|it| self.peers[writer].send(&ToMount::Account(it)));

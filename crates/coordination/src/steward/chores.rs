@@ -29,7 +29,7 @@ use super::peer::Standing;
 use super::peers::Peers;
 use super::renewal::Renewal;
 use crate::lane::slots_beyond_seal;
-use crate::message::{Testimony, ToMount, Watermark};
+use crate::message::{Message, Testimony, ToMount, Watermark};
 use crate::timing;
 
 pub(super) struct Chores {
@@ -259,7 +259,10 @@ impl Chores {
         for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
             let resumed_after = peers[record.writer].absence().and_then(|it| it.resumed_after);
             peers.remove(record.writer);
-            ledger.dismiss(record.writer, resumed_after);
+            if let Some(last) = ledger.dismiss(record.writer, resumed_after) {
+                let message = ToMount::Dismissed(vec![last]).encode();
+                peers.iter_mut().for_each(|peer| peer.defer(message.clone()));
+            }
             offers.dismiss(record.writer, peers.iter_mut().map(|peer| &mut peer.dependencies));
             let revision = renewal.record_in_time();
             if let Some(end) = record.end.filter(|end| end.sealed) {

@@ -1,20 +1,17 @@
 //! The durable batches that are not yet in the index, in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tarn_format::{BatchId, DurableBatch, Member, WriterId};
 
+use crate::dismissed::Dismissed;
 use crate::message::{Stored, Watermark};
-
-/// More than leave a volume in the course of any suspension.
-const DISMISSED_MAX: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     /// How far each listed writer's batches are published, and its lane is known.
     watermarks: BTreeMap<WriterId, Watermark>,
-    /// How far the batches go of the last writers to be dismissed.
-    dismissed: VecDeque<Watermark>,
+    dismissed: Dismissed,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
 }
@@ -41,15 +38,25 @@ impl Ledger {
 
     /// From now on, late copies of `writer`'s batches are ignored. If it has ended in the middle of a redo, its
     /// numbers after `resumed_after` may stand for other batches than they first did.
-    pub(super) fn dismiss(&mut self, writer: WriterId, resumed_after: Option<u64>) {
-        let Some(mut last) = self.watermarks.remove(&writer) else { return };
+    pub(super) fn dismiss(
+        &mut self,
+        writer: WriterId,
+        resumed_after: Option<u64>,
+    ) -> Option<Watermark> {
+        let mut last = self.watermarks.remove(&writer)?;
         last.sequence = last.sequence.min(resumed_after.unwrap_or(u64::MAX));
-        self.dismissed.truncate(DISMISSED_MAX - 1);
-        self.dismissed.push_front(last);
+        self.dismissed.note(last);
+        Some(last)
+    }
+
+    /// Takes in an earlier steward's dismissals, but for those that never reached the head.
+    pub(super) fn inherit_dismissed(&mut self, dismissed: Vec<Watermark>) {
+        let unlisted = dismissed.into_iter().filter(|it| !self.watermarks.contains_key(&it.writer));
+        unlisted.for_each(|last| self.dismissed.note(last));
     }
 
     pub(super) fn dismissed(&self) -> impl Iterator<Item = Watermark> {
-        self.dismissed.iter().copied()
+        self.dismissed.iter()
     }
 
     pub(super) fn watermark(&self, writer: WriterId) -> Watermark {

@@ -130,6 +130,8 @@ struct Steward {
     /// Present until every lane of the last epoch is accounted for.
     recovery: Option<Recovery>,
     inherited_read_lease: Moment,
+    /// The revision of the head that this term's first replaced.
+    replaced_revision: u64,
     /// Until this time there may be *strays*: mounts that were sealed without ever joining this
     /// steward, and that may still answer from cache.
     strays_until: Moment,
@@ -173,6 +175,7 @@ impl Steward {
             succession: claim.succession,
             recovery: Some(Recovery::new(now, claim)),
             inherited_read_lease: claim.inherited_read_lease,
+            replaced_revision: current.head.revision.saturating_sub(1),
             must_mark: false,
             strays_until: match has_inherited_strays {
                 true => claim.inherited_read_lease,

@@ -96,6 +96,7 @@ impl Rig {
             suspended_at,
             resumed_after: None,
             next_index: None,
+            read_leases_left: None,
             testimony: Default::default(),
             next_report: None,
             unheard: Vec::new(),

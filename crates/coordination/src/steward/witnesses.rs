@@ -28,16 +28,22 @@ impl Steward {
             members: Vec::new(),
             accounts: self.peers.iter().filter_map(Peer::account).collect(),
             crashed: self.peers.crashed(),
+            dismissed: self.ledger.dismissed().collect(),
         };
         let stored = (!testimony.accounts.is_empty()).then(|| testimony.to_stored());
         stored.filter(|stored| stored.len() <= STORED_BYTES_MAX).unwrap_or_default()
     }
 
-    /// Takes in what a join says of other writers' absences.
+    /// Takes in what a join says of other writers' absences, and of the last steward's read leases.
     pub(super) fn hear_witness(&mut self, join: &mut Join) {
         let inheritances = self.peers.iter_mut().filter_map(|it| it.backlog.inheritance.as_mut());
         for unheard in inheritances.filter_map(|it| it.unheard.as_mut()) {
             unheard.retain(|writer| Some(*writer) != join.writer);
+        }
+        // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
+        if let Some((_, left)) = join.read_leases_left.filter(|it| it.0 == self.replaced_revision) {
+            self.inherited_read_lease = self.inherited_read_lease.min(self.now + left);
+            self.strays_until = self.strays_until.min(self.now + left);
         }
         let mut testimony = std::mem::take(&mut join.testimony);
         let present = Testimony::index_of(&self.renewal.head().manifest);
@@ -48,6 +54,7 @@ impl Steward {
     }
 
     pub(super) fn hear_testimony(&mut self, mut testimony: Testimony) {
+        self.ledger.inherit_dismissed(std::mem::take(&mut testimony.dismissed));
         for account in &mut testimony.accounts {
             self.handle_uses(account.absent, std::mem::take(&mut account.uses));
         }

@@ -26,11 +26,15 @@ impl Namespace {
         if node.kind != Kind::Socket {
             self.confirm_paths(check, [&dentry]).await?;
         }
+        let takes_place = node.kind == Kind::Symlink && self.is_unsaved(&dentry).await?;
         let made = self
             .filesystem
             .names
             .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
+        if takes_place {
+            self.store_antedated(check.caller.thread, made.ino, [dentry.directory; 2]).await;
+        }
         let (node, unsent) = self.begin_naming(check.caller.thread, &dentry, &made);
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
@@ -50,13 +54,21 @@ impl Namespace {
         self.cache.end_write_call(ino).await;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
         self.filesystem.commits.publish(ino).await?;
-        let unsent =
-            self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
-        let stat = self
+        let (thread, takes_place) = (check.caller.thread, self.is_unsaved(&dentry).await?);
+        let register = || self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
+        let mut unsent = register();
+        let mut stat = self
             .filesystem
             .names
             .link(check, ino, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
+        if takes_place {
+            // Other mounts' alerts must not wait for this one's store.
+            drop(unsent);
+            self.store_antedated(thread, ino, [dentry.directory; 2]).await;
+            unsent = register();
+            stat = self.filesystem.inodes.stat(ino).await.unwrap_or(stat);
+        }
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
@@ -134,14 +146,8 @@ impl Namespace {
         }
         if lock_file.is_some() {
             self.store_change_of(lock_file).await;
-        } else {
-            tokio::select! {
-                biased;
-                () = self.store_change_of(renamed.antedated) => {}
-                // That lookup would give up, and leave its directory's watches behind for good.
-                // Going without the store does harm only if this mount then stalls.
-                () = self.until_in_way_of_lookup(thread, [from.directory, to.directory]) => {}
-            }
+        } else if let Some(ino) = renamed.antedated {
+            self.store_antedated(thread, ino, [from.directory, to.directory]).await;
         }
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
@@ -172,6 +178,24 @@ impl Namespace {
         }
         let found = self.filesystem.names.lookup(self.nodes.ino(dentry.directory), &dentry.name);
         Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
+    }
+
+    async fn is_unsaved(&self, dentry: &Dentry) -> Result<bool> {
+        self.filesystem.names.is_unsaved(self.nodes.ino(dentry.directory), &dentry.name).await
+    }
+
+    /// Waits for the store, since `ino` has taken another's place with times that a redo may not move.
+    /// `thread` holds the locks of `parents`.
+    async fn store_antedated(&self, thread: Thread, ino: Ino, parents: [NodeId; 2]) {
+        tokio::select! {
+            biased;
+            () = self.store_change_of(Some(ino)) => {}
+            // That lookup would give up, and leave its directory's watches behind for good.
+            // Going without the store does harm only if the steward then fails to store the change.
+            () = self.until_in_way_of_lookup(thread, parents) => {
+                Box::pin(self.filesystem.handles.entrust_changes()).await;
+            }
+        }
     }
 
     /// Waits until the change of a name of `inode` is stored.

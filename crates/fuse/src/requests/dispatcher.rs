@@ -168,7 +168,7 @@ impl Dispatcher {
             // A change of a name that waits to be stored succeeds even if its time runs out.
             let age = filesystem.begin_waiting().moment() - began.unwrap_or(arrival).moment();
             let is_overdue =
-                matches!(operation, Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
+                matches!(operation, Create | Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
             if (has_failed || is_overdue) && filesystem.is_in_outage() {
                 self.queues.note_failure(heading, arrival);
             }

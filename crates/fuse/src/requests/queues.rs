@@ -78,7 +78,11 @@ impl Queues {
         let mut failures = self.failures.lock();
         while failures.fresh.pop_front_if(|(at, _)| at.elapsed() > SUCCESSION).is_some() {}
         self.has_failures.store(!failures.fresh.is_empty(), Ordering::Relaxed);
-        if failures.fresh.iter().any(|(_, failed)| repeats(request, *failed)) {
+        if failures
+            .fresh
+            .iter()
+            .any(|(_, failed)| repeats(request, *failed) || goes_on(request, *failed))
+        {
             return Began::LONG_AGO;
         }
         if !failures.fresh.iter().any(|(_, failed)| may_have_awaited(request, *failed)) {
@@ -108,6 +112,13 @@ impl Queues {
 fn repeats(request: Heading, failed: Heading) -> bool {
     let subject = |it: Heading| (it.thread, it.node, it.kind, it.looked_up);
     subject(request) == subject(failed) && (request.fills_pages || request.looked_up.is_some())
+}
+
+/// Whether it is the lookup with which a create goes on, though its check of permissions has failed. A new
+/// call would have had to pass such a check first.
+fn goes_on(request: Heading, failed: Heading) -> bool {
+    (request.thread, request.node) == (failed.thread, failed.node)
+        && (request.kind, failed.kind) == (Ok(FUSE_LOOKUP), Ok(FUSE_GETATTR))
 }
 
 fn may_have_awaited(request: Heading, failed: Heading) -> bool {

@@ -1,13 +1,10 @@
-"""`make` says for ever that there is nothing to do, if a stalled mount had removed a link and made another of that name, which leads to older times.
-
-Only a rename waits until such a change is stored (journal/bugs/make-misses-old-times-put-in-place.md).
-"""
+"""`make` builds again if a mount has removed a link and made another of that name, which leads to older times, though that mount then stalled."""
 import os
 import subprocess
 import threading
 
 
-def run(rig):
+def run(rig, link=lambda top, version: os.symlink(version, top / "in")):
     rig.start(latency="5")
     may_store = threading.Event()
     may_store.set()
@@ -15,10 +12,10 @@ def run(rig):
     builder, linker = rig.mount("builder"), rig.mount("linker", env=held)
     for version in "12":
         (linker / version).write_text(version)
-    os.symlink("1", linker / "in")
+    link(linker, "1")
     (linker / "Makefile").write_text("out: in\n\tcp $< $@\n")
     may_store.clear()
-    os.unlink(linker / "in"), os.symlink("2", linker / "in")
+    os.unlink(linker / "in"), link(linker, "2")
     rig.pause("linker")
     subprocess.run(["make", "-sC", builder], check=True)
     may_store.set()

@@ -1,6 +1,6 @@
-"""`make` misses a swap of a link, if a lookup of a directory that another mount had moved needed that rename's locks, and the mount then stalled.
+"""`make` sees a swap of a link, though a lookup of a directory that another mount had moved needed that rename's locks, and the mount then stalled.
 
-Cause: such a rename returns before it is stored, or the moved directory would lose its locks. See journal/bugs/slow-rename-leaves-a-lock-behind.md.
+Such a rename cannot wait for the store, and so hands its change to the steward.
 """
 import contextlib
 import os
@@ -9,12 +9,15 @@ import threading
 import time
 
 
-def run(rig):
+def run(rig, is_steward=False):
     rig.start(latency="5")
     may_store = threading.Event()
     may_store.set()
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or method != "PUT" or "/log/" not in path else None)
-    there, here = rig.mount("there"), rig.mount("here", env=held)
+    if is_steward:
+        here, there = rig.mount("here", env=held), rig.mount("there")
+    else:
+        there, here = rig.mount("there"), rig.mount("here", env=held)
     for directory in "left/work", "right":
         (there / directory).mkdir(parents=True)
     os.open(here / "left/work", os.O_RDONLY)

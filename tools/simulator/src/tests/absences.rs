@@ -7,11 +7,12 @@ use tarn_fs::RenameMode;
 use tokio::time::sleep;
 
 use super::{assert_sound, make_file, mount};
-use crate::client::Finish;
+use crate::client::{Client, Finish};
 use crate::history::{Call, Data, Edit, Fact, Name};
 use crate::machine::network::{Cut, CutKind};
 use crate::machine::store::Outage;
 use crate::run::simulate;
+use crate::world::World;
 use crate::{Activity, Fault, Plan, Strike, Target, chronicle, run, workload};
 
 fn root(name: &str) -> Name {
@@ -304,17 +305,38 @@ fn a_commit_is_not_refused_over_a_lost_change_that_no_program_was_shown() {
 /// The maker has stored its change, has changed the file again, and has been struck from the head.
 #[test]
 fn a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left() {
-    commit_after_maker_has_left(false);
+    commit_after_maker_has_left(async |_, _| {});
 }
 
-/// Only the steward that dismissed the maker knew how far its batches went.
+/// The steward that dismissed the maker leaves its list in the head.
+#[test]
+fn a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward() {
+    commit_after_maker_has_left(async |world, steward| {
+        world.leave(&world.node(steward.process.id).unwrap()).await;
+        mount(world).await;
+    });
+}
+
+#[test]
+fn a_witness_tells_the_next_steward_of_a_maker_that_has_left() {
+    commit_after_maker_has_left(async |world, steward| {
+        let witness = mount(world).await;
+        sleep(Duration::from_secs(1)).await;
+        world.kill(&world.node(steward.process.id).unwrap());
+        witness.call(Call::List(Ino::ROOT)).await.unwrap();
+    });
+}
+
+/// Nobody is left who knew how far the maker's batches went.
 #[test]
 #[should_panic(expected = "the commit was refused")]
-fn a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward() {
-    commit_after_maker_has_left(true);
+fn a_commit_is_not_refused_over_a_stored_change_whose_maker_left_before_all_the_others_died() {
+    commit_after_maker_has_left(async |world, steward| {
+        world.kill(&world.node(steward.process.id).unwrap());
+    });
 }
 
-fn commit_after_maker_has_left(is_steward_replaced: bool) {
+fn commit_after_maker_has_left(then: impl AsyncFn(&World, &Client)) {
     let mut committed = Ok(());
     let outcome = simulate(&Plan::calm(), 0, async |world| {
         let (steward, maker, writer) = (mount(world).await, mount(world).await, mount(world).await);
@@ -332,10 +354,7 @@ fn commit_after_maker_has_left(is_steward_replaced: bool) {
             world.leave(&world.node(maker.process.id).unwrap()).await;
             sleep(Duration::from_secs(15)).await;
             assert_eq!(world.head().await.members.len(), 2);
-            if is_steward_replaced {
-                world.leave(&world.node(steward.process.id).unwrap()).await;
-                mount(world).await;
-            }
+            then(world, &steward).await;
             world.bucket.outages.lock().clear();
             world.switch.break_connections(writer.process.id, 1.0);
             world.switch.mend(cut);

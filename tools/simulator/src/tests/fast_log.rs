@@ -7,17 +7,17 @@ use futures::future::join;
 use tarn_format::{Ino, Kind};
 use tarn_fs::Errno;
 use tarn_store::Backend;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{assert_sound, make_file, mount};
 use crate::client::{Client, Finish};
 use crate::fault::Side;
-use crate::history::{Call, Data, Edit};
+use crate::history::{Call, Data, Edit, Fact};
 use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::workload::Role;
 use crate::world::World;
-use crate::{Fault, Plan, workload};
+use crate::{Fault, Plan, chronicle, workload};
 
 const SEEDS: u64 = 200;
 
@@ -129,5 +129,30 @@ fn a_read_does_not_wait_for_a_peer_that_is_cut_off_from_the_log_alone() {
             futures::join!(cut, stats, workload::read(&reader, files[0])).2.unwrap();
         });
         assert_sound(&outcome);
+    }
+}
+
+/// The successor has not used the log lately, and so finds out only in office that its route there is slow.
+#[test]
+#[should_panic(expected = "the healthy mount waited")]
+fn a_successor_with_a_slow_route_to_the_log_holds_nobody_up_for_longer() {
+    let plan = Plan { fast_log: Some(Side::Log), ..Plan::calm() };
+    for seed in 0..40 {
+        let mut waited = Duration::ZERO;
+        let outcome = simulate(&plan, seed, async |world| {
+            let (steward, slow, healthy) =
+                (mount(world).await, mount(world).await, mount(world).await);
+            let ino = make_file(&steward, "file").await;
+            chronicle::record(slow.process.id, Fact::Harmed);
+            world.log_bucket.outages.lock().push((Some(slow.process.id), Outage::Crawling));
+            world.kill(&world.node(steward.process.id).unwrap());
+            let began = Instant::now();
+            healthy.call(Call::SetMode(ino, 0o600)).await.unwrap();
+            waited = began.elapsed();
+            world.log_bucket.outages.lock().clear();
+            sleep(Duration::from_secs(5)).await;
+        });
+        assert_sound(&outcome);
+        assert!(waited.as_millis() <= 5000, "seed {seed}: the healthy mount waited for {waited:?}");
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use tarn_format::Ino;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{assert_sound, make_file, mount};
 use crate::fault::Side;
@@ -52,6 +52,35 @@ fn a_newcomer_on_another_machine_replaces_a_steward_that_has_died_but_not_one_be
                 }
             }
             assert_eq!(world.mount(&node).await.unwrap().is_ok(), has_died);
+        });
+        assert_sound(&outcome);
+    }
+}
+
+/// The newcomer may take over before the others do. It cannot tell for how long the head has stood, but they can.
+#[test]
+fn a_steward_that_is_killed_and_mounted_again_holds_the_others_up_for_no_longer() {
+    for seed in 0..60 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let (steward, other) = (mount(world).await, mount(world).await);
+            let ino = make_file(&steward, "file").await;
+            other.call(Call::Stat(ino)).await.unwrap();
+            world.kill(&world.node(steward.process.id).unwrap());
+            let restart = async {
+                sleep(Duration::from_millis(seed * 25)).await;
+                mount(world).await
+            };
+            let change = async {
+                let began = Instant::now();
+                other.call(Call::SetMode(ino, 0o600)).await.unwrap();
+                began.elapsed()
+            };
+            let (_, waited) = join(restart, change).await;
+            sleep(Duration::from_secs(2)).await;
+            assert!(
+                waited.as_millis() <= 2500,
+                "seed {seed}: the other mount waited for {waited:?}"
+            );
         });
         assert_sound(&outcome);
     }

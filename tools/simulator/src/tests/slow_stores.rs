@@ -208,6 +208,22 @@ fn a_steward_that_alone_finds_the_store_slow_holds_nobody_up_for_longer() {
     }
 }
 
+/// Each request takes longer than the longest read lease.
+#[test]
+#[should_panic(expected = "a call failed")]
+fn a_store_that_takes_over_ten_seconds_still_serves_calls() {
+    let mut is_served = true;
+    simulate(&Plan::calm(), 0, async |world| {
+        let client = mount(world).await;
+        let ino = make_file(&client, "file").await;
+        slow_down(world, &[&client]);
+        world.bucket.service.lock().delay_max_ms = 24_000;
+        is_served = keep_looking(&client, ino, Duration::from_secs(90)).await;
+        speed_up(world);
+    });
+    assert!(is_served, "a call failed");
+}
+
 /// Nobody can reach the fast log, so no nominee accepts. The steward wants to give way too, and so asks them
 /// again and again, which must not keep it from giving up on them.
 #[test]

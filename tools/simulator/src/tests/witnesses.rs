@@ -185,6 +185,68 @@ fn a_rejected_stewards_open_is_known_to_every_later_steward() {
     }
 }
 
+/// The steward dies at any moment from the start of the open until the others have been told of it. In some
+/// runs the opener first joins a second steward, which dies in the same way.
+#[test]
+fn a_removal_spares_a_file_that_a_rejected_mount_opened_as_the_steward_crashed() {
+    for seed in 0..240 {
+        let outcome = simulate(&Plan::calm(), seed, async |world| {
+            let mut clients = Vec::new();
+            for _ in 0..7 {
+                clients.push(mount(world).await);
+            }
+            clients.iter().for_each(harm);
+            let [_, victim, opener, ..] = &clients[..] else { unreachable!() };
+            let ino = make_file(victim, "file").await;
+            victim.call(Call::Unlink(root("file"))).await.unwrap();
+            victim.process.pause();
+            opener.call(Call::Lookup(root("file"))).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            // The steward has just sent news, and so holds back the next.
+            make_file(&clients[3], "news").await;
+            sleep(Duration::from_millis(20)).await;
+            let cut = Cut { process: opener.process.id, kind: CutKind::Refusing };
+            let mishap = async || {
+                let steward = world.steward().await.unwrap();
+                world.switch.cut(cut);
+                if steward.process.id != opener.process.id {
+                    world.kill(&steward);
+                }
+                opener.process.pause();
+                sleep(Duration::from_millis(100)).await;
+                let mut others = clients[3..].iter().filter(|it| !it.process.is_dead());
+                others.next().unwrap().call(Call::List(Ino::ROOT)).await.unwrap();
+            };
+            let mend = || (world.switch.mend(cut), opener.process.resume());
+            let mut open = std::pin::pin!(opener.open(ino, true));
+            let mut opened =
+                timeout(Duration::from_millis(1 + seed % 40 * 5), &mut open).await.ok();
+            if opened.is_none() && seed >= 120 {
+                let lanes = (Some(opener.process.id), Outage::Laneless);
+                world.bucket.outages.lock().push(lanes);
+                mishap().await;
+                world.bucket.outages.lock().clear();
+                mend();
+                opened = Some((&mut open).await);
+            }
+            mishap().await;
+            victim.process.resume();
+            let comeback = async {
+                sleep(Duration::from_secs(5)).await;
+                mend();
+                match opened {
+                    Some(opened) => opened,
+                    None => open.await,
+                }
+            };
+            let (synced, opened) = futures::join!(workload::sync(victim), comeback);
+            assert!(synced.is_err() || opened.is_err(), "seed {seed}: the open file was removed");
+            sleep(Duration::from_secs(2)).await;
+        });
+        assert_sound(&outcome);
+    }
+}
+
 /// The other mounts have heard of all its opens, so its closed port is believed, whatever else it has stored.
 #[test]
 fn a_removal_does_not_wait_for_a_crashed_steward_whose_opens_are_known() {
@@ -252,6 +314,37 @@ fn a_removal_outwaits_a_steward_that_never_comes_back_and_no_call_outwaits_its_d
         assert!(took <= Timing::OPERATION_DEADLINE + Duration::from_secs(1), "{took:?}");
         assert!((first || cut_seconds == 20) && second);
     }
+}
+
+/// Nobody can tell whether the vanished steward had the file open.
+#[test]
+#[should_panic(expected = "the fsync failed")]
+fn a_cut_of_twenty_seconds_fails_no_call_though_the_steward_has_vanished() {
+    assert!(syncs_beside_vanished_steward(20).0, "the fsync failed");
+}
+
+/// Its port is all that the steward has to go by.
+#[test]
+#[should_panic(expected = "the mount lapsed")]
+fn a_mount_that_a_firewall_rejects_for_ten_seconds_outlasts_a_collection() {
+    let mut synced = Ok(());
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let (steward, victim, _spare) =
+            (mount(world).await, mount(world).await, mount(world).await);
+        victim.call(Call::Make(root("file"), Kind::File)).await.unwrap();
+        harm(&victim);
+        let cut = Cut { process: victim.process.id, kind: CutKind::Refusing };
+        world.switch.cut(cut);
+        victim.process.pause();
+        steward.call(Call::CollectGarbage).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        world.switch.mend(cut);
+        victim.process.resume();
+        synced = workload::sync(&victim).await;
+        sleep(Duration::from_secs(2)).await;
+    });
+    assert_sound(&outcome);
+    synced.expect("the mount lapsed");
 }
 
 /// Word of the open is lost on its way, so the open must not succeed if the file is removed after all.

@@ -1,0 +1,58 @@
+"""A mount that comes back from a stall does not take away a file that another opened for writing just as the steward crashed, though a firewall rejects the opener.
+
+Only the steward has heard of the open, and its successor finds the opener's port closed. What the program then writes and closes is at the file's path.
+"""
+import contextlib
+import os
+import subprocess
+import threading
+import time
+
+from rig import sh
+
+WRITER = 'read word; exec 3>> "$0"; echo; read word; echo new >&3; exec 3>&-'
+PEERS, WITNESSES = "10.200.0.2-10.200.0.254", "10.200.0.5-10.200.0.7"
+
+
+def firewall(rig, name, hook, rule):
+    sh(*rig.host(name), "nft", f"table ip cut {{ chain {hook}s {{ type filter hook {hook} priority 0; {rule}; }}; }}")
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    rig.mount("steward")
+    remover, opener, witness = rig.mount("remover", env=held), rig.mount("opener"), rig.mount("witness")
+    rig.mount("spare"), rig.mount("another")
+    (remover / "out").write_text("old")
+    writer = subprocess.Popen(["bash", "-c", WRITER, opener / "out"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    may_store.clear()
+    os.unlink(remover / "out")
+    rig.pause("remover")
+    (opener / "out").exists()
+    time.sleep(0.5)
+    # What the steward passes on to the others is still on its way when it crashes.
+    firewall(rig, "steward", "output", f"ip daddr {WITNESSES} tcp flags & rst == 0 drop")
+    writer.stdin.write(b"open\n")
+    writer.stdout.readline()
+    rig.kill("steward")
+    rig.pause("opener")
+    firewall(rig, "opener", "input", f"ip saddr {PEERS} meta l4proto tcp reject with tcp reset")
+    firewall(rig, "steward", "input", f"ip saddr {PEERS} meta l4proto tcp reject with tcp reset")
+    os.listdir(witness)
+    may_store.set()
+    rig.resume("remover")
+
+    def go_on():
+        with contextlib.suppress(OSError):
+            (remover / "afterwards").write_text("")
+
+    redo = threading.Thread(target=go_on)
+    redo.start(), redo.join(5)
+    rig.heal("opener")
+    rig.resume("opener")
+    writer.communicate(b"write\n")
+    redo.join()
+    rig.expect((witness / "out").exists() and (witness / "out").read_text() == "oldnew\n", "the program's bytes are not at the file's path")

@@ -1,0 +1,36 @@
+"""On a mount that is cut off, a create fails after about 40 s, even if it has spent them behind a rename that waited for the store and then succeeded.
+"""
+import contextlib
+import os
+import threading
+import time
+
+TIMEOUT, CUT, BOUND = 120, 50, 45
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    rig.mount("steward")
+    a = rig.mount("a", env=held)
+    os.symlink("1", a / "link"), os.symlink("2", a / "next")
+    (a / "saved").write_text("")
+
+    def create():
+        with contextlib.suppress(OSError):
+            os.open(a / "new", os.O_CREAT | os.O_WRONLY)
+
+    may_store.clear()
+    swap, creation = threading.Thread(target=os.rename, args=[a / "next", a / "link"]), threading.Thread(target=create)
+    swap.start(), time.sleep(0.2)
+    began = time.monotonic()
+    creation.start(), time.sleep(0.1)
+    rig.cut("a")
+    creation.join(CUT)
+    waited = time.monotonic() - began
+    may_store.set(), rig.heal("a")
+    swap.join(), creation.join()
+    assert waited > 5, "the rename was stored before the cut"
+    rig.expect(waited < BOUND, f"a create waited {waited:.0f} s in a cut of {CUT} s")
