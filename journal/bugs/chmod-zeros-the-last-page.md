@@ -18,7 +18,4 @@ caller has let go. Later kernels splice from a direct handle without pages, whic
 
 **Attacked.** 850 synced appends, each followed by a `sendfile` on another mount, beside loops of `futimens` and `fchown` there. No zeros, and no old size.
 
-**Seen since.** On an overloaded machine, `a_change_of_attributes_does_not_zero_what_another_mount_has_added` failed once, with zeros from the start of the file's *new* last page. It then passed 52 times.
-That was not traced. It is what the kernel would leave if it still took a larger size from the reply to a SETATTR, and cleared the partial pages at both ends of the growth.
-By reading, that can happen if another mount shrinks the file and grows it again while a starved caller has yet to take that reply, since `keep_size_for_setattr` voids only larger sizes.
-A stress with a starved caller did not show it in 7,328 rounds, nor in 8,632 at 71999aae.
+**Seen since.** [Zeros in the *new* last page](late-chmod-zeros-the-new-last-page.md).

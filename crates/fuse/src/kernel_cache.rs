@@ -250,18 +250,21 @@ impl KernelCache {
         self.drop_outgrown_pages(stat).await;
         let sizes = self.nodes.copy(stat.ino, |copy| copy.least_size())..stat.attributes.size;
         if !sizes.is_empty() && self.nodes.is_open_to_read(stat.ino) {
+            // If the kernel has the size already, raising it would leave an older reply to lower it.
+            self.notifier.void_replies(stat.ino.into());
             Box::pin(self.notifier.raise_size(stat.ino.into(), sizes)).await;
         }
     }
 
-    /// Has the kernel discard a reply that shows `stat`, if the reply to a SETATTR could then lower the
-    /// size again. Call it once `stat` has been noted as told.
-    pub(crate) fn keep_size_for_setattr(&self, stat: &Stat) {
-        let size = stat.attributes.size;
-        if self.nodes.copy(stat.ino, |copy| copy.may_be_set_below(size) && copy.least_size() < size)
-            && self.nodes.is_open_to_read(stat.ino)
-        {
-            self.notifier.void_replies(stat.ino.into());
+    /// Has the kernel discard the `size` in a reply, if the reply to a SETATTR could then change it back.
+    /// Call it once that size has been noted as told. A READ that comes back short tells one too.
+    pub(crate) fn keep_size_for_setattr(&self, ino: Ino, size: u64) {
+        let is_disputed = || self.nodes.copy(ino, |copy| copy.may_be_set_back_from(size));
+        if is_disputed() && self.nodes.is_open_to_read(ino) {
+            self.note_replies_taken(ino.into());
+            if is_disputed() {
+                self.notifier.void_replies(ino.into());
+            }
         }
     }
 

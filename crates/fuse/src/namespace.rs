@@ -203,7 +203,7 @@ impl Namespace {
             // running, and must not meet the older ones, so the kernel is told to discard them.
             self.notifier.void_replies(node);
         }
-        self.cache.keep_size_for_setattr(&stat);
+        self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
         self.cache.keep_stamp(thread, node, &stat);
         // No `stat` shows this count.
         stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));

@@ -99,7 +99,9 @@ impl Notifier {
         });
         let mut sent = sent.await;
         let Ok(thread) = begun.await else { return };
-        while timeout(POLL_INTERVAL, &mut sent).await.is_err() && !thread.is_held_up() {}
+        while timeout(POLL_INTERVAL, &mut sent).await.is_err()
+            && !thread.is_held_up_in(libc::SYS_writev)
+        {}
     }
 
     pub(crate) async fn drop_pages(self: &Arc<Self>, node: NodeId) {

@@ -378,6 +378,13 @@ impl OwnThread {
         let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
         status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))
     }
+
+    /// The same, unless it is seen to be outside the system call `number`, as for a page fault on its way there.
+    pub(crate) fn is_held_up_in(&self, number: libc::c_long) -> bool {
+        let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
+        line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
+            && self.is_held_up()
+    }
 }
 
 impl SystemCall {

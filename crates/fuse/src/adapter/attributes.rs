@@ -59,7 +59,7 @@ impl InodeAttributes {
             self.nodes.tell_since(node, &stat, mark);
             self.own_calls.note_size_told(thread, node, stat.attributes.size);
             self.cache.drop_outgrown_pages(&stat).await;
-            self.cache.keep_size_for_setattr(&stat);
+            self.cache.keep_size_for_setattr(stat.ino, stat.attributes.size);
             self.cache.keep_stamp(thread, node, &stat);
             stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
             return Ok(stat);

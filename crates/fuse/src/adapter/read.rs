@@ -161,6 +161,7 @@ impl Reads {
             let end = offset + bytes.len() as u64;
             if bytes.len() < length as usize {
                 self.nodes.note_short_page(ino, end, mark);
+                self.cache.keep_size_for_setattr(ino, end);
             }
             if bytes.len().next_multiple_of(page_size()) >= length as usize {
                 self.buffers.note_pages_read(ino);

@@ -288,6 +288,12 @@ impl KernelCopy {
         self.unconditional_replies.iter().any(|reply| reply.change.is_some() && reply.size < size)
     }
 
+    /// Whether an unconditional reply could undo a change of the copy's size to `size`.
+    pub(crate) fn may_be_set_back_from(&self, size: u64) -> bool {
+        self.may_be_set_below(size) && self.least_size() < size
+            || self.unconditional_replies.iter().any(|reply| reply.size > size)
+    }
+
     /// Whether a request is waiting for the copy to be brought up to date.
     pub(crate) fn is_awaited(&self) -> bool {
         self.turn.as_ref().is_some_and(|turn| turn.try_lock().is_err())

@@ -6,6 +6,7 @@ mod late_replies;
 mod old_kernels;
 mod pages;
 mod pauses;
+mod sizes_in_replies;
 mod starvation;
 mod thread_shortage;
 
