@@ -16,4 +16,4 @@ It could do without the guard once the read lease has ended, but then a close ju
 **Test.** `write-behind-a-later-sendfile-outwaits-deadline`.
 
 **Attacked.** No write or `sendfile` failed through a cut of 30 s, nor when the daemon was paused for 35 s in a longer one. In a lasting cut, with one `sendfile` for each of 30 files, no call waited over 41 s.
-With two for each, **the first waited for 73 to 77 s in about one file in eight**, in the kernel's second try at its page. Before this fix the longest wait was the write's 46 s, and at 71999aae none was over 41 s. The cause was not traced.
+With two for each, **the first waited for 73 to 77 s in about one file in eight**, in the kernel's second try at its page. Before this fix the longest wait was the write's 46 s, and at 71999aae none was over 41 s. That has [been mended](two-sendfiles-beside-a-write-outwait-deadline.md).

@@ -105,9 +105,15 @@ impl Queues {
 }
 
 /// Whether it is the kernel's second try within one call, and not its program's next call.
+///
+/// The second try at a page falls to any of the threads that wait for it, and the others then wait for that one.
 fn repeats(request: Heading, failed: Heading) -> bool {
-    let subject = |it: Heading| (it.thread, it.node, it.kind, it.looked_up);
-    subject(request) == subject(failed) && (request.fills_pages || request.looked_up.is_some())
+    let subject = |it: Heading| (it.node, it.kind, it.looked_up);
+    subject(request) == subject(failed)
+        && match request.thread == failed.thread {
+            true => request.fills_pages || request.looked_up.is_some(),
+            false => request.fills_pages && failed.fills_pages,
+        }
 }
 
 fn may_have_awaited(request: Heading, failed: Heading) -> bool {

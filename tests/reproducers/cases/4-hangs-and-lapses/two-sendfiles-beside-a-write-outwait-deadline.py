@@ -1,10 +1,4 @@
-"""On a mount that is cut off, a `sendfile` can wait for nearly 80 s, if an earlier `write` and a second `sendfile` need the same page.
-
-It happens to about one such file in eight, and nothing is lost.
-Cause: not traced. The reads that the write has hurried fail, and the kernel's next try then seems to get a deadline of its own
-(journal/bugs/write-behind-a-later-sendfile-outwaits-deadline.md).
-Fix: have that try share the deadline of the one that was hurried.
-"""
+"""On a mount that is cut off, no call waits much over 40 s if a `write` and two calls of `sendfile` need the same page."""
 import contextlib
 import os
 import threading
