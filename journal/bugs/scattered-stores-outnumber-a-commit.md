@@ -12,7 +12,7 @@ A truncation with filler before it has no rival. And no step of staging stores w
 
 **Cost.** A refill reads and uploads those pieces again. A commit that other mounts overtake 32 times, each time between more stores than it can hold, fails with `EIO`. A mapped file is now committed early at about 8,192 pages with filler, not 8,192 stores.
 
-**Test.** `scattered-stores-outnumber-a-commit`, `killed-write-beside-scattered-stores-is-torn`, `munmap-of-many-stores-waits-out-an-outage`, `mapped-truncation-shows-half-a-rewrite`,
+**Test.** `scattered-stores-outnumber-a-commit`, `killed-write-beside-scattered-stores-is-torn`, `munmap-of-many-stores-waits-out-an-outage`, `mapped-truncation-shows-half-a-rewrite`, `stores-across-a-leases-end-wait-out-an-outage` is for the lease that runs out.
 `refilled-stores-keep-both-sides`, `killed-write-puts-back-bytes-between-stores` and `stores-in-an-outage-keep-other-bytes`.
 
 **What is left** are the bounds on memory. Filler is tracked for about 110 MiB of a file's pages. Beyond that it used to replace another mount's bytes, and now fails the commit if there are any (`filler-of-a-huge-mapping-overwrites`). A savepoint serves for as many, and until stores have cut what the call displaced into

@@ -16,7 +16,7 @@ It stops for as long as the daemon is paused. The sentinel has 1.1 MB of private
 `fuse_abort_conn` drops none. So nothing helps if the sentinel is frozen or killed too, or if somebody else aborts the connection. In a pause, a page that a mapping has changed cannot go either, since
 `fuse_launder_folio` waits for its write-back: faults on it wait, but `sendfile` still sends it. The sentinel gives up after 512 such hold-ups. A reply that was ready as the pause began fills its pages when it ends, and a waiting `sendfile` can take them before they go. A daemon that cannot abort its connection has no sentinel, as before.
 
-**Test.** `stale-pages-after-daemon-ends`, `stale-pages-after-pause`, `stale-pages-behind-a-held-page`, `first-sendfile-after-a-stall`, and the guards `paused-fill-plants-old-pages` and `daemons-end-spares-good-pages`. `stale-pages-without-a-sentinel` and `stale-pages-of-a-daemon-without-root` are expected to fail.
+**Test.** `stale-pages-after-daemon-ends`, `stale-pages-after-pause`, `stale-pages-behind-a-held-page`, `first-sendfile-after-a-stall`, `fill-that-wakes-first-plants-old-pages`, and the guards `paused-fill-plants-old-pages` and `daemons-end-spares-good-pages`. `stale-pages-without-a-sentinel` and `stale-pages-of-a-daemon-without-root` are expected to fail.
 
 **Attacked.** 2,000 changed pages went through pauses of 3 and 8 s beside another mount's write, and fewer through one of 1 s and one in a container. SIGTERM went to both processes beside a busy mapping, also during a pause. No store was lost, and no sentinel lingered.
 A daemon that was process 1, or ran from a deleted file on another Tarn mount, ended as any other. Killing both while the sentinel waited for a page ended the connection on Linux 7.3, where that wait can be killed. Where it cannot, this must [need `tarn umount`](killed-with-its-sentinel.md), which was not tried.

@@ -13,6 +13,7 @@ and one that is not keeps no thread. Attempts on one inode come at doubling inte
 **What is left.** It needs a kernel whose `chown_common` (`fs/open.c`) waits with `inode_lock_killable`. On 6.6 an attempt stays until the lock is free, so there the attack only needs twice as many stalled writes.
 
 **Test.** `stalled-writes-of-many-ids-fail-calls-on-truncated-files` and `stalled-writes-of-many-ids-fail-calls-on-open-files`.
+`stat-waits-for-its-own-turn` is for a request that still had the inode's turn from such a wait, when it needed that turn again.
 
 **Attacked.** Twelve user ids kept 768 writes stalled. No more than 50 children lived at once, none had `/dev/fuse` open, and none was left afterwards. Children that were sent `SIGTERM`, `SIGSTOP` or `SIGKILL`
 did the mount no harm, and all 30 died with a killed daemon. With `clone` failing, or with no timer to be had, the daemon went on serving. Neither a seccomp filter nor Linux 6.6 was tried.
