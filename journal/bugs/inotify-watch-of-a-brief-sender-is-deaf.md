@@ -15,4 +15,4 @@ Every user would pay for either, so neither was built.
 **Test.** `inotify-watch-of-a-brief-sender-is-deaf`.
 
 **Attacked.** A watch on a subdirectory was heard when it was added by a second thread, by another user, through an inherited descriptor, or by a sender that was killed or not reaped.
-One that is still in the socket during the sweep is deaf, as it was before the fix: `inotify-watch-that-is-received-late-is-deaf` is expected to fail.
+One that is still in the socket during the sweep was deaf, which has [been mended](inotify-watch-that-is-received-late-is-deaf.md).

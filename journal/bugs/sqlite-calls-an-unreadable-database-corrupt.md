@@ -8,9 +8,9 @@
 
 **Cost.** Another program that reads such a file meanwhile gets `ENOLCK`.
 
-**What is left.** If the very first read of a database fails, nothing has shown that it is one. Opening it then gives an I/O error, but `ATTACH` gives `SQLITE_CORRUPT`.
-So does any read of a connection that takes no locks. Only a guess from the size of a read could tell, and that would change other programs' errors.
+**What was left.** If the very first read of a database fails, nothing has shown that it is one. Opening it then gives an I/O error, but `ATTACH` gives `SQLITE_CORRUPT`.
+So does any read of a connection that takes no locks. Only a guess from the size of a read could tell, and that would change other programs' errors. [That has since been mended](sqlite-attach-calls-an-unread-database-corrupt.md).
 
-**Test.** `sqlite-calls-an-unreadable-database-corrupt`. `sqlite-attach-calls-an-unread-database-corrupt` is expected to fail.
+**Test.** `sqlite-calls-an-unreadable-database-corrupt`.
 
 **Attacked.** With the keys refused, a query gave an I/O error with `mode=ro`, in WAL mode, and after another connection had come and gone. With `immutable=1` it gave `SQLITE_CORRUPT`.

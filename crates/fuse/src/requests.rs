@@ -170,12 +170,12 @@ impl Dispatcher {
                 self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
-                let fuse_read_in { fh, offset, size, read_flags, lock_owner, .. } =
+                let fuse_read_in { fh, offset, size, read_flags, lock_owner, flags, .. } =
                     request.take()?;
                 // Only a direct read names its caller. One that fills the page cache does not.
                 let caller = (read_flags & FUSE_READ_LOCKOWNER != 0).then_some(thread);
                 if caller.is_some() && offset == 0 {
-                    adapter.reads.note_start_read(Handle(fh), lock_owner);
+                    adapter.reads.note_start_read(Handle(fh), lock_owner, size, flags as i32);
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let work = adapter.reads.read(handle, thread, read).map_err(move |error| {

@@ -255,6 +255,17 @@ impl Thread {
         })
     }
 
+    /// Whether descriptors have been sent to one of its sockets, and not yet received.
+    pub(crate) fn is_being_sent_descriptors(self) -> bool {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        entries.into_iter().flatten().flatten().any(|entry| {
+            let info = || thread.read(&format!("fdinfo/{}", entry.file_name().to_str()?));
+            fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+                && info().is_some_and(|info| field(&info, "scm_fds:").is_some_and(|it| it != "0"))
+        })
+    }
+
     /// A first thread that has ended stays listed while its process lives, but has no descriptors.
     fn or_survivor(self) -> Self {
         if self.state() != Some('Z') {

@@ -210,9 +210,13 @@ impl Reads {
         self.sqlite.read_error(handle, error)
     }
 
-    /// Notes that the process which locks as `owner` is reading the start of the file.
-    pub(crate) fn note_start_read(&self, handle: Handle, owner: u64) {
+    /// Notes that the process which locks as `owner` is reading the first `length` bytes of a file that is open
+    /// with `flags`.
+    pub(crate) fn note_start_read(&self, handle: Handle, owner: u64, length: u32, flags: i32) {
         if let Ok(file) = self.files.get(handle) {
+            if file.first_reader.get().is_none() {
+                Sqlite::note_first_read(&file, length, flags);
+            }
             file.first_reader.get_or_init(|| owner);
         }
     }

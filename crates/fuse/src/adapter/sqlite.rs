@@ -23,6 +23,8 @@ const PRESENCE_BYTE: u64 = 128;
 const RESERVED_BYTE: u64 = 0x4000_0001;
 /// A connection with a rollback journal locks this byte of the database exclusively while it writes.
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
+/// A connection begins by reading this much of its database.
+const HEADER_BYTES: u32 = 100;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
@@ -54,11 +56,19 @@ impl Sqlite {
         }
     }
 
+    /// Notes that `file` is a database, if it is opened and first read as SQLite does it. That comes before any lock,
+    /// and some connections take none.
+    pub(super) fn note_first_read(file: &OpenFile, length: u32, open_flags: i32) {
+        if length == HEADER_BYTES && open_flags & libc::O_NOFOLLOW != 0 {
+            file.is_database.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
     /// as a corrupt database, which many programs then delete, so only real damage may give that.
     ///
-    /// A new connection reads a database's header before it takes a lock, so any handle of one counts. A journal
-    /// is read only under that lock.
+    /// Any handle of a database counts, since an older SQLite is known only by its locks. A journal is read only
+    /// while its database is open.
     pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());

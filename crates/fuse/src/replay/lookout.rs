@@ -6,6 +6,7 @@
 //! has started since the last look, which may have inherited a watch. A watcher that ends may have sent its
 //! descriptor to any process at all, so its watches count until a *sweep* has looked at every one.
 //! One that ends before it has been found brings a sweep too, if it was caught in the act of adding a watch.
+//! A descriptor may still be in a socket then, so whoever has such a socket is looked at until it is empty of them.
 //!
 //! A user can make their own entries cost any amount to read. So each user's are searched apart
 //! (`search`), and a look does not wait for a search that is slow.
@@ -72,6 +73,8 @@ struct User {
     suspects: HashMap<Thread, Thread>,
     /// Processes that have started since then, and have made no request.
     newcomers: HashSet<Thread>,
+    /// Whether a sweep has begun since then.
+    is_swept: bool,
     /// Every watch of theirs that was added before this moment is in `watches`.
     known_until: Instant,
     watches: Arc<search::Found>,
@@ -201,6 +204,7 @@ impl Lookout {
             self.next_sweep = began + rest_after(std::mem::take(&mut cost)).max(SWEEP_INTERVAL_MIN);
         }
         for user in self.users.values_mut() {
+            user.is_swept |= is_sweep;
             user.start_search(&self.searching, began);
         }
         let (deadline, mut since) = (Instant::now() + SEARCH_PATIENCE, None);
@@ -265,7 +269,14 @@ impl Lookout {
         self.users.entry(user).or_insert_with(|| {
             let (suspects, newcomers, watches) = Default::default();
             let state = State::Resting(Box::default());
-            User { suspects, newcomers, known_until: self.looked_at, watches, state }
+            User {
+                suspects,
+                newcomers,
+                is_swept: false,
+                known_until: self.looked_at,
+                watches,
+                state,
+            }
         })
     }
 }
@@ -292,8 +303,9 @@ impl User {
         let (mut processes, searching) = (std::mem::take(processes), searching.clone());
         let suspects = std::mem::take(&mut self.suspects);
         let (newcomers, known_until) = (std::mem::take(&mut self.newcomers), self.known_until);
+        let is_sweep = std::mem::take(&mut self.is_swept);
         let search = tokio::spawn(async move {
-            processes.search(&searching, suspects, newcomers, known_until).await;
+            processes.search(&searching, suspects, newcomers, known_until, is_sweep).await;
             processes
         });
         self.state = State::Searching { began, search };

@@ -1,8 +1,4 @@
-"""A watch that was sent to an old process, which makes no call on the mount, is deaf if its sender ends before it is received.
-
-Cause: the daemon sweeps all processes once, while the descriptor is in a socket and no process has it.
-See journal/bugs/inotify-watch-of-a-brief-sender-is-deaf.md.
-"""
+"""A watch that was sent to an old process, which makes no call on the mount, hears other mounts even if its sender ends before it is received."""
 import ctypes
 import os
 import select

@@ -1,7 +1,4 @@
-"""ATTACH calls an intact database corrupt if its very first read fails, as when the store refuses the mount's keys.
-
-SQLite has taken no lock by then, so nothing shows that the file is a database (journal/bugs/sqlite-calls-an-unreadable-database-corrupt.md).
-"""
+"""ATTACH does not call an intact database corrupt if its very first read fails, as when the store refuses the mount's keys."""
 import sqlite3
 import threading
 

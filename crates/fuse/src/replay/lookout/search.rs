@@ -47,6 +47,8 @@ pub(super) struct Processes {
     watchers: HashSet<Thread>,
     /// Whether one of those from the search before had none left.
     pub(super) has_lost_watcher: bool,
+    /// The processes that have had descriptors on their way to them since a sweep. Any of those may have a watch.
+    recipients: HashSet<Thread>,
     stragglers: HashMap<Thread, Straggler>,
     /// It is replaced only if it changes.
     watches: Arc<Found>,
@@ -55,8 +57,14 @@ pub(super) struct Processes {
     rests_until: Option<Instant>,
 }
 
+#[derive(Default)]
+struct Reading {
+    found: Found,
+    is_recipient: bool,
+}
+
 struct Straggler {
-    reading: JoinHandle<(Found, Duration)>,
+    reading: JoinHandle<(Reading, Duration)>,
     /// Its user's watches as they were, of which any may be its own.
     watches: Arc<Found>,
     since: Instant,
@@ -64,7 +72,7 @@ struct Straggler {
 
 impl Processes {
     pub(super) fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty() || !self.stragglers.is_empty()
+        !self.suspects.is_empty() || !self.stragglers.is_empty() || !self.recipients.is_empty()
     }
 
     pub(super) fn is_resting(&self) -> bool {
@@ -83,12 +91,15 @@ impl Processes {
         suspects: HashMap<Thread, Thread>,
         newcomers: HashSet<Thread>,
         since: Instant,
+        is_sweep: bool,
     ) {
         self.suspects.extend(suspects.into_iter().map(|(thread, leader)| (thread, (leader, 0))));
         let watchers = std::mem::take(&mut self.watchers);
         let mut regulars = watchers.clone();
         regulars.extend(self.suspects.values().map(|(leader, _)| *leader));
         regulars.extend(self.stragglers.keys());
+        let recipients = std::mem::take(&mut self.recipients);
+        regulars.extend(&recipients);
         let mut cost = self.age_suspects().await;
 
         let (mut watches, mut oldest) = (Found::new(), since);
@@ -96,8 +107,9 @@ impl Processes {
         for process in &regulars | &newcomers {
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
+            let may_be_recipient = is_sweep || recipients.contains(&process);
             let mut straggler = earlier.unwrap_or_else(|| Straggler {
-                reading: tokio::spawn(read(searching.clone(), process)),
+                reading: tokio::spawn(read(searching.clone(), process, may_be_recipient)),
                 watches: self.watches.clone(),
                 since,
             });
@@ -110,7 +122,8 @@ impl Processes {
                 self.stragglers.insert(process, straggler);
                 continue;
             };
-            let (found, took) = outcome.unwrap_or_default();
+            let (Reading { found, is_recipient }, took) = outcome.unwrap_or_default();
+            self.recipients.extend(is_recipient.then_some(process));
             // A newcomer is read only once, and most have nothing to do with this mount.
             cost += if regulars.contains(&process) { took } else { took / REST_FACTOR };
             if !found.is_empty() {
@@ -162,11 +175,18 @@ pub(super) async fn timed<T: Send + 'static>(
     blocking::Thread::wait_for_one().await.run(timed).await
 }
 
-async fn read(searching: Arc<Searching>, process: Thread) -> (Found, Duration) {
+async fn read(
+    searching: Arc<Searching>,
+    process: Thread,
+    may_be_recipient: bool,
+) -> (Reading, Duration) {
     let (_permit, device) = (searching.threads.acquire().await, searching.device.clone());
     timed(move || {
+        // This comes first, so that a descriptor which is received meanwhile is seen in one place or the other.
+        let is_recipient = may_be_recipient && process.is_being_sent_descriptors();
         let lines = process.inotify_tables().flat_map(|table| table.lines().map_while(Result::ok));
-        lines.filter(|line| line.contains(&device)).filter_map(|line| parse(&line)).collect()
+        let found = lines.filter(|line| line.contains(&device)).filter_map(|line| parse(&line));
+        Reading { found: found.collect(), is_recipient }
     })
     .await
 }

@@ -1,0 +1,15 @@
+# `ATTACH` called a database corrupt if its first read failed
+
+**Found by** an attack on [an earlier fix](sqlite-calls-an-unreadable-database-corrupt.md).
+
+**How it showed.** With the mount's keys refused, `ATTACH` gave `SQLITE_CORRUPT`. So did any read of a connection with `immutable=1`.
+
+**Cause.** A database was known only by SQLite's locks, and these reads come before any.
+
+**Fix.** SQLite opens a database with `O_NOFOLLOW`, and first reads exactly its header of 100 bytes. A descriptor that is used in that way now counts as a database's too (`note_first_read`).
+
+**Cost.** Another program that does both gets `ENOLCK` in place of `EIO` from that file.
+
+**What is left.** SQLite before 3.31 does not give that flag. The length alone would change the error of any program that reads 100 bytes.
+
+**Test.** `sqlite-attach-calls-an-unread-database-corrupt`.
