@@ -8,7 +8,7 @@
 
 **Cost.** A call waits for up to that many more tries.
 
-**Still open.** If the moves never pause, `getcwd` fails as before (`getcwd-fails-during-constant-moves`). Without the limit it did not, but every call in the directory stalled for seconds.
+**Left open then, and [mended since](getcwd-fails-during-constant-moves.md).** If the moves never pause, `getcwd` fails as before (`getcwd-fails-during-constant-moves`). Without the limit it did not, but every call in the directory stalled for seconds.
 
 **Test.** `getcwd-fails-after-quick-moves`.
 

@@ -303,7 +303,8 @@ impl Namespace {
             let is_left = [NAME_BYTES + 1, LONGEST_NAME_BYTES].contains(&dentry.name.len());
             return Err(if is_left { Errno(libc::ENOENT) } else { UNANSWERED });
         };
-        if !attempt.is_made_up() && !self.may_take_name(attempt.node, dentry).await? {
+        let is_former = attempt.since.is_some();
+        if !attempt.is_made_up() && !self.may_take_name(attempt.node, dentry, is_former).await? {
             return Err(UNANSWERED);
         }
         if !attempt.is_cleared.load(SeqCst) {
@@ -335,12 +336,21 @@ impl Namespace {
 
     /// Whether `dentry` belongs to no other inode, and to no node with a better right. The kernel would
     /// detach whatever is mounted on or below that one.
-    pub(super) async fn may_take_name(&self, node: NodeId, dentry: &Dentry) -> Result<bool> {
+    ///
+    /// If it `is_former`, and so false anyway, it may belong to an inode that the kernel does not have there.
+    pub(super) async fn may_take_name(
+        &self,
+        node: NodeId,
+        dentry: &Dentry,
+        is_former: bool,
+    ) -> Result<bool> {
         let (ino, parent) = (self.nodes.ino(node), self.nodes.ino(dentry.directory));
         let owner = self.filesystem.names.resolve(parent, &dentry.name).await?;
-        let gives_way = |other| self.nodes.outranks(node, other);
-        Ok(owner.is_none_or(|owner| owner == ino)
-            && self.nodes.directory_at(dentry).is_none_or(gives_way))
+        // A directory that the kernel has there is in our record.
+        let is_unused =
+            |owner: Ino| self.nodes.is_directory(owner.into()) || !self.nodes.has(owner.into());
+        Ok(owner.is_none_or(|owner| owner == ino || (is_former && is_unused(owner)))
+            && self.nodes.directory_at(dentry).is_none_or(|other| self.nodes.outranks(node, other)))
     }
 
     fn move_by(&self, thread: Thread) -> Option<Arc<Move>> {

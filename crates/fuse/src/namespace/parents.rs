@@ -182,7 +182,10 @@ impl Namespace {
         let dentry = name.map(|name| Dentry { directory: parent, name });
         let keeps_name = is_main && stat.attributes.links > 0 && !self.nodes.is_in_layer(directory);
         let (mut arrival, goal) = (None, dentry.clone().filter(|_| keeps_name));
-        if let Some(goal) = &goal {
+        // A former name may be another directory's by now, which would keep it once it had a node.
+        if let Some(goal) = &goal
+            && (since.is_none() || self.nodes.directory_at(goal).is_some())
+        {
             // This makes a stand-in, which takes the name from whatever the kernel has there.
             match self.introduce_directory(goal).await {
                 Ok(stand_in) => pinned.push(self.nodes.withhold(stand_in)),
@@ -191,11 +194,11 @@ impl Namespace {
             }
         }
         if let Some(dentry) = dentry
-            && self.may_take_name(directory, &dentry).await == Ok(true)
+            && self.may_take_name(directory, &dentry, since.is_some()).await == Ok(true)
         {
             arrival = Some(dentry.name);
         }
-        // If another has taken its name there, it gets none, and `getcwd` fails. That is only better than starving.
+        // If the kernel has another under its name there, it gets none, and `getcwd` fails. That is only better than starving.
         let since = since.filter(|_| arrival.is_some() || is_starving);
         let route = Route { parent, arrival, goal: goal.clone().map(|it| it.name), since };
         self.bring(caller, directory, route).await?;

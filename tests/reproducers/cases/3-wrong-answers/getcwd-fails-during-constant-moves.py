@@ -1,7 +1,4 @@
-"""`getcwd` can fail with ENOENT while another mount moves the directory without a pause, and each name that it leaves is taken again at once.
-
-Cause: the directory is put in a parent that it has left, where it has no name. See journal/bugs/getcwd-fails-after-quick-moves.md.
-"""
+"""`getcwd` must work while another mount moves the directory without a pause, even if each name that it leaves is taken again at once."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
