@@ -12,4 +12,4 @@
 
 **Attacked.** With a rival for each inode, two mounts moving in opposite directions, `RENAME_EXCHANGE`, a directory moved, a move into a subdirectory, links from two mounts, and a link beside a move or beside writes to its file.
 No call failed, and none took over 50 ms. A move of a user's file between *sticky* directories can still give `ESTALE`, as it could before, since it is sent back over that file
-(`unseen-root-cannot-move-in-contested-sticky-directories`, expected to fail).
+([fixed since](unseen-root-cannot-move-in-contested-sticky-directories.md)).

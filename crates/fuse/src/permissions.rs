@@ -176,6 +176,7 @@ impl Check {
         }
         let mut doubts = self.doubts.lock();
         doubts.nodes.push(directory);
+        doubts.kept.entry(directory).or_insert(false);
         if !doubts.referrals.contains(&referral) {
             doubts.referrals.push(referral);
         }

@@ -1,9 +1,4 @@
-"""Under a daemon in a container, root can get ESTALE from moving a user's file between sticky directories, while another mount keeps changing their owners.
-
-Nothing is changed by such a call, and it can be made again. It takes a file whose own owner has changed too.
-Cause: a call that is sent back over the file that it moves keeps neither directory for its second try (`Check::require_at` in crates/fuse/src/permissions.rs).
-Fix: keep them, which would cost every such call a request to the steward, even where nothing is contested.
-"""
+"""Under a daemon in a container, root must be able to move a user's file between sticky directories, while another mount keeps changing their owners."""
 import os
 import subprocess
 import sys
