@@ -19,3 +19,7 @@ that was turned back has ended, and one that comes again so late that it is take
 
 **Attacked.** Up to ten processes made, renamed and listed names in a directory that another mount moved, exchanged and filled two to five times a second, also with watches: under an ordinary daemon, one in a container, and one
 that could neither open nodes by number nor read stacks. No call ran twice. The longest wait fell from 16 s and more to 0.7 s, except behind [a `bind`](moved-directory-stalls-a-create-behind-a-rename.md). In a container, one `bind` and one `fstat` gave `ESTALE`. The latter is open (`unseen-fstat-fails-in-a-moved-directory`), and was so before this fix. Its request is the same as the rename's, and to let both through would give the old parent as `..`.
+
+**Why that `fstat` stays.** Three calls send the same GETATTR from a caller that cannot be seen: the `fstat`, a path that is about to follow `..`, and a rename that holds the lock which the move needs.
+Until one is answered, nothing shows which is which, and the move cannot be made. Success is a wrong answer for the second, and an error fails the first. So one of them must suffer, and an error is the lesser harm.
+To undo the turning back would not help: with two calls waiting, the daemon before it also failed whichever had come first, and stalled the directory for up to 15 s.

@@ -9,7 +9,7 @@ The first fix took a capability over one user for a capability over all. No such
 **Fix.** Nothing is inferred about the caller. Instead the second try meets no change.
 
 - Before a change of attributes is sent back, the mount pins the inode's exclusive lease, as it does for any operation that has yet to run (`mount/reservation.rs`). It asks the steward even if it has
-  that lease, so it cannot starve another mount. The pin ends with the second try, or after about 300 ms (`permissions/reservations.rs`).
+  that lease, so it cannot starve another mount. The pin ends soon after the second try, or after about 300 ms (`permissions/reservations.rs`).
 - In a sticky directory, the kernel's verdict holds for an inode with the same owner and group as all that lookups have found at that name.
 - A `chown` that finds the owner and group which it names is allowed, since the ids that a call can name are in its caller's namespace.
 
@@ -23,7 +23,7 @@ Nor is that order true: the new owner can be seen as soon as it is committed, so
 since `fuse_dev_do_write` refuses the codes that restart a call. A sound fix would have every `chown` first take the inode's lock in each kernel that has it open, which is a new round in the protocol and has not been built.
 And `two-unseen-roots-lose-races`: a second try looks like any other call by its user, so another program's call can end the pin early.
 Keeping the pin for its whole term was tried, and makes that case hold. But after any `chown` on one mount and a `chmod` by root on another, a `stat` elsewhere then took 280 ms and not 6. And two programs that call `chown`
-still failed, since a `chown` must end the pin to tell the other mounts. So that change was not kept.
+still failed, since a `chown` must end the pin to tell the other mounts. So that change was not kept, and [another was](two-unseen-roots-lose-races.md).
 
 **Test.** `unseen-root-loses-races`, `unseen-root-cannot-take-a-contested-file`, `unseen-root-without-power-wins-no-race` and `unseen-partial-root-changes-a-strangers-file`.
 

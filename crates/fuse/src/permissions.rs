@@ -82,7 +82,9 @@ impl Check {
     /// Call this last, before the reply lets the kernel check another call on the same nodes.
     pub(crate) async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
         let Checks { cache, referrals, reservations } = self.checks;
-        self.end_reservation();
+        for node in self.locked {
+            reservations.note_call((node, self.caller.user));
+        }
         let mut is_sent_back = false;
         if let Err(errno) = &outcome {
             let mut doubts = std::mem::take(&mut *self.doubts.lock());
@@ -94,12 +96,11 @@ impl Check {
                     doubts.nodes.push(node);
                 }
             }
-            for (node, to_change) in doubts.kept {
-                let (inodes, ino) = (&cache.filesystem.inodes, cache.nodes.ino(node));
-                if is_sent_back
-                    && let Some(reservation) = Box::pin(inodes.reserve(ino, to_change)).await
-                {
-                    reservations.keep((node, self.caller.user), reservation);
+            if is_sent_back {
+                // A new request would queue behind the mounts that wait for an earlier one.
+                self.end_reservations();
+                for (node, to_change) in doubts.kept {
+                    self.reserve(node, to_change).await;
                 }
             }
             for node in doubts.nodes {
@@ -121,11 +122,27 @@ impl Check {
         outcome
     }
 
-    /// Lets other mounts have the inodes that have been kept for this call.
-    pub(crate) fn end_reservation(&self) {
-        for node in self.locked {
-            self.checks.reservations.end((node, self.caller.user));
+    /// Lets other mounts have the inodes that are kept for this user's calls while it awaits `round`, in which they
+    /// read `node`. The attributes in the reply must be read afterwards.
+    pub(crate) async fn yield_during(&self, node: NodeId, round: impl Future<Output = ()>) {
+        let was_kept = self.end_reservations();
+        round.await;
+        if was_kept {
+            self.reserve(node, true).await;
         }
+    }
+
+    async fn reserve(&self, node: NodeId, to_change: bool) {
+        let (inodes, ino) = (&self.checks.cache.filesystem.inodes, self.nodes().ino(node));
+        if let Some(reservation) = Box::pin(inodes.reserve(ino, to_change)).await {
+            self.checks.reservations.keep((node, self.caller.user), reservation);
+        }
+    }
+
+    /// Returns whether there were any.
+    fn end_reservations(&self) -> bool {
+        let end = |node| self.checks.reservations.end((node, self.caller.user));
+        self.locked.map(end).contains(&true)
     }
 
     /// Whether the caller has `right` over one of the inodes that the request names.

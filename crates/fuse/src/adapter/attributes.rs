@@ -162,11 +162,13 @@ impl InodeAttributes {
             let (holding, mark) = (self.notifier.holding(node), self.nodes.mark());
             made = Some((Box::pin(set()).await?, mark));
             drop(holding);
-            check.end_reservation();
-            match is_truncation {
-                true => Box::pin(self.cache.show_truncation(ino)).await,
-                false => Box::pin(self.filesystem.commits.await_alerts(ino)).await,
-            }
+            let round = async {
+                match is_truncation {
+                    true => self.cache.show_truncation(ino).await,
+                    false => self.filesystem.commits.await_alerts(ino).await,
+                }
+            };
+            Box::pin(check.yield_during(node, round)).await;
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));

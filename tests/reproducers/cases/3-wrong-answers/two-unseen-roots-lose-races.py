@@ -1,9 +1,4 @@
-"""Under a daemon in a container, root can get ESTALE if two of its programs change one inode, while another mount keeps changing its owner.
-
-Nothing is changed by such a call, and it can be made again. With `hostPID` it does not happen.
-Cause: the mount keeps the inode for a call's second try, and takes the other program's call for that (journal/bugs/unseen-root-loses-races.md).
-Fix: keep it for the whole 300 ms, which would make other mounts wait that long after many an ordinary `chown`.
-"""
+"""Under a daemon in a container, two of root's programs must be able to change one inode's mode, while another mount keeps changing its owner."""
 import os
 import subprocess
 import sys
