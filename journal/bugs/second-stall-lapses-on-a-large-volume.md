@@ -1,0 +1,10 @@
+# A second stall lapses a mount that has just redone a create
+
+**Found by** a tester of the core.
+
+**How it showed.** On a volume of 10,000 names, a mount made a symbolic link and was paused twice, the second time before its redo was stored. It lapsed, though nobody had changed anything.
+
+**Cause.** `Redo::log` gives the redone transaction a premise for the new inode's key, which is no longer fresh. That key has been written and never read, so its block of the index may not be in memory. The premise is then
+`Unknown`, which never holds.
+
+**Test.** `second-stall-lapses-on-a-large-volume`. It holds with one stall, and with 100 names.

@@ -1,0 +1,17 @@
+"""After a crash, a file that has been synced is not found by the path that opened it, if its mount had just made a symbolic link on that path.
+
+An fsync waits for the last unsaved batch that names a directory (`Mount::settle_paths`), but not for one that names a link.
+`names_directory` in `mount/outbox.rs` could count links too.
+"""
+import os
+
+
+def run(rig):
+    rig.start(latency="50")
+    reader, writer = rig.mount("reader"), rig.mount("writer")
+    (writer / "release-1").mkdir()
+    (writer / "release-1/file").write_text("work")
+    os.symlink("release-1", writer / "current")
+    os.fsync(os.open(writer / "current/file", os.O_RDONLY))
+    rig.kill("writer")
+    rig.expect((reader / "current/file").exists(), "the synced file is not found by its path")
