@@ -1,0 +1,11 @@
+# A redo silently replaces an extended attribute that another mount has synced
+
+**Found by** a tester of the core.
+
+**How it showed.** A mount set an extended attribute with `XATTR_CREATE` just after another mount had touched the file, and was cut off for 2 s. The other then created the same attribute, and synced the file. The first came back
+without lapsing, and its value replaced the synced one.
+
+**Cause.** An extended attribute has no premise of its own, and is guarded only by the file's change time. But `may_be_redated` (`mount/redo/replay.rs`) has the redo ignore the times of any inode for which it dropped a carried batch,
+even one that was stored and never redone.
+
+**Test.** `resumed-xattr-overwrites-a-synced-one`. Without the other mount's earlier change, the stalled mount lapses and the synced value stays.

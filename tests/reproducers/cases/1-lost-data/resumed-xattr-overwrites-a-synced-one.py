@@ -1,0 +1,35 @@
+"""A mount that is back from a short cut silently replaces an extended attribute that another has set and synced meanwhile.
+
+It had set that attribute just after another mount's change to the file, which it was still carrying. The redo then compares the file's
+attributes without their times (`may_be_redated` in `mount/redo/replay.rs`), and only a time shows that an extended attribute has changed.
+It could give each extended attribute that a transaction reads or writes a premise of its own.
+"""
+import os
+import threading
+
+CARRIES = True
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    other, stalled = rig.mount("other", env=held), rig.mount("stalled", env=held)
+    (other / "file").write_text("work")
+    if CARRIES:
+        may_store.clear()
+        os.utime(other / "file")
+    may_store.clear()
+    os.setxattr(stalled / "file", "user.owner", b"earlier", os.XATTR_CREATE)
+    rig.cut("stalled")
+    may_store.set()
+    try:
+        os.setxattr(other / "file", "user.owner", b"later", os.XATTR_CREATE)
+    except FileExistsError:
+        return print("the cut came too late")
+    os.fsync(os.open(other / "file", os.O_RDONLY))
+    rig.heal("stalled")
+    os.listdir(stalled)
+    value = os.getxattr(other / "file", "user.owner")
+    rig.expect(value == b"later", "both exclusive sets succeeded, and the earlier has replaced the later, synced one")
