@@ -124,7 +124,7 @@ impl WriteCalls {
         }
         match *turn {
             Progress::After(last) if piece.may_continue(&last) => {
-                if !piece.may_have_sequel() {
+                if !matches!(piece.sequel, Sequel::More(_)) {
                     turn.keep_call();
                 }
             }

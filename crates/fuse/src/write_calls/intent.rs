@@ -47,8 +47,10 @@ pub(crate) struct Intent {
 pub(super) struct Source {
     pub(super) buffers: Buffers,
     pub(super) call: SystemCall,
-    /// The bytes may instead be those of another write in the same `io_submit`, which is just as long.
+    /// The bytes may instead be those of another write in the same `io_submit`, which is no shorter.
     pub(super) has_twins: bool,
+    /// One of those is longer. So the call is unfinished before the end of these buffers, but need not end there.
+    pub(super) may_be_longer: bool,
 }
 
 /// A piece whose call is to be found.
@@ -77,7 +79,7 @@ impl Intent {
             placement: Placement::of(flags),
             buffers: Some(buffers.count()),
             call: Some(call),
-            source: Some(Source { buffers, call, has_twins: false }),
+            source: Some(Source::new(buffers, call)),
         };
         let (one, vector) =
             (Buffers::One { address, length: count }, Buffers::Vector { address, count });
@@ -128,6 +130,10 @@ impl Intent {
 }
 
 impl Source {
+    pub(super) fn new(buffers: Buffers, call: SystemCall) -> Self {
+        Self { buffers, call, has_twins: false, may_be_longer: false }
+    }
+
     /// Every address at which the call's `bytes` may be. This can block.
     pub(super) fn addresses_of(self, thread: Thread, bytes: Range<u64>) -> Option<Vec<Range<u64>>> {
         match self.has_twins {

@@ -6,7 +6,7 @@ use tarn_format::Ino;
 use tarn_fs::Handle;
 
 use super::Proof;
-use super::intent::Intent;
+use super::intent::{Intent, Source};
 use super::unfinished::{Status, Unfinished};
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
@@ -42,6 +42,13 @@ pub(super) enum Sequel {
     Unknown,
 }
 
+impl Sequel {
+    /// What follows once as many bytes have come as `source` has.
+    fn at_end_of(source: Source) -> Self {
+        if source.may_be_longer { Self::Unknown } else { Self::Nothing }
+    }
+}
+
 impl Piece {
     pub(crate) fn new(writer: Caller, handle: Handle, bytes: Range<u64>, is_direct: bool) -> Self {
         let (Range { start, end }, intent, sequel) = (bytes, Intent::default(), Sequel::Unknown);
@@ -75,7 +82,7 @@ impl Piece {
         let earlier = last.filter(|it| self.may_continue(it));
         if let Some(Sequel::More(call)) = earlier.map(|it| it.sequel) {
             self.sequel = match call.rest.saturating_sub(length) {
-                0 => Sequel::Nothing,
+                0 => Sequel::at_end_of(call.source),
                 rest => Sequel::More(Unfinished { rest, could_go_on: false, ..call }),
             };
             return None;
@@ -96,7 +103,7 @@ impl Piece {
         // A call that seems shorter than its piece is not the one that is writing to this file.
         let rest = total.checked_sub(length)?;
         self.sequel = match rest {
-            0 => Sequel::Nothing,
+            0 => Sequel::at_end_of(source),
             _ => {
                 let leader = self.writer.thread.process()?.leader;
                 let program = Status::of(leader)?.program;

@@ -64,16 +64,24 @@ pub(super) fn find_queued(piece: &Sought, call: SystemCall) -> Option<Intent> {
             Placement::AtOffset => description.offset == Some(piece.bytes.start),
             Placement::AtEnd | Placement::Unknown => !piece.may_continue,
         };
-        let source = (is_aio && is_first).then_some(Source { buffers, call, has_twins: false });
+        let source = (is_aio && is_first).then_some(Source::new(buffers, call));
         Some(Intent { placement, buffers: Some(buffers.count()), call: None, source })
     });
     let either = |(one, other): (Source, Source)| {
-        let length = |it: Source| length_of(piece.thread, it.buffers);
-        match one.buffers == other.buffers {
-            true => Some(one),
-            false => (descriptions.len() <= TWINS_MAX && length(one)? == length(other)?)
-                .then_some(Source { has_twins: true, ..one }),
+        if one.buffers == other.buffers {
+            return Some(one);
         }
+        if descriptions.len() > TWINS_MAX {
+            return None;
+        }
+        let length = |it: Source| length_of(piece.thread, it.buffers);
+        let order = length(one)?.cmp(&length(other)?);
+        let shorter = if order.is_le() { one } else { other };
+        Some(Source {
+            has_twins: true,
+            may_be_longer: one.may_be_longer || order.is_ne(),
+            ..shorter
+        })
     };
     candidates.reduce(|one, other| Intent {
         placement: if one.placement == other.placement {

@@ -1,0 +1,16 @@
+# A killed append was torn from its first piece on, beside a longer or shorter one
+
+**Found by** going through what [the fix for equal lengths](killed-batch-of-aio-appends-is-torn.md) had left.
+
+**How it showed.** A program submitted appends of 32 and 48 MiB to Linux's AIO together, and was killed. The file kept 1 MiB.
+
+**Cause.** The daemon could not tell how long the call was, and so made no use of either length.
+
+**Fix.** Whichever it is, it is unfinished until as many bytes have come as the shortest has. Up to there it is taken back like any other (`Source::may_be_longer`).
+
+**What is left.** From there on, the next piece may go on with the longer or begin the other, so nothing is taken back (`killed-batch-of-unequal-aio-appends-is-torn`, which now kills there). A kill of the
+longer just there sends the same requests as one after the shorter has ended, which must be kept. Further on, it may be possible to follow every order of the blocks until only one fits. That has not been tried.
+
+**Cost.** As for equal lengths, up to that point.
+
+**Test.** `killed-first-of-unequal-aio-appends-is-torn`.
