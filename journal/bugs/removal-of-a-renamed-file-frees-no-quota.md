@@ -1,0 +1,11 @@
+# Removing a file that another mount had renamed freed no room for the others (open)
+
+**Found by** a tester of the promises.
+
+**How it showed.** Long after all work had ended, `df` showed more than the files held, and differed between mounts. With one mount's `mv log log.1` and another's `rm log.1`,
+a write to the empty volume gave `EDQUOT`. The room was still taken after 12 s, and free after 42 s. A hard link that another mount had removed did the same.
+
+**Cause.** A nameless file counts until the remover's kernel forgets it (`Nodes::note_unlinked`), and that kernel still has the old name. `outlast_removals` has it let go, but only for a `statfs` or a refused
+write on the same mount. So a test that runs `df` on every mount hides this.
+
+**Test.** `removal-of-a-renamed-file-frees-no-quota`, which is expected to fail. Its first round, in which the remover also renames, holds.
