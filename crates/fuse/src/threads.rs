@@ -255,6 +255,17 @@ impl Thread {
         })
     }
 
+    /// Whether descriptors have been sent to one of its sockets, and not yet received.
+    pub(crate) fn is_being_sent_descriptors(self) -> bool {
+        let thread = self.or_survivor();
+        let entries = thread.path_of("fd").and_then(|path| fs::read_dir(path).ok());
+        entries.into_iter().flatten().flatten().any(|entry| {
+            let info = || thread.read(&format!("fdinfo/{}", entry.file_name().to_str()?));
+            fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+                && info().is_some_and(|info| field(&info, "scm_fds:").is_some_and(|it| it != "0"))
+        })
+    }
+
     /// A first thread that has ended stays listed while its process lives, but has no descriptors.
     fn or_survivor(self) -> Self {
         if self.state() != Some('Z') {
@@ -377,6 +388,13 @@ impl OwnThread {
     pub(crate) fn is_held_up(&self) -> bool {
         let status = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("status")).ok());
         status.is_none_or(|it| field(&it, "State:").is_some_and(|state| state.starts_with('D')))
+    }
+
+    /// The same, unless it is seen to be outside the system call `number`, as for a page fault on its way there.
+    pub(crate) fn is_held_up_in(&self, number: libc::c_long) -> bool {
+        let line = self.0.as_ref().and_then(|path| fs::read_to_string(path.join("syscall")).ok());
+        line.is_none_or(|line| SystemCall::parse(&line).is_some_and(|call| call.number == number))
+            && self.is_held_up()
     }
 }
 
