@@ -1,4 +1,4 @@
-# A redone touch takes a directory's times back to before a confirmed create
+# A redone touch took a directory's times back to before a confirmed create
 
 **Found by** a tester of the core.
 
@@ -7,4 +7,9 @@
 **Cause.** A create changes only its own mount's tally, which has no lease and so is no premise. The redo stores the attributes as they first were, and their new version hides every earlier tally (`set_attributes` in `fs/src/attributes.rs`).
 Only files are dated afresh.
 
-**Test.** `resumed-touch-hides-a-directorys-changes`. With no stall, the times move forward.
+**Fix.** The redo dates such a directory afresh, if another mount has reported a write in or below it, and the others' tallies of it have changed since the suspension (`mount/redo/replay.rs`).
+The report alone would move a chosen time for a write further down. The tallies alone would for a change from before the touch, which can arrive late.
+
+**Cost.** None. The redo takes no lease on the directory's names, so it does not see a change that another mount has yet to store.
+
+**Test.** `resumed-touch-hides-a-directorys-changes` and `resumed-touch-keeps-a-directorys-chosen-time`. With no stall, the times move forward.

@@ -13,7 +13,9 @@ mod ties;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{BatchId, Entry, Ino, Key, KeyRange, Part, Seat, Value, WriterId};
+use tarn_format::{
+    Attributes, BatchId, Entry, Ino, Key, KeyRange, Kind, Part, Seat, Value, WriterId,
+};
 
 use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
@@ -153,9 +155,11 @@ impl Redo {
     pub(super) fn suspend(&mut self, view: &View, seat: Seat, carried: Vec<(Key, BatchId)>) {
         self.dropped.extend(carried);
         let keys = self.logged.iter().flat_map(|(_, change)| change.record.changes.keys());
-        for name in keys.filter(|key| matches!(key.part(), Some(Part::Entry(_)))) {
-            self.tallies.entry(name.ino()).or_insert_with(|| {
-                let found = view.scan(&tallies_of(name.ino()), Seat::COUNT.into());
+        let names = keys.filter(|key| matches!(key.part(), Some(Part::Entry(_))));
+        let touched = self.logged.iter().flat_map(|(_, change)| change.touched_directories());
+        for directory in names.map(Key::ino).chain(touched) {
+            self.tallies.entry(directory).or_insert_with(|| {
+                let found = view.scan(&tallies_of(directory), Seat::COUNT.into());
                 found.ok().map(|found| without_seat(found, seat))
             });
         }
@@ -243,6 +247,18 @@ impl Change {
         let changes = self.record.changes.iter();
         let names = changes.filter(|(key, _)| matches!(key.part(), Some(Part::Entry(_))));
         names.map(move |(key, value)| (key, entry(self.found(key)), entry(value.as_ref())))
+    }
+
+    /// The directories whose times this sets, which hides all their tallies so far.
+    fn touched_directories(&self) -> impl Iterator<Item = Ino> {
+        let changes = self.record.changes.iter();
+        changes.filter(|(key, _)| key.part() == Some(Part::Attributes)).filter_map(
+            |(key, value)| {
+                let new = Attributes::decode(value.as_ref()?).ok()?;
+                let old = Attributes::decode(self.found(key)?).ok()?;
+                (new.kind == Kind::Directory && new.version != old.version).then(|| key.ino())
+            },
+        )
     }
 
     /// Whether this gives `entry` a new name.

@@ -1,9 +1,4 @@
-"""A directory's times go back to before a confirmed create, when a mount that had just touched it is back from a short stall.
-
-The directory then has exactly the times that it had before that create, so whatever trusts them, as git's untracked cache does, never sees the new file.
-A create changes only its mount's tally, which is no premise of the touch. The redo begins a new generation of tallies, and so hides that one.
-It could date the directory afresh, or conflict, if the other tallies have changed.
-"""
+"""A directory's times stay later than they were before a confirmed create, when a mount that had just touched it is back from a short stall."""
 import os
 
 STALLS = True

@@ -22,7 +22,7 @@ pub(in crate::mount) struct Meanwhile {
     remade: BTreeSet<Ino>,
     /// The names under which others have read what is no longer there.
     stale_names: BTreeSet<Key>,
-    /// The files whose times differ from those that the later changes found.
+    /// The inodes whose times may differ from those that the later changes found.
     redated: BTreeSet<Ino>,
 }
 
@@ -90,6 +90,8 @@ impl Meanwhile {
     pub(super) fn note_redone(&mut self, change: &Change) {
         let outdated: Vec<_> = self.outdated_by(change).collect();
         self.redated.extend(outdated);
+        let is_written = |ino: &Ino| self.uses.contains(&(*ino, Use::Write));
+        self.redated.extend(change.touched_directories().filter(is_written));
         let stale: Vec<_> = self.stale_names_of(change).collect();
         for (name, successor) in stale {
             self.stale_names.insert(name.clone());

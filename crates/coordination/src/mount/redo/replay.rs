@@ -171,7 +171,26 @@ impl Redo {
             }
         }
         self.meanwhile.redate(change, &mut record, now);
+        // Names that others have changed since came after these times were set, and so must move them.
+        for directory in change.touched_directories().filter(|it| self.meanwhile.was_written(*it)) {
+            if !self.has_same_tallies(directory, reader)? {
+                record.edit_attributes(directory, |attributes| {
+                    attributes.changed = now.max(attributes.changed.saturating_add(1));
+                    attributes.modified = attributes.changed;
+                });
+            }
+        }
         Ok(record)
+    }
+
+    /// Whether the other writers' tallies of `directory` are known to be as they were at the suspension.
+    fn has_same_tallies(
+        &self,
+        directory: Ino,
+        reader: &mut Transaction<'_>,
+    ) -> Result<bool, Incomplete> {
+        let found = reader.scan(&tallies_of(directory), Seat::COUNT.into())?;
+        Ok(self.tallies.get(&directory) == Some(&Some(without_seat(found, reader.seat()))))
     }
 
     /// Whether a redo, this writer's or another's, may have moved the times in the attributes `key`.
@@ -201,8 +220,7 @@ impl Redo {
             // The steward does not know which names were made and removed during the suspension. So
             // an absent name holds only if no other writer has changed any name in its directory.
             (Some(Part::Entry(_)), None) if now.is_none() => {
-                let found = reader.scan(&tallies_of(key.ino()), Seat::COUNT.into())?;
-                self.tallies.get(&key.ino()) == Some(&Some(without_seat(found, reader.seat())))
+                self.has_same_tallies(key.ino(), reader)?
             }
             _ => true,
         })
