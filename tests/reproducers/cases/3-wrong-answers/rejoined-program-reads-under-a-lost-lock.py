@@ -1,0 +1,28 @@
+"""After a rejoin, a program that has lost its shared lock reads the next holder's half-done work, if it opens the file again.
+
+So does the child in `flock -s file cat file`. A read asks for lost locks only if its own descriptor is from before the lapse (`Reads::plan`).
+It could ask whenever any is lost, as an open for writing does.
+"""
+import fcntl
+import os
+import time
+
+FLAGS = ["--rejoin"]
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", *FLAGS)
+    (b / "file").write_text("old old")
+    reader, writer = os.open(a / "file", os.O_RDONLY), os.open(b / "file", os.O_WRONLY)
+    fcntl.flock(reader, fcntl.LOCK_SH)
+    rig.pause("a")
+    fcntl.flock(writer, fcntl.LOCK_EX)
+    os.write(writer, b"new"), os.fsync(writer)
+    rig.resume("a")
+    os.listdir(a), time.sleep(1)
+    try:
+        shown = (a / "file").read_text()
+    except OSError:
+        return
+    rig.expect(shown == "old old", f"the holder of a shared lock read {shown!r}, while another mount held it exclusively")
