@@ -18,7 +18,7 @@ A mount that [polls](../../docs/architecture.md#failure) takes no leases, so it 
 A steward that stalls together with another mount has no guard by the time it hears that its successor has suspended that one (`two-stalls-fail-a-write-beside-appends`). Its old guard would
 do only if that mount had never joined the successor, and the report does not say so.
 
-A mount that has polled, and stalls or ends before it has joined a steward, leaves no sign anywhere, since its keys cannot write (`append-moves-after-its-poller-has-gone`). That was so already if the silent steward came back.
+A mount that has polled, and stalls or ends before it has joined a steward, leaves no sign anywhere, since its keys cannot write ([more on that](append-moves-after-its-poller-has-gone.md)). That was so already if the silent steward came back.
 If it is replaced, [only a mount that had never joined](polled-append-moves-under-a-new-steward.md) goes unnoticed. It takes a volume whose head has stood still for 2.6 s. To allow for it would refuse these writes after most crashes again, on volumes that have no such mount.
 
 **Attacked.** Four mounts appended, read and wrote beyond the ends of two logs for 80 s, with pauses of up to 5 s. No call took over 5.5 s, no mount lapsed, and with one such writer for each log none of 2,624 records was lost.

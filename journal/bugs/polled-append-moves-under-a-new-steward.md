@@ -9,7 +9,7 @@ guard or no guard. Nor does a guard count against the suspension of such a mount
 
 **Cost.** On a volume with such mounts, a write beside unread appends is refused after a steward's crash, as it was before there were guards. No new message.
 
-**What is left.** The silent steward may come back itself (`append-moves-after-its-poller-has-gone`), or the mount may never have joined one that the writer knew.
+**What is left.** The silent steward may come back itself ([since fixed](append-moves-after-its-poller-has-gone.md) for a pause), or the mount may never have joined one that the writer knew.
 
 **Test.** `polled-append-moves-under-a-new-steward`.
 

@@ -5,10 +5,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tarn_format::Epoch;
+use tarn_format::{Epoch, Key};
 
+use super::Steward;
+use super::peer::Peer;
 use super::peers::Peers;
 use crate::message::{Message, ReportId, ToMount};
+use crate::timing::READ_LEASE;
 
 /// Enough for a lease's length of a thousand reports a second.
 const KEPT_BYTES_MAX: usize = 512 << 10;
@@ -50,9 +53,24 @@ impl Reports {
     }
 }
 
+impl Steward {
+    /// After a pause: a mount with read-only keys may have given up on this steward meanwhile, and read any file
+    /// by polling. It may never come back to say which.
+    pub(super) fn report_polling(&mut self) {
+        let may_have_polled =
+            |peer: &&Peer| !peer.may_store && self.now - peer.heard_at > READ_LEASE;
+        let poller = self.peers.iter().find(may_have_polled).map(|peer| peer.record.writer);
+        if let Some(writer) = poller {
+            let keys = vec![Key::everything()];
+            let report = ToMount::Unheard { writer, keys, may_have_polled: true };
+            self.reports.send(&report, &mut self.peers);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use tarn_format::{Ino, Key, WriterId};
+    use tarn_format::{Ino, WriterId};
 
     use super::*;
 

@@ -1,7 +1,4 @@
-"""A record moves though a mount with read-only keys has shown it, if that mount had no steward at the time and is gone before it finds one.
-
-Cause: it can write nothing, and had nobody to tell (journal/bugs/crash-fails-a-write-beside-appends.md).
-"""
+"""A record that a mount with read-only keys has shown while the steward was paused keeps its offset, even if that mount is gone when the steward resumes."""
 import subprocess
 import sys
 
