@@ -18,6 +18,11 @@ A polling mount that is in use, or has a mapping, looks every 0.6 s and not ever
 **What is left.** A mount also polls while its steward is silent. A successor that waited for it would hold the others up for 2.75 s after a crash, where 2.5 s is promised, so it does not. Nor does a steward that wakes.
 The pages are then old for at most 1.6 s. A look that takes over half a second gives a longer term than anybody waits, since each page would otherwise go before the next had come.
 
+**Tried.** Every look was given the usual term, and a fault waited for a look that left some of it. `stale-pages-after-a-slow-look` then held. But with reads of the head that took 0.7 s, a touch of one
+mapped page waited for up to 8 s, and at 1 s none came within 10 s. A program that hangs on a working store is worse, so that was undone. A longer term only moves the limit, and every resume would wait for it.
+
+**Not tried.** A steward that wakes could wait out that term as one that resumes does. That would hold closes up for 1.65 s more after each of its stalls, and do nothing for a successor.
+
 **Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. `stale-pages-beside-a-silent-steward` and `stale-pages-after-a-slow-look` are expected to fail.
 
 **Attacked.** A steward that left 0.2 s after resuming did not cut the wait short. Mounting, listings and the logs that stay open were no slower. While one close waited, so did those of new files, on both mounts, and a read of its file on its own.
