@@ -6,4 +6,8 @@
 
 **Cause.** The commit that follows an append by a second is tried once (`commit_log` in `fuse/src/adapter/logs.rs`), and gives up after 40 s like a program's call. Only the next write, sync or close tries again.
 
-**Test.** `outage-leaves-a-log-uncommitted`. With an outage of 30 or 33 s the line arrives.
+**Fix.** If an outage has left the appends staged, the commit waits for its end, holding nothing, and is queued again.
+
+**Cost.** None.
+
+**Test.** `outage-leaves-a-log-uncommitted`.

@@ -52,7 +52,19 @@ impl Logs {
         due.for_each_concurrent(None, |handle| self.commit_log(handle)).await
     }
 
+    /// Outlasts any outage, since the log's program may never call again. It holds nothing between its
+    /// attempts, so the file's other calls keep their deadlines.
     async fn commit_log(&'static self, handle: Handle) {
+        self.try_to_commit(handle).await;
+        if self.filesystem.commits.has_staged(handle) && self.filesystem.is_in_outage() {
+            self.filesystem.outlast_outage().await;
+            if let Ok(file) = self.files.get(handle) {
+                self.note_append(handle, &file);
+            }
+        }
+    }
+
+    async fn try_to_commit(&'static self, handle: Handle) {
         let Ok(file) = self.files.get(handle) else { return };
         file.is_commit_due.store(false, Ordering::SeqCst);
         if !self.filesystem.commits.has_staged(handle) {

@@ -1,8 +1,4 @@
-"""A line that is appended to an open log during an outage of over 40 s is never committed, however long the store has been back.
-
-No other mount sees it, and a crash loses it, until its program writes, syncs or closes again. The commit that follows an append is
-tried once (`Logs::commit_log`), and gives up after 40 s as a program's call would. It could be queued again while the writes are staged.
-"""
+"""A line that is appended to an open log during an outage of over 40 s is committed once the store is back, though its program makes no other call."""
 import os
 import time
 
