@@ -6,4 +6,8 @@
 
 **Cause.** `Reads::plan` (`fs/src/read.rs`) looks for lost locks only if the mount has lapsed since that descriptor was opened. After a rejoin, that is not so for a new one.
 
-**Test.** `rejoined-program-reads-under-a-lost-lock`. Without `--rejoin`, the read gives `EIO`.
+**Fix.** Every read looks for them, as every open for writing does. To refuse the holder alone would not do, since the kernel would give it the pages that others had read.
+
+**Cost.** After a rejoin, as before it, nobody on that mount can read the file until the lock is given up.
+
+**Test.** `rejoined-program-reads-under-a-lost-lock`.

@@ -1,7 +1,6 @@
-"""After a rejoin, a program that has lost its shared lock reads the next holder's half-done work, if it opens the file again.
+"""After a rejoin, a program that has lost its shared lock does not read the next holder's half-done work, even if it opens the file again.
 
-So does the child in `flock -s file cat file`. A read asks for lost locks only if its own descriptor is from before the lapse (`Reads::plan`).
-It could ask whenever any is lost, as an open for writing does.
+Nor does the child in `flock -s file cat file`.
 """
 import fcntl
 import os
