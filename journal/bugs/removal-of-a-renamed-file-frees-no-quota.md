@@ -1,4 +1,4 @@
-# Removing a file that another mount had renamed freed no room for the others (open)
+# Removing a file that another mount had renamed freed no room for the others
 
 **Found by** a tester of the promises.
 
@@ -8,4 +8,8 @@ a write to the empty volume gave `EDQUOT`. The room was still taken after 12 s, 
 **Cause.** A nameless file counts until the remover's kernel forgets it (`Nodes::note_unlinked`), and that kernel still has the old name. `outlast_removals` has it let go, but only for a `statfs` or a refused
 write on the same mount. So a test that runs `df` on every mount hides this.
 
-**Test.** `removal-of-a-renamed-file-frees-no-quota`, which is expected to fail. Its first round, in which the remover also renames, holds.
+**Fix.** Every 200 ms, a mount asks its kernel to let go of the nameless files that still count and are not open (`evict_removed`). That also covers one that is closed long after its removal.
+
+**Cost.** Under a quota, a mount wakes that often for as long as it holds a removed file.
+
+**Test.** `removal-of-a-renamed-file-frees-no-quota`.

@@ -22,6 +22,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
 use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
+use tokio::sync::Notify;
 
 pub(crate) use self::charges::{Account, Allowance, Removal};
 use self::charges::{bytes_after, is_in_place, is_over_data};
@@ -71,6 +72,8 @@ pub struct Quotas {
     /// The sum of the open files' [`Account`]s.
     charges: Arc<Mutex<Charge>>,
     nameless: Mutex<NamelessFiles>,
+    /// Told when one is added to those.
+    has_nameless: Notify,
     /// What this mount last told the others.
     reserved: Mutex<Option<Reservation>>,
     is_trim_due: AtomicBool,
@@ -110,6 +113,7 @@ impl Quotas {
             this: this.clone(),
             charges,
             nameless,
+            has_nameless: Notify::new(),
             reserved,
             is_trim_due,
             regrowths,

@@ -19,7 +19,7 @@ use crate::usage;
 const GAP_REST: Duration = Duration::from_millis(50);
 /// How often to ask whether a file that another mount has unlinked is still held. The kernel takes it
 /// for a file with a name, and so keeps it cached, and says nothing when programs let go of it.
-const HOLDING_POLL: Duration = Duration::from_millis(200);
+pub(super) const HOLDING_POLL: Duration = Duration::from_millis(200);
 
 /// The files that other mounts may have unlinked, until it is known whether they are held here.
 #[derive(Default)]
@@ -35,6 +35,7 @@ impl Quotas {
         tokio::join!(
             self.follow_feed(&unlinked),
             self.charge_while_held(&unlinked),
+            self.evict_removed(),
             self.context.mount.tell_of_nameless()
         );
     }

@@ -9,8 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use tarn_format::{Attributes, Ino, Kind};
+use tokio::time::sleep;
 
 use super::Quotas;
+use super::following::HOLDING_POLL;
 use crate::open::OpenFile;
 
 /// Those that one mount holds.
@@ -44,6 +46,26 @@ impl Quotas {
         self.context.note_unlinked(ino, charge.map(|it| it as _));
     }
 
+    /// Has the kernel let go of the removed files that it merely caches. It does not by itself if it knows
+    /// one by a name that another mount has moved or removed. It never ends.
+    pub(super) async fn evict_removed(&self) {
+        loop {
+            let mut lingering = Vec::from_iter(self.nameless.lock().files.keys().copied());
+            if lingering.is_empty() {
+                self.has_nameless.notified().await;
+                continue;
+            }
+            sleep(HOLDING_POLL).await;
+            lingering.retain(|ino| self.nameless.lock().bytes_of(*ino).is_some());
+            lingering.retain(|ino| self.context.open.file(*ino).is_none());
+            if let Some(references) = self.context.references.get()
+                && !lingering.is_empty()
+            {
+                references.among(lingering).await;
+            }
+        }
+    }
+
     pub(super) async fn count_if_nameless(&self, ino: Ino) -> Option<Arc<Nameless>> {
         let mut charge = None;
         let counted = self.with_committed(ino, |_, committed| {
@@ -63,6 +85,7 @@ impl Quotas {
         });
         all.files.insert(ino, (Arc::downgrade(&file), bytes));
         self.context.mount.hold_nameless(ino, bytes);
+        self.has_nameless.notify_one();
         file
     }
 

@@ -1,9 +1,4 @@
-"""A mount removes a file that another mount has renamed. Nothing has it open, yet the other mounts go on counting it, and give EDQUOT.
-
-Cause: the remover charges for the file until its kernel forgets it, and that kernel still has the old name. Only `statfs` or a
-refused write on the removing mount asks the kernel to let go (`outlast_removals` in `fs/src/quota/nameless.rs`), or else a compaction.
-Possible fix: ask that soon after every removal whose charge has not ended.
-"""
+"""A file that one mount removes stops counting on the others, even if one of them had renamed it, so that the remover's kernel still has its old name."""
 import os
 import time
 
