@@ -1,4 +1,4 @@
-# `make` misses a new file that `tar` saw empty (open)
+# `make` misses a new file that `tar` saw empty
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,10 @@
 
 **Cause.** `blank.rs` lets a new file keep the time of its last write unless it has been opened or read, on the ground that nothing is built from a `stat`. But `tar` does not open a file of size 0.
 
-**Test.** `make-misses-a-new-file-that-tar-saw-empty`, which is expected to fail.
+**Fix.** The time of the last write is kept [for git's sake](git-rebase-stops-when-another-mount-looks.md), which records it before the close. So it is now kept only if the writer's mount has shown it since that write.
+
+**Cost.** More new files are dated from their commit.
+
+**Still open** if the writer's mount has. `tar` and `git status` both do no more than `stat` the file, and the one needs the time to move where the other needs it to stay.
+
+**Test.** `make-misses-a-new-file-that-tar-saw-empty`, and `make-misses-a-new-file-that-its-writer-looked-at`, which is expected to fail.

@@ -1,4 +1,4 @@
-# `make` misses a rewrite that was touched (open)
+# `make` misses a rewrite that was touched
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `set_attributes` passes every new modification time to `Staged::set_modified`, even `SetTime::Now`. `date_in` then takes it for a chosen time, and does not move it to the commit.
 
-**Test.** `make-misses-a-rewrite-that-was-touched`, which is expected to fail.
+**Fix.** A time that only means the present counts as that of a write (`Staged::touch`), and moves to the commit by the same rule.
+
+**Cost.** None.
+
+**Test.** `make-misses-a-rewrite-that-was-touched`.

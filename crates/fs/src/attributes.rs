@@ -159,8 +159,10 @@ impl Inodes {
                     self.context.stat_in(transaction, ino)?;
                     transaction.confirm()?;
                     let mut staged = file.staged.lock();
-                    if modified.is_some() {
-                        staged.set_modified(new.modified);
+                    match modified {
+                        Some(SetTime::Now) => staged.touch(new.modified),
+                        Some(SetTime::To(_)) => staged.set_modified(new.modified),
+                        None => {}
                     }
                     if changes.mode.is_some() {
                         staged.lost_privileges.note_mode_set(&new);

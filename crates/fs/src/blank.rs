@@ -1,9 +1,9 @@
 //! Whether anything can have been built from a new file before its first commit.
 //!
 //! A commit dates a file afresh if another mount has seen it, so that whatever was built from the old bytes
-//! is older. But git records a new file's times before it closes it, and takes later ones for an edit. Nothing is
-//! built from a `stat`, so a *blank* file, which has never had a commit, keeps its times unless it has been opened
-//! for reading or read. Mounts tell each other of that as they do of appends that they have shown.
+//! is older. But git records a new file's times before it closes it, and takes later ones for an edit. Little is
+//! built from a `stat`, so a *blank* file, which has never had a commit, keeps the times that its own mount has shown,
+//! unless it has been opened for reading or read. Mounts tell each other of that as they do of appends that they have shown.
 
 use tarn_coordination::{Hearing, Transaction};
 use tarn_format::{Attributes, Ino, Kind};

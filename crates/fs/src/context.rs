@@ -81,6 +81,7 @@ impl Context {
                 let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
                 *file.shown_end.lock() = (size == attributes.size).then(|| End::of(&attributes));
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
+                staged.note_times_shown();
                 // Another mount's commit can push staged appends over the limit. Their own commit
                 // will say so, but the kernel would give up on an inode of such a size.
                 attributes.size = size.min(FILE_BYTES_MAX);

@@ -63,10 +63,18 @@ pub(crate) struct Staged {
 
 #[derive(Clone, Copy)]
 struct Times {
-    /// Of the last write.
+    /// Of the last write or `touch`.
     written: Time,
     /// A modification time that was set after that.
     set: Option<Time>,
+    /// A program may have been shown them.
+    are_shown: bool,
+}
+
+impl Times {
+    fn written_at(now: Time) -> Self {
+        Self { written: now, set: None, are_shown: false }
+    }
 }
 
 /// The committed fragments that a file's staged writes replace.
@@ -163,7 +171,7 @@ impl Staged {
     pub(crate) fn append(&mut self, data: &[u8], now: Time) {
         self.appended.write(self.appended_length, data);
         self.appended_length += data.len() as u64;
-        self.times = Some(Times { written: now, set: None });
+        self.times = Some(Times::written_at(now));
     }
 
     pub(crate) fn has_appends(&self) -> bool {
@@ -290,7 +298,7 @@ impl Staged {
                 self.positioned.insert(range.start, Piece::Hole(range.end - range.start))
             }
         }
-        self.times = Some(Times { written: now, set: None });
+        self.times = Some(Times::written_at(now));
     }
 
     /// How many stretches of filler can be taken out. Each leaves one more piece, which must fit in the commit.
@@ -312,6 +320,21 @@ impl Staged {
         if let Some(times) = &mut self.times {
             times.set = Some(time);
         }
+    }
+
+    /// A time that only means the present is that of a write, which the commit may move.
+    pub(crate) fn touch(&mut self, now: Time) {
+        self.times = self.times.map(|_| Times::written_at(now));
+    }
+
+    /// Notes that a program may be shown their times.
+    pub(crate) fn note_times_shown(&mut self) {
+        self.times.iter_mut().for_each(|times| times.are_shown = true);
+    }
+
+    /// Whether a program may have recorded their times since the last write.
+    pub(crate) fn are_times_shown(&self) -> bool {
+        self.times.is_some_and(|times| times.are_shown)
     }
 
     /// Whether its commit will remove the file's capabilities, unless they were set here after its writes.
@@ -356,7 +379,7 @@ impl Staged {
 
     /// Makes committed attributes look as they will after the commit.
     pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
-        if let Some(Times { written, set }) = self.times {
+        if let Some(Times { written, set, .. }) = self.times {
             self.lost_privileges.show_in(attributes);
             attributes.size = self.size(attributes.size);
             // Claiming no holes is safe. Claiming too many makes tar and cp skip real bytes.

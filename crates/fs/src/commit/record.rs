@@ -93,7 +93,7 @@ pub(super) fn write_record(
     staged.show_in(&mut attributes, now);
     // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise
     // the time stays as `fstat` has shown it, which git records.
-    if transaction.change_bytes(ino) && !is_unread {
+    if transaction.change_bytes(ino) && !(is_unread && staged.are_times_shown()) {
         staged.date_in(&mut attributes, now);
     }
     (attributes.size, attributes.allocated) = (merge.size, allocated);

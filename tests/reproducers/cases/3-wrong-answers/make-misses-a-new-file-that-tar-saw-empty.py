@@ -1,9 +1,6 @@
-"""`make` keeps an archive for good that has a new file as empty, though that file's bytes were committed after the archive was built.
+"""`make` builds an archive again that has a new file as empty, once the job that wrote the file on another mount has closed it.
 
-A job on another mount has written the file, and closes it after the build. On a local disk the archive would have the bytes. The control
-builds with `cat`, after which the file is dated from its commit, and `make` builds again.
-
-`tar` does not open a file whose size is 0, and a new file keeps the time of its last write unless it has been opened or read.
+`tar` does not open a file whose size is 0. The control builds with `cat`, which does.
 """
 import subprocess
 import sys

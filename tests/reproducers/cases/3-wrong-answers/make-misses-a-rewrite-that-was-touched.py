@@ -1,7 +1,6 @@
-"""If another program touches a file between a rewrite's last write and its close, `make` keeps what another mount builds from the old bytes meanwhile.
+"""If another program touches a file between a rewrite's last write and its close, `make` still builds again what another mount built from the old bytes meanwhile.
 
-The commit keeps the time of the `touch`, as if a program had chosen it, and so the new bytes look older than that output.
-The control leaves the `touch` out. A time that only means "now" could be moved to the commit, as that of a write is.
+The control leaves the `touch` out.
 """
 import subprocess
 import sys
