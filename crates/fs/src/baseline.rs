@@ -15,6 +15,7 @@ use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
 use crate::lineage;
+use crate::old_ends::End;
 use crate::origin::Origin;
 
 /// The committed file as a file's staged changes found it.
@@ -22,11 +23,13 @@ use crate::origin::Origin;
 pub(crate) struct Baseline {
     /// Its version at the last change that found nothing to be kept. `None` if none could look.
     version: Option<u64>,
+    /// If the first change could not look, a version from before it.
+    earlier_version: Option<u64>,
     /// Its version at the first change that could look.
     first_version: Option<u64>,
     /// The lineage is not trusted to show that nothing has arrived beneath the writes.
     is_thorough: bool,
-    /// Its size at `version`.
+    /// Its size at `version`, or else at `earlier_version`.
     pub(crate) size: u64,
     pub(crate) hearing: Hearing,
     /// Its count of rewrites when it was truncated.
@@ -48,9 +51,9 @@ pub(crate) struct Reach<I> {
 }
 
 impl Baseline {
-    /// For changes that could not look at the file, which is known to have had `size` bytes.
-    pub(crate) fn unseen(size: u64) -> Self {
-        Self { size, ..Self::default() }
+    /// For changes that could not look at the file, which is known to have had this `end` before them.
+    pub(crate) fn unseen(end: End) -> Self {
+        Self { size: end.size, earlier_version: Some(end.version), ..Self::default() }
     }
 
     /// Notes that the changes so far fit `committed` as it is.
@@ -113,9 +116,8 @@ impl Baseline {
         let mut arrivals = BTreeMap::new();
         // Only a truncation lets an append land before the old end.
         let has_shrunk = |then| lineage::is_truncated(then, committed.version);
-        if self
-            .version
-            .is_some_and(|then| self.is_thorough || reach.minds_writes || has_shrunk(then))
+        if self.version.or(self.earlier_version).is_some_and(has_shrunk)
+            || self.version.is_some() && (self.is_thorough || reach.minds_writes)
         {
             for range in reach.written.filter(|range| range.start < reach.from) {
                 let found = find_all(transaction, ino, range)?.into_iter();

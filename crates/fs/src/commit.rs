@@ -307,8 +307,10 @@ impl Commits {
                 self.clock_times.note(file.ino, attributes.modified);
             }
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
+            let end = End::after(&staged, &attributes);
+            *file.known_end.lock() = end;
             // Every size that this mount has shown allowed for what its own commit moves.
-            *file.shown_end.lock() = Some(End::of(&attributes));
+            *file.shown_end.lock() = Some(end);
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             file.round.fetch_add(1, Ordering::Relaxed);
             let committed = std::mem::replace(&mut *staged, Staged::new(life));

@@ -10,7 +10,6 @@ use tarn_host::HostRef;
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
 use crate::merge::Merge;
-use crate::old_ends::End;
 use crate::open::OpenFiles;
 use crate::{Errno, References, Result};
 
@@ -79,7 +78,8 @@ impl Context {
             let mut staged = file.staged.lock();
             if !transaction.has_lapsed_since(staged.life) {
                 let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
-                *file.shown_end.lock() = (size == attributes.size).then(|| End::of(&attributes));
+                let end = file.see_end(&attributes);
+                *file.shown_end.lock() = (size == end.size).then_some(end);
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
                 staged.note_times_shown();
                 // Another mount's commit can push staged appends over the limit. Their own commit

@@ -40,6 +40,8 @@ pub(crate) struct OpenFile {
     /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
     /// unless another mount has made the file longer.
     pub(crate) largest_size: AtomicU64,
+    /// The committed size that it last saw.
+    pub(crate) known_end: Mutex<End>,
     /// The committed size that it last showed, unless a move has overtaken that.
     pub(crate) shown_end: Mutex<Option<End>>,
     /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
@@ -185,6 +187,7 @@ impl OpenFiles {
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 largest_size: AtomicU64::new(0),
+                known_end: Mutex::new(End::of(&stat.attributes)),
                 shown_end: Mutex::new(Some(End::of(&stat.attributes))),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),

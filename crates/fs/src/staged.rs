@@ -377,6 +377,13 @@ impl Staged {
         })
     }
 
+    /// Whether the last of `size` bytes is theirs, and none of them is or may be an append.
+    pub(crate) fn ends_in_write(&self, size: u64) -> bool {
+        !self.has_appends()
+            && self.origins.is_empty()
+            && self.has_written_in(size, size.saturating_sub(1)..size)
+    }
+
     /// Makes committed attributes look as they will after the commit.
     pub(crate) fn show_in(&self, attributes: &mut Attributes, now: Time) {
         if let Some(Times { written, set, .. }) = self.times {

@@ -193,6 +193,9 @@ impl Writes {
         if spares == Spares::Everything {
             file.staged.lock().doubt(edit.replaces(), open.is_rewriter.load(Ordering::Relaxed));
         }
+        if spares == Spares::MovedAppends {
+            open.old_ends.lock().note_write(&edit.replaces());
+        }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))
             .then(|| (edit.replaces(), file.account.lock().charge()));
         {

@@ -97,8 +97,7 @@ impl Writes {
         }
         let staged = &mut *file.staged.lock();
         let Some(Survey { committed, hearing, merge, mut chunks, is_misplaced }) = survey else {
-            let size = file.largest_size.load(Ordering::Relaxed);
-            staged.baseline.get_or_insert(Baseline::unseen(size));
+            staged.baseline.get_or_insert(Baseline::unseen(*file.known_end.lock()));
             return Ok(edit);
         };
         require(!is_misplaced, libc::EIO)?;
