@@ -1,4 +1,4 @@
-# A copy of a volume read zeros out of its original's hint (open)
+# A copy of a volume read zeros out of its original's hint
 
 **Found by** a tester of the operator's tools.
 
@@ -9,4 +9,9 @@ The copy's next hint was made from that one, so the zeros reached the store: a m
 **Cause.** A hint is named by its epoch and `next_writer`, which two copies share if they have been mounted equally often, and the disk cache gives them one scope. So the copy read the original's hint.
 A chunk's checksum covers only its id, and `Guide::copy_of` tells hollowed versions apart by their stored length. That is enough in one volume, where a chunk only shrinks, but not in two.
 
-**Test.** `copy-reads-its-originals-hint`, which is expected to fail.
+**Fix.** A hint's number is now random, as those of packs and runs are. It is the head's nonce with the top bit set. A hint without that bit is neither followed nor copied from, so one that already holds zeros does no more harm.
+The only other names that copies share are those of segments. All that is read from those through a cache is chunks, whose ids are random, and which are never hollowed there.
+
+**Cost.** The first resume after an upgrade has no hint. Earlier builds read the new hints, and still have the bug. Zeros that a program has read and written back stay.
+
+**Test.** `copy-reads-its-originals-hint`, and `a_hint_that_was_named_after_a_writer_is_not_trusted`.

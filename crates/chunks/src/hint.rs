@@ -5,7 +5,9 @@
 //! go to the copies, so what was scattered is sequential and ordinary read-ahead does the rest.
 //!
 //! A chunk's content never changes and its frame is checked against its id, so a copy cannot be
-//! stale. One that is no longer wanted is simply not read.
+//! stale. One that is no longer wanted is simply not read. That check cannot tell how a chunk has
+//! been hollowed, and its length tells only within one volume's history. So a hint's name must be one
+//! that no copy of the volume shares, as a pack's is.
 //!
 //! Larger chunks are worth a request each, so the hint gives only their places, and the [`Guide`]
 //! fetches them ahead of the reads. A place that upkeep has made stale costs one such request.

@@ -15,6 +15,14 @@ pub struct Manifest {
     pub hint: Option<Place>,
 }
 
+impl Manifest {
+    /// The hint, unless an earlier build named it. Copies of a volume shared such names, and so a
+    /// cache may have given that build chunks which another copy had hollowed.
+    pub fn trusted_hint(&self) -> Option<Place> {
+        self.hint.filter(|table| table.object.is_random_hint())
+    }
+}
+
 /// One sorted run of the index.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -51,4 +59,20 @@ pub struct Totals {
     /// Packs that the last compaction would have emptied, had it not done enough already. It is at
     /// least one if that compaction left any other work for the next.
     pub postponed_packs: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, ObjectId};
+
+    #[test]
+    fn a_hint_that_was_named_after_a_writer_is_not_trusted() {
+        let is_trusted = |object| {
+            let hint = Some(Place { object, offset: 0, length: 1 });
+            Manifest { hint, ..Manifest::default() }.trusted_hint().is_some()
+        };
+        assert!(is_trusted(ObjectId::hint(Epoch(1), 0)));
+        assert!(!is_trusted(ObjectId::Hint { epoch: Epoch(1), number: u32::MAX.into() }));
+    }
 }

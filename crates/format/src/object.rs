@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, WriterId};
 
+/// Set in the number of a hint that was named at random. Earlier builds used a writer's id.
+const RANDOM_HINT: u64 = 1 << 63;
+
 /// An immutable object. Its `Display` form is its key under the volume's prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are the parts of the key")]
@@ -26,6 +29,16 @@ pub enum ObjectId {
 impl ObjectId {
     /// The directory that holds every lane.
     pub const LANES: &str = "log";
+
+    /// A hint whose name no copy of the volume shares.
+    pub fn hint(epoch: Epoch, random: u64) -> Self {
+        Self::Hint { epoch, number: random | RANDOM_HINT }
+    }
+
+    /// Whether [`Self::hint`] made this name.
+    pub(crate) fn is_random_hint(self) -> bool {
+        matches!(self, Self::Hint { number, .. } if number & RANDOM_HINT != 0)
+    }
 
     /// The directory that holds `writer`'s lane.
     pub fn lane_prefix(writer: WriterId) -> String {

@@ -192,7 +192,7 @@ fn show(shared: &Shared, state: &mut State, head: &Head, tails: &Tails) {
         tracing::trace!(writer = writer.0, sequence, "showing a writer's batches");
     }
     tracing::trace!(writer = head.next_writer.0, "showing all of the writers before");
-    if let Some(hint) = head.manifest.hint.filter(|_| state.is_mounting()) {
+    if let Some(hint) = head.manifest.trusted_hint().filter(|_| state.is_mounting()) {
         shared.reader.follow_hint(hint);
     }
     let index = state.view.index.clone();

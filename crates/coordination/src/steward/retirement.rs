@@ -154,11 +154,10 @@ impl Steward {
     /// it has been compacted.
     fn close_volume(&mut self) -> Result<(), End> {
         if matches!(self.retirement().hint, Hint::Unsaved) {
-            // The hint's name includes the next writer id, since epochs start again in a new volume
-            // of the same name, but writer ids do not.
+            // Epochs repeat in a copy of the volume, and in a new one of the same name.
             let head = self.renewal.head();
-            let object = ObjectId::Hint { epoch: head.epoch, number: head.next_writer.0.into() };
-            let previous = self.chores.manifest().hint;
+            let object = ObjectId::hint(head.epoch, head.nonce);
+            let previous = self.chores.manifest().trusted_hint();
             let job = self.actions.start(Job::SaveHint { object, previous });
             self.retirement().hint = Hint::Saving(job);
         }

@@ -1,9 +1,5 @@
 """A volume and a copy of its prefix each overwrite other pages of the same files, and are then mounted in turn with one disk cache, as is the
-default. Reads of the copy succeed, with zeros in place of bytes that were confirmed long ago.
-
-Cause: the two name their hints alike, and the cache keeps both under one key. A reader takes a hint's copy of a chunk by its id and stored
-length, but each volume has hollowed that chunk in its own way, and the lengths can be equal.
-Fix: give hints random numbers, as packs and runs have, or make a volume's URL part of their key in the cache.
+default. Each must read its own bytes, though both have hollowed the same chunks to the same lengths.
 """
 import os
 import shutil
