@@ -56,6 +56,8 @@ pub struct Report {
     pub uncheckpointed_batches: u64,
     /// Why the fast log could not be checked, in a volume that needs nothing from it.
     pub log_trouble: Option<String>,
+    /// The hint, if it is missing or cut short. Mounts do without it.
+    pub lost_hint: Option<ObjectId>,
 }
 
 /// Checks that every reference resolves, the tree is a tree, counts are right and checksums hold.

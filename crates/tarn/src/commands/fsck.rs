@@ -48,6 +48,9 @@ fn show(report: &Report) -> Result<(), Failure> {
     output::print(report.log_trouble.iter().map(|trouble| {
         format!("Warning: no file depends on it, but nothing can be written while {trouble}")
     }))?;
+    output::print(report.lost_hint.iter().map(|hint| {
+        format!("Warning: {hint} is lost. No file depends on it, but the next resume is slower")
+    }))?;
     let Usage { bytes, inodes } = report.miscount;
     output::print((report.miscount != Usage::default()).then(|| {
         format!("Warning: the quota's count is off by {bytes} bytes and {inodes} inodes, until `tarn gc`")

@@ -92,8 +92,12 @@ impl References {
         }
         let unused = sizes.iter().filter(|(object, _)| !expected_sizes.contains_key(object));
         let unused = unused.map(|(object, size)| (*object, *size)).collect();
+        let hint = head.manifest.hint.map(|table| table.object);
         for (object, expected) in expected_sizes {
             match sizes.get(&object) {
+                size if hint == Some(object) && size.is_none_or(|it| !expected.contains(it)) => {
+                    report.lost_hint = hint;
+                }
                 None => report.problems.push(Problem::Missing(object)),
                 Some(size) if !expected.contains(size) => {
                     report.problems.push(Problem::Damaged(object, WRONG_SIZE));
