@@ -1,4 +1,4 @@
-# `tarn destroy` deleted a volume whose mount had stalled for 3 s (open)
+# `tarn destroy` deleted a volume whose mount had stalled for 3 s
 
 **Found by** a tester of the operator's tools.
 
@@ -7,4 +7,8 @@ That mount came back at once, and its next fsync waited for 46 s and gave `EIO`.
 
 **Cause.** `unmounted` in `destroy.rs` looks at `live_members`, which leaves out a suspended mount. `move_log` looks at all members.
 
-**Test.** `destroy-takes-a-suspended-mounts-volume`, which is expected to fail.
+**Fix.** A member counts as mounted unless it has left in good order.
+
+**Cost.** If one mount has died and the others have left, `tarn destroy` refuses until the head is a minute old, as it does when all have died.
+
+**Test.** `destroy-takes-a-suspended-mounts-volume`.

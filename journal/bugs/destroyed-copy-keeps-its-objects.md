@@ -1,4 +1,4 @@
-# A destroyed copy of a volume kept its objects and its name (open)
+# A destroyed copy of a volume kept its objects and its name
 
 **Found by** a tester of the operator's tools.
 
@@ -6,4 +6,9 @@
 
 **Cause.** The copy has the original's pins, and `release_if_stale` finds their forks alive. It does not ask whose forks they are.
 
-**Test.** `destroyed-copy-keeps-its-objects`, which is expected to fail.
+**Fix.** A retired volume drops a pin whose fork has its parent at another URL, if the head there is another too. The URL alone could be an alias. Retiring mixes the URL into the head's nonce, so that the two differ even if both are destroyed.
+A copy that is not destroyed keeps such pins on purpose, since it may be restored in its original's place.
+
+**Cost.** Three more reads for each such pin.
+
+**Test.** `destroyed-copy-keeps-its-objects`.

@@ -1,4 +1,4 @@
-# A gateway's clock lets `tarn destroy` delete a mounted volume (open)
+# A gateway's clock lets `tarn destroy` delete a mounted volume
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `transport.rs` takes `Date` less `Last-Modified` for an object's age, though two machines may have set them. `is_abandoned` believes an age of 60 s without watching the head or calling its members. The pins of mounted snapshots, and unfinished forks, are judged in the same way.
 
-**Test.** `gateways-clock-destroys-a-mounted-volume`, which is expected to fail.
+**Fix.** The head, or the pin, is [watched for a lease](destroy-after-an-outage-takes-a-mounted-volume.md) before its age is believed. A pin is rewritten with the same bytes, so there the sign of life is that its age falls.
+
+**Cost.** As there.
+
+**Test.** `gateways-clock-destroys-a-mounted-volume`, `gateways-clock-destroys-a-stalled-mounts-volume` and `gateways-clock-unpins-a-mounted-snapshot`.

@@ -1,12 +1,11 @@
 //! Deleting a volume, and nothing else that shares its prefix.
 
-use std::time::Duration;
-
 use tarn_format::{Head, HeadError, Phase, Stage, StandIn, WriterId};
 use tarn_store::{Object, Store};
 
+use crate::abandonment::check_gone;
 use crate::deletion::{Destroyed, after, list_doomed};
-use crate::head::{is_abandoned, read_head, swap_head, writer_of};
+use crate::head::{read_head, swap_head, writer_of};
 use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 
 /// Deletes a volume that is not mounted, or what an interrupted `create` or `destroy` left.
@@ -51,7 +50,7 @@ async fn destroy_by_retiring(
     if head.phase() == Phase::Retired {
         return retire::finish(store).await;
     }
-    let head = unmounted(head, stored.age)?;
+    let head = unmounted(store, head, stored).await?;
     let snapshots = if head.has_pins() { list_snapshots(store).await? } else { Vec::new() };
     if !snapshots.is_empty() {
         let names = snapshots.iter().map(|snapshot| snapshot.name.to_string());
@@ -64,13 +63,13 @@ async fn destroy_by_retiring(
 }
 
 async fn mark(store: &Store, stored: Option<Object>) -> Result<StandIn, VolumeError> {
-    let next_writer = match stored.as_ref().map(|it| (Head::decode(&it.bytes), it.age)) {
+    let next_writer = match stored.as_ref().map(|it| (Head::decode(&it.bytes), it)) {
         Some((Err(HeadError::StandIn(found)), _)) => match found.stage {
             Stage::Creating => found.next_writer,
             Stage::Destroying => return Ok(found),
             Stage::Destroyed => found.next_writer.max(writer_after_remains(store).await?),
         },
-        Some((head, age)) => unmounted(head?, age)?.next_writer,
+        Some((head, stored)) => unmounted(store, head?, stored).await?.next_writer,
         None => writer_after_remains(store).await?,
     };
     // Even a volume that was never mounted uses an id up, so that no marker is like another.
@@ -86,11 +85,10 @@ async fn writer_after_remains(store: &Store) -> Result<WriterId, VolumeError> {
     Ok(last.ok_or(VolumeError::Missing)?.map_or(WriterId(1), after))
 }
 
-fn unmounted(head: Head, age: Option<Duration>) -> Result<Head, VolumeError> {
-    let mounts: Vec<_> = head.live_members().map(|member| member.address.clone()).collect();
-    if mounts.is_empty() || is_abandoned(age) {
-        Ok(head)
-    } else {
-        Err(VolumeError::Mounted(mounts))
-    }
+/// A member whose lane has been sealed is only suspended, and may yet resume.
+async fn unmounted(store: &Store, head: Head, stored: &Object) -> Result<Head, VolumeError> {
+    let mounts: Vec<_> =
+        head.members.iter().filter(|it| it.end.is_none_or(|end| end.sealed)).collect();
+    check_gone(store, stored, mounts).await?;
+    Ok(head)
 }

@@ -1,21 +1,11 @@
 //! Reading and replacing the head, with no steward.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tarn_format::{Head, ObjectId, WriterId};
 use tarn_store::{Created, Object, Store, StoreError, Urgency, Version};
 
 use crate::VolumeError;
 use crate::first_contact::read_first;
-
-/// A head that has stood still for two leases has no writer left that could succeed at anything.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-
-/// Whether a head of this age has no writers to fear, whomever it lists.
-pub(crate) fn is_abandoned(age: Option<Duration>) -> bool {
-    age.is_some_and(|age| age >= ABANDONED_AFTER)
-}
 
 /// Fails if the volume was destroyed between two reads of its head, and another made in its place.
 /// Relatives have one volume id, so that alone does not tell.

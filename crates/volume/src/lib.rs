@@ -1,5 +1,6 @@
 //! Jobs on a whole volume that need no mount: create, fork, check, export, destroy and move its log.
 
+mod abandonment;
 mod access_list;
 mod create;
 mod deletion;

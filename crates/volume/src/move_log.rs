@@ -6,7 +6,8 @@ use tarn_format::{FastLog, Head, HeadError};
 use tarn_host::HostRef;
 use tarn_store::Store;
 
-use crate::head::{is_abandoned, read_head};
+use crate::abandonment::check_gone;
+use crate::head::read_head;
 use crate::{VolumeError, retire};
 
 /// What to do if the old log holds commits that have not been checkpointed into the main bucket.
@@ -43,9 +44,7 @@ pub async fn move_log(
         head => head?,
     };
     // The new log has no seals, so every writer's lease must have run out.
-    if !old.members.is_empty() && !is_abandoned(stored.age) {
-        return Err(VolumeError::Mounted(old.members.into_iter().map(|it| it.address).collect()));
-    }
+    check_gone(&store, &stored, &old.members).await?;
     let abandoned_lanes = old.members.iter().filter(|member| !member.is_checkpointed()).count();
     if abandoned_lanes > 0 && (uncheckpointed == Uncheckpointed::Refuse || old.log.is_none()) {
         return Err(VolumeError::Uncheckpointed);

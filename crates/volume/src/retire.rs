@@ -8,6 +8,8 @@
 //! A log that has been deleted looks like one at another endpoint, so its anchor goes last, after the
 //! head has recorded that all else has gone.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tarn_chunks::{CacheConfig, Reader};
@@ -17,8 +19,9 @@ use tarn_format::{
 use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, list_pins};
 
+use crate::abandonment::{is_abandoned, looks_abandoned};
 use crate::deletion::{after, delete_log, empty_log, list_doomed};
-use crate::head::{is_abandoned, read_head};
+use crate::head::read_head;
 use crate::pins::holder_of;
 use crate::{Destroyed, VolumeError};
 
@@ -39,6 +42,8 @@ pub(crate) async fn retire(
     // No fork depends on a segment.
     head.stranded.clear();
     head.kinship.get_or_insert_default().phase = Phase::Retired;
+    // A copy's retired head then differs from its original's, though rivals still agree on it.
+    head.nonce ^= BuildHasherDefault::<DefaultHasher>::new().hash_one(store.url().ok());
     if store.replace(Head::KEY, version, head.encode()).await? != Some(head.encode()) {
         return Err(VolumeError::Overtaken);
     }
@@ -199,7 +204,7 @@ async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<()
     let Ok(Pin { fork: url, .. }) = Pin::decode(key, &stored.bytes) else { return Ok(()) };
     if url == store.url()? {
         // It is a mount's `Hold`, and so is stale once it is no longer rewritten.
-        if is_abandoned(stored.age) {
+        if is_abandoned(store, &key.to_string(), &stored).await? {
             store.delete(&[key.to_string()]).await?;
         }
         return Ok(());
@@ -209,9 +214,11 @@ async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<()
     let is_stale = match Head::decode_in_any_phase(&stored.bytes) {
         // Forged heads must not lead this round in a circle.
         Ok(head) if head.fork_id() == key.fork && depth_of(&head) <= depth => false,
+        Ok(head) if is_fork_of_original(store, &head).await? => true,
         Ok(head) if head.fork_id() == key.fork => match head.phase() {
             Phase::Live => head.kinship.is_some_and(|it| it.pin.is_some_and(|it| it != key.digest)),
-            Phase::Forking if is_abandoned(stored.age) => {
+            // If its maker is alive after all, that fails, and has lost nothing.
+            Phase::Forking if looks_abandoned(&stored) => {
                 return retire(&fork, head, &stored.version).await.map(drop);
             }
             Phase::Forking => false,
@@ -227,4 +234,18 @@ async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<()
         store.delete(&[key.to_string()]).await?;
     }
     Ok(())
+}
+
+/// Whether `store` holds a destroyed copy of a volume, and `fork` reads the original's objects.
+///
+/// Another URL may be only an alias, so the head there must be another too. A copy that has not been
+/// destroyed keeps its pins, since it may yet be restored in its original's place.
+async fn is_fork_of_original(store: &Store, fork: &Head) -> Result<bool, StoreError> {
+    let url = store.url()?;
+    let parent = fork.kinship.as_ref().and_then(|kinship| kinship.ancestors.last());
+    let Some(parent) = parent.filter(|parent| parent.url != url) else { return Ok(false) };
+    let Some((_, ours)) = retired_head(store).await? else { return Ok(false) };
+    let theirs = read_head(&store.relative(&parent.url)?).await?;
+    let is_unchanged = read_head(store).await?.is_some_and(|later| later.bytes == ours.bytes);
+    Ok(is_unchanged && theirs.is_some_and(|theirs| theirs.bytes != ours.bytes))
 }

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tarn_format::{Head, ObjectId};
-use tarn_volume::{VolumeError, destroy};
+use tarn_volume::{Uncheckpointed, VolumeError, destroy, move_log};
 
 use crate::fixture::Fixture;
 
@@ -26,7 +26,25 @@ async fn only_the_volumes_own_keys_are_deleted() {
     fixture.create(None).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
+async fn a_head_that_looks_old_is_watched_for_a_whole_lease() {
+    let fixture = Fixture::sample().await;
+    fixture.register();
+    let stalled = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    fixture.edit_head(|head| head.members[0].address = stalled.local_addr().unwrap().to_string());
+    *fixture.backend.age.lock() = Some(Duration::from_secs(600));
+    let resume = async || {
+        tokio::time::sleep(Duration::from_secs(29)).await;
+        fixture.edit_head(|head| head.revision += 1);
+    };
+    let (destroyed, ()) = tokio::join!(destroy(fixture.store.clone()), resume());
+    assert!(matches!(destroyed, Err(VolumeError::Mounted(_))), "{destroyed:?}");
+    let (host, store) = (fixture.host.clone(), fixture.store.clone());
+    let (moved, ()) = tokio::join!(move_log(host, store, None, Uncheckpointed::Abandon), resume());
+    assert!(matches!(moved, Err(VolumeError::Mounted(_))), "{moved:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mounted_volume_is_refused_until_its_head_is_long_stale() {
     let fixture = Fixture::sample().await;
     fixture.register();

@@ -1,8 +1,5 @@
-"""The store is down for just over a minute. A `tarn destroy` that runs as it comes back deletes a volume whose mount is healthy, where it
-should refuse one that is mounted.
-
-Cause: `destroy` takes a head that is a minute old for proof that its mounts are dead. But the head also stands while the store is down.
-Fix: before trusting the age, watch the head stand still for some seconds, or dial its members.
+"""The store is down for just over a minute. A `tarn destroy` that runs as it comes back must refuse a volume whose mount is healthy, though
+its head is a minute old.
 """
 import subprocess
 import time

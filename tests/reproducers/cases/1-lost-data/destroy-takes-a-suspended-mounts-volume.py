@@ -1,9 +1,4 @@
-"""One of two mounts stalls for 3 s, while the other is unmounted. `tarn destroy` then deletes the volume, where it should refuse one that is
-mounted. The stalled mount's programs wait for 40 s and get `EIO`.
-
-Cause: `destroy` counts only the members whose lanes are open. A suspended one has been sealed, though it may resume for 30 s.
-Fix: count every member until the head is abandoned, as `tarn move-log` does.
-"""
+"""One of two mounts stalls for 3 s, while the other is unmounted. `tarn destroy` must refuse the volume, since the stalled mount may resume."""
 
 
 def run(rig):

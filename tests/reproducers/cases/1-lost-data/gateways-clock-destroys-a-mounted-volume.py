@@ -1,9 +1,6 @@
-"""`tarn destroy` deletes a volume that is mounted and in use, if a gateway before the store has a clock that is a minute ahead.
+"""`tarn destroy` must refuse a volume that is mounted, even if a gateway before the store has a clock that is a minute ahead.
 
-Reverse proxies put their own `Date` on a reply. The command takes that, less `Last-Modified`, for the head's age, and takes
-a head of 60 s for abandoned. The control is the same gateway with the right time.
-
-The command could watch the head for a renewal, or call the members that it lists, before it believes the age.
+Reverse proxies put their own `Date` on a reply, which makes the head look old. The control is the same gateway with the right time.
 """
 import email.utils
 import time

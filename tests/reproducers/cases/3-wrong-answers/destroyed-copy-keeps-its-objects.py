@@ -1,8 +1,5 @@
-"""The prefix of a volume that has a snapshot is copied, as a backup. Its own snapshot is deleted and it is destroyed, but all its files'
-bytes stay, and so does its name, for a fork that it never had.
-
-Cause: the copy has the original's pins. They name the original's forks and snapshots, which are alive, and so they never look stale.
-Fix: take a pin for stale if its fork's parent has another URL.
+"""The prefix of a volume that has a snapshot is copied, as a backup. Its own snapshot is deleted and it is destroyed. Its files' bytes must go
+and its name must be free, though it has the original's pins.
 """
 import os
 import shutil

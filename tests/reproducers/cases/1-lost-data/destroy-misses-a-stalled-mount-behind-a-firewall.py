@@ -1,0 +1,27 @@
+"""A volume's only mount stalls for 20 s behind a firewall that rejects calls. Through a gateway whose clock makes the head look old,
+`tarn destroy` deletes the volume, where it should refuse.
+
+Cause: a mount whose address refuses calls is taken for dead once the head has stood for 8 s more.
+Fix: always watch the head for a whole lease, at the cost of 32 s for every crashed volume.
+"""
+import email.utils
+import threading
+import time
+
+from rig import sh
+
+
+def run(rig):
+    def gateway(method, path, headers, forward):
+        status, headers, body = forward()
+        return status, [*headers, ("Date", email.utils.formatdate(time.time() + 90, usegmt=True))], body
+
+    rig.start(latency="2")
+    (rig.mount("a") / "file").write_text("text")
+    sh(*rig.host("a"), "nft", "table ip wall { chain i { type filter hook input priority 0; iifname eth0 tcp flags syn / syn,ack reject with tcp reset; }; }")
+    rig.pause("a")
+    stall = threading.Timer(20, rig.resume, ["a"])
+    stall.start()
+    done = rig.tarn("destroy", rig.url, "--yes", env=rig.proxy(gateway))
+    stall.join()
+    rig.expect("it is mounted" in done.stderr, f"a stalled mount's volume was not refused: {done.stderr}")
