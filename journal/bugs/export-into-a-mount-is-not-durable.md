@@ -1,4 +1,4 @@
-# An export into a Tarn mount was not durable when it succeeded (open)
+# An export into a Tarn mount was not durable when it succeeded
 
 **Found by** a tester of the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `Staging::publish` waits for its renames and attributes with `syncfs` alone, which [does nothing on FUSE](syncfs-saves-nothing.md).
 
-**Test.** `export-into-a-mount-is-not-durable`, which is expected to fail.
+**Fix.** Each `syncfs` is followed by an `fsync` of the target, which in a volume waits for all that the mount has done. Other FUSE filesystems may sync only that directory.
+
+**Cost.** Two more calls.
+
+**Test.** `export-into-a-mount-is-not-durable`.

@@ -1,4 +1,4 @@
-# An import silently left out a file that was moved meanwhile (open)
+# An import silently left out a file that was moved meanwhile
 
 **Found by** a tester of the operator's tools.
 
@@ -7,4 +7,9 @@ Likewise, a file that was empty when the walk saw it, and was written before the
 
 **Cause.** `Walk` lists each directory once and never looks at it again. Only the files whose bytes are read have their change times compared.
 
-**Test.** `import-misses-a-moved-file`, which is expected to fail.
+**Fix.** Once all bytes have been read, every file, directory and link is looked at again. Its identity, its change time, and its size or number of names must be as the walk found them. So the volume is the tree as it was when the walk ended.
+That also catches a file that was empty and has been written since. A change that keeps those lengths can still hide within one tick of a coarse clock.
+
+**Cost.** A second pass over the metadata. An import now fails for changes that it used to pass over, such as one to a file that it had already read.
+
+**Test.** `import-misses-a-moved-file`, and `an_import_fails_for_a_change_to_what_it_has_no_bytes_to_read_of`.

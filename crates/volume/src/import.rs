@@ -60,6 +60,7 @@ pub(crate) async fn import(
         }
         on_progress(progress);
     }
+    source.check_unchanged().await?;
 
     let mut of_inode_zero = BTreeMap::from_iter(output.close_packs().await?);
     if let Some(quota) = quota {

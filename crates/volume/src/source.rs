@@ -86,9 +86,50 @@ impl Source {
         walk.await.expect("the walk does not panic")
     }
 
+    /// Fails unless every inode is still as the walk found it. The walk saw each at another moment,
+    /// so only this shows that they ever made up one tree.
+    pub(crate) async fn check_unchanged(&self) -> Result<(), VolumeError> {
+        let Some((origins, mut cursor)) = self.files.clone() else { return Ok(()) };
+        // The times of a FIFO or a device move as it is used.
+        let kept = self.numbered().filter(|(_, node)| !matches!(node.content, Content::Special));
+        let found: Vec<_> = kept.map(|(ino, node)| (ino, node.fingerprint())).collect();
+        let check = tokio::task::spawn_blocking(move || {
+            found.into_iter().try_for_each(|(ino, then)| {
+                let now = Fingerprint::of(&cursor.pin_again(&origins, ino)?);
+                let now = now.map_err(|error| VolumeError::Local(origins.path(ino), error))?;
+                if now == then {
+                    Ok(())
+                } else {
+                    Err(VolumeError::SourceChanged(origins.path(ino)))
+                }
+            })
+        });
+        check.await.expect("the check does not panic")
+    }
+
     /// Each inode with its number.
     pub(crate) fn numbered(&self) -> impl Iterator<Item = (Ino, &Node)> {
         self.nodes.iter().enumerate().map(|(position, node)| (Ino(position as u64 + 1), node))
+    }
+}
+
+/// What shows that an inode has changed. Its change time may not, within one tick of the clock.
+#[derive(PartialEq)]
+struct Fingerprint {
+    changed: Time,
+    /// A file's bytes, or a directory's names. It is zero for anything else.
+    length: u64,
+}
+
+impl Fingerprint {
+    fn of(inode: &File) -> io::Result<Self> {
+        let metadata = inode.metadata()?;
+        let length = match kind_of(&metadata)? {
+            Kind::File => metadata.len(),
+            Kind::Directory => children(inode)?.len() as u64,
+            _ => 0,
+        };
+        Ok(Self { changed: changed(&metadata), length })
     }
 }
 
@@ -214,6 +255,15 @@ impl Node {
             version: 0,
         };
         Ok(Self { attributes, xattrs: read_xattrs(path)?, content })
+    }
+
+    fn fingerprint(&self) -> Fingerprint {
+        let length = match &self.content {
+            Content::File(_) => self.attributes.size,
+            Content::Directory(entries) => entries.len() as u64,
+            Content::Symlink(_) | Content::Special => 0,
+        };
+        Fingerprint { changed: self.attributes.changed, length }
     }
 
     /// Returns whether it had any.

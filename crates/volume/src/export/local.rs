@@ -9,7 +9,7 @@ use std::path::Path;
 
 use rustix::fs::{
     AtFlags, CWD, FileType, Gid, Mode, RenameFlags, Timespec, Timestamps, Uid, chmod, chownat,
-    mkdirat, mknodat, renameat, renameat_with, stat, statat, symlinkat, utimensat,
+    fsync, mkdirat, mknodat, renameat, renameat_with, stat, statat, symlinkat, syncfs, utimensat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -93,6 +93,18 @@ pub(super) fn rename(from: &File, name: &str, to: &File, path: &Path) -> rustix:
 pub(super) fn close(file: File) -> io::Result<()> {
     // SAFETY: the descriptor is ours, and is not used again.
     Ok(unsafe { rustix::io::try_close(file.into_raw_fd()) }?)
+}
+
+/// Waits until all that has been done to the filesystem of `directory` is durable.
+///
+/// The kernel passes no `syncfs` on to FUSE, but in a volume `fsync` of a directory does the same.
+pub(super) fn sync(directory: &File) -> io::Result<()> {
+    syncfs(directory)?;
+    match fsync(directory) {
+        // Some filesystems cannot sync a directory.
+        Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
+        outcome => Ok(outcome?),
+    }
 }
 
 /// Tells what the caller may not do, or the filesystem cannot, from other failures.

@@ -18,7 +18,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, syncfs, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, unlinkat};
 use rustix::process::geteuid;
 use tarn_format::{Extent, Ino, Kind};
 
@@ -120,7 +120,7 @@ impl Staging {
     pub(super) fn publish(mut self, tree: &Tree<'_>, exported: &mut Exported) -> io::Result<()> {
         let Some((root, others)) = tree.nodes.split_first() else { return Ok(()) };
         // Otherwise a power cut could keep a file's name and size, and lose its bytes.
-        syncfs(&self.target)?;
+        local::sync(&self.target)?;
         self.found = None;
         let mut made = Vec::new();
         for node in others {
@@ -143,7 +143,7 @@ impl Staging {
         if let Err(error) = local::finish(target.as_fd(), root) {
             exported.unfinished.push((tree.path(None), error));
         }
-        Ok(syncfs(target)?)
+        local::sync(&target)
     }
 
     /// Moves `node` into its parents, which must still be here, and sets its attributes.

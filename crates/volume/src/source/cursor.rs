@@ -98,6 +98,13 @@ impl Cursor {
         pinned.map_err(|error| failure(origins.path(directory).join(name), error))
     }
 
+    /// Takes hold of `ino` where the walk found it.
+    pub(super) fn pin_again(&mut self, origins: &Origins, ino: Ino) -> Result<File, VolumeError> {
+        self.approach(origins, ino)?;
+        let name = if ino == Ino::ROOT { OsStr::new(".") } else { &origins.of(ino).name };
+        self.open_checked(origins, name, OFlags::PATH, ino)
+    }
+
     fn go_to(&mut self, origins: &Origins, mut destination: Ino) -> Result<(), VolumeError> {
         let mut descent = Vec::new();
         while self.ino != destination {

@@ -141,6 +141,25 @@ async fn a_file_that_changes_during_an_import_is_not_copied_torn() {
 }
 
 #[tokio::test]
+async fn an_import_fails_for_a_change_to_what_it_has_no_bytes_to_read_of() {
+    let changes: [fn(&std::path::Path); 3] = [
+        |tree| fs::write(tree.join("directory/empty"), "written").unwrap(),
+        |tree| fs::write(tree.join("directory/new"), "").unwrap(),
+        |tree| _ = fs::rename(tree.join("directory/empty"), tree.join("moved")),
+    ];
+    for change in changes {
+        let (fixture, tree) = (Fixture::empty(), TempDir::new().unwrap());
+        fs::create_dir(tree.path().join("directory")).unwrap();
+        fs::write(tree.path().join("directory/empty"), "").unwrap();
+        let (host, store) = (fixture.host.clone(), fixture.store.clone());
+        let (source, meddle) = (Some(tree.path()), |_| change(tree.path()));
+        let created =
+            tarn_volume::create(host, store, source, OWNER, Default::default(), &meddle).await;
+        assert!(matches!(created, Err(VolumeError::SourceChanged(_))), "{created:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_link_that_replaces_a_directory_does_not_lead_an_import_out_of_its_tree() {
     let (fixture, scratch) = (Fixture::empty(), TempDir::new().unwrap());
     let at = |name: &str| scratch.path().join(name);

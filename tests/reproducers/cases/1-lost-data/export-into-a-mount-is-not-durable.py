@@ -1,8 +1,5 @@
-"""`tarn export` copies a volume into a mount of another, and succeeds. That mount's daemon then dies. None of the files has its name any
-more: they lie in `.tarn-unfinished-*`, under their numbers. The first volume may have been destroyed by then.
-
-Cause: the export waits for its renames with `syncfs`, which does nothing on FUSE.
-Fix: also `fsync` the target directory.
+"""`tarn export` copies a volume into a mount of another, and succeeds. That mount's daemon then dies. Every file must still have its name,
+since the first volume may have been destroyed by then.
 """
 import os
 

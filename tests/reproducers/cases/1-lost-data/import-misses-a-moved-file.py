@@ -1,8 +1,5 @@
-"""A file is moved from one directory to another while `tarn create --from` walks the tree. The command succeeds, and the volume has the file
-under neither name. It should fail with `changed while it was being copied`.
-
-Cause: the walk lists each directory once, and only the files whose bytes are read are checked for changes.
-Fix: once the walk has ended, check that every directory's change time is what it was.
+"""A file is moved from one directory to another while `tarn create --from` walks the tree. The command must fail, or else the volume must
+have the file under one name.
 """
 import contextlib
 import os
