@@ -1,4 +1,4 @@
-# Two `tarn quota` commands undid each other (open)
+# Two `tarn quota` commands undid each other
 
 **Found by** a tester of the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `update` reads both limits and then has `Quotas::set` write both, in another transaction. `count` likewise writes no limits over whatever a rival has set.
 
-**Test.** `rival-quota-commands-undo-each-other`, which is expected to fail.
+**Fix.** `Quotas::update` lays the given limits over the stored ones in the transaction that holds the root's lease. The same transaction decides whether the volume must first be counted.
+
+**Cost.** None.
+
+**Test.** `rival-quota-commands-undo-each-other`.

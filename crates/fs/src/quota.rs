@@ -126,8 +126,20 @@ impl Quotas {
     /// Sets the quota, or removes it, and waits until that is durable. A volume that had none is
     /// counted by the next compaction. Until then [`Self::space`] cannot be trusted, so set no limit before.
     pub async fn set(&self, quota: Option<Quota>) -> Result<()> {
+        self.update(|_| quota).await.map(drop)
+    }
+
+    /// The same for whatever `revise` makes of the present quota, with no rival's change in between.
+    /// It gives what it has set.
+    pub async fn update(
+        &self,
+        revise: impl Fn(Option<Quota>) -> Option<Quota>,
+    ) -> Result<Option<Quota>> {
         let set = self.context.change(|transaction, _| {
+            // The root's lease orders rival changes, and any mount that walks a path then has this one.
+            inode::touch_root(transaction)?;
             let count = self.count_in(transaction)?;
+            let quota = revise(count.map(|it| it.quota));
             if count.and_then(|it| it.quota.bytes) != quota.and_then(|it| it.bytes) {
                 transaction.put(QuotaKey::Initial.key(), &count.map_or(0, Count::expected));
             }
@@ -135,11 +147,11 @@ impl Quotas {
                 Some(quota) => transaction.put(QuotaKey::Limits.key(), &quota),
                 None => transaction.delete(QuotaKey::Limits.key()),
             }
-            // The root's lease orders rival changes, and any mount that walks a path then has this one.
-            inode::touch_root(transaction)
+            Ok(quota)
         });
-        set.await?;
-        Ok(self.context.mount.flush().await?)
+        let quota = set.await?;
+        self.context.mount.flush().await?;
+        Ok(quota)
     }
 
     fn count_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Count>, Incomplete> {

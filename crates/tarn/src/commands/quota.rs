@@ -72,25 +72,38 @@ async fn visit(args: &Args) -> Result<Option<Space>, Failure> {
 }
 
 async fn update(filesystem: &Arc<Filesystem>, args: &Args) -> Result<Option<Space>, Failure> {
-    let space = filesystem.quotas.space().await.map_err(unfinished)?;
-    if args.bytes.is_none() && args.inodes.is_none() {
-        return Ok(space);
-    }
-    let old = space.map(|space| space.quota).unwrap_or_default();
-    let new = Quota {
-        bytes: args.bytes.map_or(old.bytes, |Limit(size)| size.map(|size| size.0)),
-        inodes: args.inodes.map_or(old.inodes, |Limit(count)| count),
-    };
-    if new.has_limit() && !old.has_limit() {
+    let mut is_counted = false;
+    while (args.bytes.is_some() || args.inodes.is_some())
+        && !set(filesystem, args, is_counted).await?
+    {
         count(filesystem).await?;
+        is_counted = true;
     }
-    filesystem.quotas.set(new.has_limit().then_some(new)).await.map_err(unfinished)?;
     filesystem.quotas.space().await.map_err(unfinished)
 }
 
-/// Has every mount tally its changes from now on, and a compaction count all that came before.
+/// Lays the given limits over those that are stored. It gives false if the volume must first be
+/// counted, and then only has its mounts begin to tally.
+async fn set(filesystem: &Filesystem, args: &Args, is_counted: bool) -> Result<bool, Failure> {
+    let merge = |stored: Option<Quota>| {
+        let old = stored.unwrap_or_default();
+        let new = Quota {
+            bytes: args.bytes.map_or(old.bytes, |Limit(size)| size.map(|size| size.0)),
+            inodes: args.inodes.map_or(old.inodes, |Limit(count)| count),
+        };
+        // A rival that removes the quota also ends the count.
+        let is_ready = old.has_limit() || (is_counted && stored.is_some());
+        match new.has_limit() {
+            true => Some(if is_ready { new } else { Quota::default() }),
+            false => None,
+        }
+    };
+    let set = filesystem.quotas.update(merge).await.map_err(unfinished)?;
+    Ok(set != Some(Quota::default()))
+}
+
+/// Has a compaction count all that came before the mounts began to tally their changes.
 async fn count(filesystem: &Filesystem) -> Result<(), Failure> {
-    filesystem.quotas.set(Some(Quota::default())).await.map_err(unfinished)?;
     // What other mounts did just before is soon stored. Anything later is left for the next compaction.
     if filesystem.status().await?.mounts.len() > 1 {
         tokio::time::sleep(Timing::READ_LEASE).await;

@@ -1,8 +1,4 @@
-"""One `tarn quota` sets the limit on bytes while another sets that on inodes. Both succeed, and one limit is back at its old value.
-
-Cause: each reads both limits, and later writes both, in another transaction.
-Fix: pass only the limits that were given, and merge them in the transaction that stores them.
-"""
+"""One `tarn quota` sets the limit on bytes while another sets that on inodes. Both limits must then be as they were set."""
 import os
 from concurrent.futures import ThreadPoolExecutor
 
