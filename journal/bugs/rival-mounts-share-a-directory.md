@@ -1,4 +1,4 @@
-# Two `tarn mount` at once both took one directory (open)
+# Two `tarn mount` at once both took one directory
 
 **Found by** a tester of the operator's tools.
 
@@ -7,4 +7,8 @@ In other tries both commands failed, or the second `tarn umount` failed with `th
 
 **Cause.** Nothing is held between `mount_point::prepare` and `Mount::attach`, which then takes the uppermost mount on that path for its own. Its control socket and its sentinel go by that mount's number.
 
-**Test.** `rival-mounts-share-a-directory`, which is expected to fail.
+**Fix.** The directory's [lock](rival-umounts-remove-the-mount-beneath.md) is held from the check until the new mount has its control socket.
+
+**Cost.** As there.
+
+**Test.** `rival-mounts-share-a-directory`, and `rivals-clear-one-dead-mount`.

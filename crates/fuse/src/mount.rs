@@ -16,6 +16,7 @@ use tarn_fs::Filesystem;
 pub use self::place::Place;
 use crate::adapter::Adapter;
 use crate::meter::Timings;
+use crate::mount_lock::MountLock;
 use crate::mount_table::{MountEntry, Unmount};
 use crate::notifier::Notifier;
 use crate::own_calls::OwnCalls;
@@ -61,6 +62,7 @@ struct Attachment {
 impl Mount {
     /// Mounts on `directory`, a path from [`resolve`](crate::resolve). Root lets other users in.
     ///
+    /// The caller holds the directory's [`MountLock`], or a rival's mount could be taken for this one.
     /// The mount stops working when the calling thread ends. The program must have called
     /// [`serve_if_sentinel`](crate::serve_if_sentinel).
     pub fn attach(directory: &Path, options: MountOptions) -> io::Result<Self> {
@@ -144,6 +146,7 @@ impl Serving {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
+        let _lock = self.notifier.is_connected().then(|| MountLock::take(&self.entry.directory));
         // Our mount may have been detached already, and another may be in its place. Once our
         // connection has ended, that other mount can even have our device number.
         let detached = match MountEntry::at(&self.entry.directory) {

@@ -59,8 +59,18 @@ pub enum Unmount {
 /// The absolute path of `directory`, with no symbolic links, even if a dead mount is there.
 pub fn resolve(directory: &Path) -> io::Result<PathBuf> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let opened = rustix::fs::open(directory, flags, Mode::empty())?;
-    fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd()))
+    let look = || {
+        let opened = rustix::fs::open(directory, flags, Mode::empty())?;
+        fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd()))
+    };
+    // If a rival detaches a mount between those two calls, the path starts from that mount's root.
+    let mut path = look()?;
+    loop {
+        match look()? {
+            again if again == path => return Ok(path),
+            again => path = again,
+        }
+    }
 }
 
 impl MountEntry {
@@ -73,7 +83,8 @@ impl MountEntry {
         Ok(Self::find(&fs::read("/proc/self/mountinfo")?, directory))
     }
 
-    /// Takes the mount out of the tree, as root or else through `fusermount3`.
+    /// Takes the mount out of the tree, as root or else through `fusermount3`. That goes by path, so
+    /// the caller must have held the directory's [`MountLock`](crate::MountLock) since it found this.
     pub fn unmount(&self, how: Unmount) -> io::Result<()> {
         let (flags, helper_flags) = match how {
             Unmount::IfIdle => (UnmountFlags::empty(), "-u"),

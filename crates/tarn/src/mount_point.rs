@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::io::Errno;
-use tarn_fuse::{MountEntry, Place, Unmount};
+use tarn_fuse::{MountEntry, MountLock, Place, Unmount};
 
 use crate::control::Daemon;
 use crate::failure::Failure;
@@ -20,11 +20,13 @@ const LINKS_MAX: u32 = 8;
 const BUSY_RETRIES: usize = 200;
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Resolves a directory to mount on, and clears away what killed mounts left there.
-pub(crate) fn prepare(directory: &Path) -> Result<PathBuf, Failure> {
+/// Resolves a directory to mount on, and clears away what killed mounts left there. It stays free
+/// for as long as the lock is held.
+pub(crate) fn prepare(directory: &Path) -> Result<(PathBuf, MountLock), Failure> {
     let resolved = tarn_fuse::resolve(directory).map_err(|error| {
         Failure::at(directory, error).hint("The mount point must be an existing directory.")
     })?;
+    let lock = lock(&resolved)?;
     while let Some(entry) = MountEntry::at(&resolved)? {
         if !is_dead(&entry) {
             return Err(Failure::new(format!("{} is mounted there already", entry.source))
@@ -32,7 +34,17 @@ pub(crate) fn prepare(directory: &Path) -> Result<PathBuf, Failure> {
         }
         entry.unmount(Unmount::Abort).map_err(|error| Failure::at(directory, error))?;
     }
-    Ok(resolved)
+    Ok((resolved, lock))
+}
+
+/// The mount on `directory`, which stays there for as long as the lock is held.
+pub(crate) fn seize(directory: &Path) -> Result<(MountEntry, MountLock), Failure> {
+    let lock = lock(&find(directory)?.directory)?;
+    Ok((find(directory)?, lock))
+}
+
+fn lock(resolved: &Path) -> Result<MountLock, Failure> {
+    MountLock::take(resolved).map_err(|error| Failure::at(resolved, error))
 }
 
 /// The mount on `directory`.
@@ -57,6 +69,11 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
 /// The kernel can keep a mount busy for a moment after a program with several threads has exited.
 pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
     for _ in 0..=BUSY_RETRIES {
+        // Other programs, such as `umount`, take no lock.
+        if MountEntry::at(&entry.directory)?.as_ref() != Some(entry) {
+            let directory = entry.directory.display();
+            return Err(Failure::new(format!("the volume is no longer the mount at {directory}")));
+        }
         match entry.unmount(Unmount::IfIdle) {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                 thread::sleep(BUSY_RETRY_INTERVAL)
@@ -73,6 +90,9 @@ pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
 /// If the daemon's mount has not gone with that one, it follows only if it is idle, and is on the
 /// directory that was named.
 pub(crate) fn vacate(place: &Place, unmounted: &str) -> Result<(), Failure> {
+    let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
+    let _lock = lock(&entry.directory)?;
+    // Its number may have gone to another mount during that wait.
     let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
     let own = entry.directory.to_string_lossy();
     let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {

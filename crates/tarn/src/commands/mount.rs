@@ -211,7 +211,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     if args.frugal {
         volume.store = volume.store.frugal();
     }
-    let directory = mount_point::prepare(&args.dir)?;
+    let (directory, lock) = mount_point::prepare(&args.dir)?;
     let config = S3Config::from_env();
     for file in [config.files_of_keys(), config.for_fast_log().files_of_keys()].concat() {
         outside(&directory, &file)?;
@@ -238,6 +238,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         )
     })?;
     let control = Control::listen(mount.place())?;
+    drop(lock);
     let mut setup = volume.setup(&args.network, disk_cache).await?;
     setup.is_errand = false;
     let mut hold = None;

@@ -28,7 +28,7 @@ pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
 }
 
 fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
-    let entry = mount_point::find(directory)?;
+    let (entry, lock) = mount_point::seize(directory)?;
     let remove_it = format!("`umount {}` removes only that.", directory.display());
     // Whoever may write a volume's root can mount something of their own on it.
     if entry.beneath()?.is_some_and(|hidden| hidden.owner != entry.owner) {
@@ -49,6 +49,7 @@ fn detach(directory: &Path) -> Result<Option<Daemon>, Failure> {
     }
     let (daemon, to_ask) = (daemon?.watch_for_exit()?, Daemon::connect(&entry)?);
     mount_point::unmount_when_idle(&entry)?;
+    drop(lock);
     // In another mount namespace, that may have been only a copy or a bind mount.
     to_ask.vacate(&entry.directory)?;
     Ok(Some(daemon))

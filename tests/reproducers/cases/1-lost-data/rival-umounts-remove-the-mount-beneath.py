@@ -1,9 +1,4 @@
-"""A volume is mounted over a tmpfs, and two `tarn umount` run at once. One removes the volume, and the other the tmpfs, with its files.
-Both succeed.
-
-Cause: the command finds its mount once, and then unmounts by path, for up to 2 s while that is busy. By then the path can lead to any other mount.
-Fix: check before each try that the mount is still the same, under a lock that rivals share.
-"""
+"""A volume is mounted over a tmpfs, and two `tarn umount` run at once. The tmpfs must stay, with its files."""
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 

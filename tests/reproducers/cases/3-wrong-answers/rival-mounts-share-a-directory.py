@@ -1,9 +1,4 @@
-"""Two `tarn mount` of different volumes on one directory run at once. Both succeed, so what is written for the one goes to the other. Each
-daemon can also take the upper mount for its own, and `tarn umount` then waits for the wrong daemon, or cannot remove the lower mount.
-
-Cause: nothing is held between finding the directory free and mounting on it, and a daemon finds its mount by that path.
-Fix: hold a lock for the directory from the check until the mount has been found.
-"""
+"""Two `tarn mount` of different volumes on one directory run at once. At most one may succeed."""
 from concurrent.futures import ThreadPoolExecutor
 
 
