@@ -12,4 +12,4 @@
 
 **What is left.** Other mounts' changes from before the descriptor is received give no event, since nothing shows what a descriptor in a socket watches. And it is lost from sight if it is passed on between two looks.
 
-**Test.** `inotify-watch-that-is-received-late-is-deaf`.
+**Test.** `inotify-watch-that-is-received-late-is-deaf`. `inotify-watch-in-a-socket-misses-events` is expected to fail.

@@ -12,4 +12,4 @@
 
 **What is left.** SQLite before 3.31 does not give that flag. The length alone would change the error of any program that reads 100 bytes.
 
-**Test.** `sqlite-attach-calls-an-unread-database-corrupt`.
+**Test.** `sqlite-attach-calls-an-unread-database-corrupt`. `older-sqlite-calls-an-unread-database-corrupt` is expected to fail.
