@@ -1,4 +1,4 @@
-# A redo silently replaces an extended attribute that another mount has synced
+# A redo silently replaced an extended attribute that another mount has synced
 
 **Found by** a tester of the core.
 
@@ -7,5 +7,9 @@ without lapsing, and its value replaced the synced one.
 
 **Cause.** An extended attribute has no premise of its own, and is guarded only by the file's change time. But `may_be_redated` (`mount/redo/replay.rs`) has the redo ignore the times of any inode for which it dropped a carried batch,
 even one that was stored and never redone.
+
+**Fix.** Each extended attribute that a change writes has a premise of its own (`Redo::log`), so the stalled mount lapses, as for any conflict.
+
+**Cost.** The old value stays in memory until the change is stored.
 
 **Test.** `resumed-xattr-overwrites-a-synced-one`. Without the other mount's earlier change, the stalled mount lapses and the synced value stays.

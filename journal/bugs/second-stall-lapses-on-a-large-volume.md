@@ -1,4 +1,4 @@
-# A second stall lapses a mount that has just redone a create
+# A second stall lapsed a mount that had just redone a create
 
 **Found by** a tester of the core.
 
@@ -6,5 +6,9 @@
 
 **Cause.** `Redo::log` gives the redone transaction a premise for the new inode's key, which is no longer fresh. That key has been written and never read, so its block of the index may not be in memory. The premise is then
 `Unknown`, which never holds.
+
+**Fix.** The redo reads the attributes' key of every inode that it writes, so that its premise can be noted (`mount/redo/replay.rs`).
+
+**Cost.** A redone create may read one more block of the index.
 
 **Test.** `second-stall-lapses-on-a-large-volume`. It holds with one stall, and with 100 names.

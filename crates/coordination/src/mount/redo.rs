@@ -89,10 +89,15 @@ impl Redo {
                 Premise::Unknown
             }
         };
+        // Nothing but a time shows in an inode's attributes that one of these has changed, and a redo may move that.
+        let extended = record.changes.keys().filter(|key| is_xattr(key) && !fresh.contains(key));
+        let extended =
+            extended.filter_map(|key| Some(Premise::Value(key.clone(), view.get(key).ok()?)));
         let premises = leases
             .iter()
             .filter(|lease| !fresh.contains(&lease.range.start))
             .map(premise)
+            .chain(extended)
             .collect();
         self.logged_bytes += record.metadata_bytes();
         self.logged.push_back((sequence, Change { premises, record }));
@@ -276,6 +281,10 @@ impl Change {
         let is_lock = key.part() == Some(Part::Locks) && self.record.changes.len() == 1;
         is_lock.then_some((key.ino(), before, after))
     }
+}
+
+fn is_xattr(key: &Key) -> bool {
+    matches!(key.part(), Some(Part::Xattr(_)))
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

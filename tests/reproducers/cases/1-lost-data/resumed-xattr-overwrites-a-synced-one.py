@@ -1,8 +1,6 @@
-"""A mount that is back from a short cut silently replaces an extended attribute that another has set and synced meanwhile.
+"""A mount that is back from a short cut does not replace an extended attribute that another has set and synced meanwhile.
 
-It had set that attribute just after another mount's change to the file, which it was still carrying. The redo then compares the file's
-attributes without their times (`may_be_redated` in `mount/redo/replay.rs`), and only a time shows that an extended attribute has changed.
-It could give each extended attribute that a transaction reads or writes a premise of its own.
+That holds even if it had set the attribute just after another mount's change to the file, so that its redo ignores the file's times.
 """
 import os
 import threading

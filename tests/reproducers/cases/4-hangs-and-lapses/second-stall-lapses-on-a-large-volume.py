@@ -1,8 +1,4 @@
-"""A mount that stalls again just as it has redone a create lapses, though nobody has changed anything.
-
-A redone transaction is logged with a premise for each of its leases. The new inode's key is no longer a fresh one by then, so it gets a
-premise too, but it has only been written and never read. If its block of the index is not in memory, that is `Premise::Unknown`, which
-never holds (`Redo::log`). So it takes an index too large to be loaded whole. The redo could keep the premises that the change first had.
+"""A mount that stalls again just as it has redone a create does not lapse, even if the index is too large to be loaded whole.
 """
 import os
 import threading

@@ -8,7 +8,7 @@ use tarn_format::{Attributes, BatchId, Ino, Key, Part, Seat, Tally, Time, Value}
 use tokio::time::sleep;
 
 use super::locks::{self, held};
-use super::{Change, Premise, Redo, Step, tallies_of, without_seat};
+use super::{Change, Premise, Redo, Step, is_xattr, tallies_of, without_seat};
 use crate::Unavailable;
 use crate::message::Gap;
 use crate::mount::doubts::Fate;
@@ -100,6 +100,12 @@ impl Redo {
                         (holds, early) = (holds && awaited.is_some(), early.or(awaited));
                     }
                 }
+                // The inodes that it makes are no longer fresh, so this time they too will have premises.
+                for key in
+                    change.record.changes.keys().filter(|it| it.part() == Some(Part::Attributes))
+                {
+                    transaction.get_leased(key)?;
+                }
                 holds &= !self.meanwhile.breaks_tie(change, transaction)?;
                 if self.meanwhile.may_break_tie(change, transaction)? {
                     early = early.or(Some(Setback::Early { is_maker_free: false }));
@@ -127,6 +133,7 @@ impl Redo {
     /// If `premise` may fail only because a batch that this writer dropped is still missing, says so.
     fn awaited_for(&self, premise: &Premise, reader: &Transaction<'_>) -> Option<Setback> {
         let keys = match premise {
+            Premise::Value(key, _) if is_xattr(key) => Key::first_of(key.ino()).alone(),
             Premise::Value(key, _) => key.alone(),
             Premise::Empty(range) => range.clone(),
             Premise::Unknown => return None,
