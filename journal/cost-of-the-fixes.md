@@ -56,7 +56,7 @@ These came after 71999aae.
 - **A write beyond the end of a shared file** takes [a guard](bugs/crash-fails-a-write-beside-appends.md): one round trip for each commit, and one for the next mount that reads the appends.
 - **`truncate`** [waits for the other mounts' kernels](bugs/truncate-outruns-other-mounts-mappings.md). A close waits for up to 0.3 s for [those of writers that their daemon cannot see](bugs/unseen-write-after-growth-fails.md).
 - **Scattered stores to a mapping** can be [uploaded again](bugs/scattered-stores-outnumber-a-commit.md), and their commit can [hold other mounts up](bugs/other-mounts-commits-starve-scattered-stores.md) for about a second.
-- **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms.
+- **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms, and does so for [40 ms after its second try](bugs/two-unseen-roots-lose-races.md).
 - **An `open` or `chdir` of a moved directory that is open already** can [wait for its busy parents](bugs/busy-parent-leaves-a-lock-behind.md), for 0.1 to 30 s, and can give `ESTALE` where its lock could have had two holders.
 - **Small additions.** [`unlink` and `rename`](bugs/link-fails-beside-an-unlink.md) look at their name once more, and [a directory's move](bugs/moved-directory-shows-a-made-up-name.md) takes one more lookup.
   [A removed file that is still held](bugs/thousands-of-nameless-files-count-twice.md) costs a message to each mount. A read-only mount with no steward makes a GET every 0.6 s while it is in use.

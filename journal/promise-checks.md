@@ -181,7 +181,7 @@ Release builds, fresh seeds, each run once, with nothing allowed and the judge u
 | --- | --- |
 | 67, for unlocks | `unlock-outwaits-deadline`. |
 | 67, for a create | **None yet.** On a mount that was cut off from everything for 50 s, an `open` with `O_CREAT` gave `EIO` after 49.9 s, just after the cut ended. A `stat` of another name in that directory had begun 0.3 s earlier, and failed after its 40 s. Probably the create was queued in the kernel for the directory's lock, and its own 40 s began only then. That is not proved: 48 such pairs of calls, spread over the first 2.4 s of a cut, all ended within 45 s. |
-| 49 | A moved directory's lock had two holders on one mount, as in `busy-parent-leaves-a-lock-behind` and `repeated-moves-leave-a-lock-behind`. Neither run was traced to one of those causes. In `aimed` it began before any fault. |
+| 49 | A moved directory's lock had two holders on one mount, as in `busy-parent-leaves-a-lock-behind` and `repeated-moves-leave-a-lock-behind`. Neither run was traced to one of those causes. In `aimed` it began before any fault. It is [mended since](bugs/busy-parent-leaves-a-lock-behind.md), whatever the cause. |
 
 65 held only within the slack in three runs at 5a7990ae, where one killed steward held the others up for 2.6 to 3.2 s. In the three kills that we traced, its successor took office after 2.4 s.
 We did not find out why, and there is no reproducer. It is not new. These runs of `short` had eight kills of the steward and no other fault:

@@ -6,6 +6,8 @@
 
 **Cause.** A lookup holds the new parent's lock, so it cannot wait long for the node to be moved, and makes do with a stand-in. The kernel keeps locks by node. Each earlier fix removed one reason for giving up,
 but there is always another: a busy parent, a queued call, a rename that cannot be seen, or a second move that overtakes the first.
+In three traced runs of the promise check, 28 lookups gave up on an open directory: 26 since a move had overtaken them, and two for a lock. All were for a `stat`, which leaves no harm.
+One that is for an `open` is enough to fail every later check of that lock, which fits the failed runs, though none of those was traced.
 
 **Fix.** A lock needs an open descriptor, and the daemon answers every open. So a directory is now open by one node at a time (`fuse/src/nodes/open_directories.rs`), however a second node came about.
 An open of another node holds no lock, and so can wait. Unless the first is closed within 0.1 s, the daemon has it moved to the true name and answers `ESTALE`, for which the kernel walks the path again (`fuse/src/namespace/rivals.rs`).
@@ -20,3 +22,6 @@ But it would spend the one restart of calls that merely pass through, and so bri
 A node in [a layer of overlayfs](overlay-goes-through-a-moved-directory.md) must not move, so the rule does not hold there.
 
 **Test.** `busy-parent-leaves-a-lock-behind`, `busy-parent-leaves-a-lock-behind-for-one-who-enters`, `repeated-moves-leave-a-lock-behind` and `unseen-renames-leave-a-lock-behind`.
+
+**Attacked.** Three mounts, one in a container, kept exchanging two directories while other programs listed them and held them open. Over 200 opens met another node, and no call failed.
+Now and then all calls there stalled for 2 or 4 s, as they did before. The promise check held with `aimed` (seeds 108 and 360472) and `rough` (742331), each of which had broken 49.

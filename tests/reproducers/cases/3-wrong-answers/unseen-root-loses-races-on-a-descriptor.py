@@ -2,7 +2,7 @@
 
 So `tar x` can fail beside another mount's `chown -R`. Nothing is changed by such a call, and it can be made again. With `hostPID` it does not happen.
 Cause: the kernel has checked the call by the old owner, and starts no call on a descriptor again (journal/bugs/unseen-root-loses-races.md).
-Fix: order the call before that `chown`, which is still waiting for this mount.
+Fix: have every `chown` first take the inode's lock in each kernel that has it open, which is a new round in the protocol.
 """
 import os
 import subprocess
