@@ -8,7 +8,7 @@ use tarn_format::{Attributes, BatchId, Ino, Key, Part, Seat, Tally, Time, Value}
 use tokio::time::sleep;
 
 use super::locks::{self, held};
-use super::{Change, Premise, Redo, Step, tallies_of, without_seat};
+use super::{Change, Premise, Redo, Step, is_xattr, tallies_of, without_seat};
 use crate::Unavailable;
 use crate::message::Gap;
 use crate::mount::doubts::Fate;
@@ -100,6 +100,12 @@ impl Redo {
                         (holds, early) = (holds && awaited.is_some(), early.or(awaited));
                     }
                 }
+                // The inodes that it makes are no longer fresh, so this time they too will have premises.
+                for key in
+                    change.record.changes.keys().filter(|it| it.part() == Some(Part::Attributes))
+                {
+                    transaction.get_leased(key)?;
+                }
                 holds &= !self.meanwhile.breaks_tie(change, transaction)?;
                 if self.meanwhile.may_break_tie(change, transaction)? {
                     early = early.or(Some(Setback::Early { is_maker_free: false }));
@@ -127,6 +133,7 @@ impl Redo {
     /// If `premise` may fail only because a batch that this writer dropped is still missing, says so.
     fn awaited_for(&self, premise: &Premise, reader: &Transaction<'_>) -> Option<Setback> {
         let keys = match premise {
+            Premise::Value(key, _) if is_xattr(key) => Key::first_of(key.ino()).alone(),
             Premise::Value(key, _) => key.alone(),
             Premise::Empty(range) => range.clone(),
             Premise::Unknown => return None,
@@ -171,7 +178,26 @@ impl Redo {
             }
         }
         self.meanwhile.redate(change, &mut record, now);
+        // Names that others have changed since came after these times were set, and so must move them.
+        for directory in change.touched_directories().filter(|it| self.meanwhile.was_written(*it)) {
+            if !self.has_same_tallies(directory, reader)? {
+                record.edit_attributes(directory, |attributes| {
+                    attributes.changed = now.max(attributes.changed.saturating_add(1));
+                    attributes.modified = attributes.changed;
+                });
+            }
+        }
         Ok(record)
+    }
+
+    /// Whether the other writers' tallies of `directory` are known to be as they were at the suspension.
+    fn has_same_tallies(
+        &self,
+        directory: Ino,
+        reader: &mut Transaction<'_>,
+    ) -> Result<bool, Incomplete> {
+        let found = reader.scan(&tallies_of(directory), Seat::COUNT.into())?;
+        Ok(self.tallies.get(&directory) == Some(&Some(without_seat(found, reader.seat()))))
     }
 
     /// Whether a redo, this writer's or another's, may have moved the times in the attributes `key`.
@@ -201,8 +227,7 @@ impl Redo {
             // The steward does not know which names were made and removed during the suspension. So
             // an absent name holds only if no other writer has changed any name in its directory.
             (Some(Part::Entry(_)), None) if now.is_none() => {
-                let found = reader.scan(&tallies_of(key.ino()), Seat::COUNT.into())?;
-                self.tallies.get(&key.ino()) == Some(&Some(without_seat(found, reader.seat())))
+                self.has_same_tallies(key.ino(), reader)?
             }
             _ => true,
         })
