@@ -1,4 +1,4 @@
-# An exclusive SQLite connection overtakes an unsaved log (open)
+# An exclusive SQLite connection overtakes an unsaved log
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The program's end closes the database before the log, and so frees its shared lock. `commit_journals` acts only at the end of an exclusive lock, and `hand_over_database` only at that of the lock on `-shm`, which such a waiter never takes. So the waiter reads the log before it is committed, and then removes it.
 
-**Test.** `exclusive-sqlite-overtakes-an-unsaved-log`, which is expected to fail.
+**Fix.** The end of a shared lock on a database commits its write-ahead log too (`Sqlite::commit_log`). That does not depend on seeing the process.
+
+**Cost.** The end of each SQLite query with a rollback journal looks through the mount's open files, as that of each change did already.
+
+**Test.** `exclusive-sqlite-overtakes-an-unsaved-log`.

@@ -1,4 +1,4 @@
-# SQLite with dot-file locks loses commits (open)
+# SQLite with dot-file locks loses commits
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,11 @@
 
 **Cause.** That lock is a directory, `NAME.lock`, and its removal commits nothing. So the database's writes stay staged until the connection is closed. The next holder reads the old bytes, and the later close replaces the earlier.
 
-**Test.** `sqlite-with-dot-file-locks-loses-commits`, which is expected to fail.
+**Fix.** The removal of a directory `NAME.lock` first commits the file `NAME` beside it, and that file's journal or log. Other libraries lock in the same way, so the
+file need not be known as a database. If the commit fails, so does the removal. The call then waits for the store, as the end of an exclusive lock does. It waits
+after the removal and not before, or a crash could keep the lock for good.
+
+**Cost.** One PUT for each such transaction, during which the parent directory is locked on that mount. The commit is made under that lock, and so cuts short a large `write`
+that another thread is making to `NAME` at that moment. A directory of that name that is no lock commits `NAME` early.
+
+**Test.** `sqlite-with-dot-file-locks-loses-commits`.

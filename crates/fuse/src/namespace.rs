@@ -13,6 +13,7 @@ use std::time::Duration;
 use tarn_format::Kind;
 use tarn_fs::{Errno, Filesystem, Result, Stat};
 
+pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
 use self::moves::Moves;
 use crate::cached_names::CachedNames;

@@ -131,7 +131,10 @@ impl Dispatcher {
                 let (dentry, check) =
                     (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
                 self.answer(id, Operation::Remove, async move {
-                    check.end(adapter.namespace.remove_directory(&check, dentry).await).await
+                    let hand_over = adapter.locks.hand_over_guarded_file(&dentry);
+                    let removal =
+                        adapter.namespace.remove_directory(&check, dentry.clone(), hand_over);
+                    check.end(removal.await).await
                 })
             }
             kind @ (FUSE_RENAME | FUSE_RENAME2) => {

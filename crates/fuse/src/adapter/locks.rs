@@ -13,7 +13,9 @@ use super::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
 use super::lock_waits::LockWaits;
 use super::open_files::{OpenFile, OpenFiles};
 use super::sqlite::Sqlite;
+use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
+use crate::namespace::LOCK_FILE_SUFFIX;
 use crate::threads::Thread;
 use crate::write_calls::Proof;
 
@@ -139,6 +141,26 @@ impl Locks {
         // Those need the file, and may have its writes to commit.
         let unfinished = std::mem::take(&mut *file.unfinished_unlocks.lock());
         join_all(unfinished).await;
+    }
+
+    /// Commits the file `NAME`, with its journal, if `directory` is `NAME.lock` and is about to be removed. That is how
+    /// SQLite's `unix-dotfile` locks are given up, among others. Returns the file if there was anything to commit.
+    pub(crate) async fn hand_over_guarded_file(&self, directory: &Dentry) -> Result<Option<Ino>> {
+        let Filesystem { names, commits, .. } = self.filesystem;
+        let Some(name) = directory.name.strip_suffix(LOCK_FILE_SUFFIX) else { return Ok(None) };
+        let ino = match names.lookup(self.cache.nodes.ino(directory.directory), name).await {
+            Ok(found) => found.ino,
+            Err(errno @ Errno(libc::EIO)) => return Err(errno),
+            Err(_) => return Ok(None),
+        };
+        let Some(guarded) = self.files.find(|file| file.ino == ino) else { return Ok(None) };
+        let mut unsaved = self.sqlite.unsaved_journals(ino).await?;
+        unsaved.extend(commits.is_unsaved(ino).then_some(guarded));
+        for file in &unsaved {
+            self.files.committing(file, Proof::InDirectory, commits.commit_inode(file.ino)).await?;
+            commits.await_alerts(file.ino).await;
+        }
+        Ok((!unsaved.is_empty()).then_some(ino))
     }
 
     /// Takes a lock, and notes that it was taken through `handle`.
@@ -353,6 +375,7 @@ impl Locks {
     ) -> Option<Result<()>> {
         let handed_over = Box::pin(self.sqlite.commit_journals(file, request, proof))
             .await
+            .and(Box::pin(self.sqlite.commit_log(file, request, proof)).await)
             .and(self.sqlite.hand_over_database(file, request, proof).await)
             .and(self.lmdb.hand_over_database(file.ino, request, proof).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {

@@ -6,6 +6,7 @@
 //! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tarn_format::{Ino, Kind, LockFamily};
@@ -106,18 +107,52 @@ impl Sqlite {
             && first <= last
             && (self.filesystem.locks)
                 .ends_exclusive_lock(file.ino, LockRequest { first, last, ..request });
-        if !ends_transaction {
-            return Ok(());
-        }
-        for journal in self.files.writers() {
-            if self.filesystem.commits.is_unsaved(journal.ino)
-                && self.is_journal_of(&journal, file.ino).await?
-            {
-                let commit = self.filesystem.commits.commit_inode(journal.ino);
-                self.files.committing(&journal, proof, commit).await?;
+        if ends_transaction {
+            for journal in self.unsaved_journals(file.ino).await? {
+                self.commit(&journal, proof).await?;
             }
         }
         Ok(())
+    }
+
+    /// Commits the write-ahead log of the database `file`, if `unlock` gives up the shared lock that a connection in
+    /// WAL mode holds for as long as it is open. A program that exits closes the database first, and that lock is all
+    /// that keeps out a connection with `locking_mode=EXCLUSIVE`, which uses no shared memory.
+    pub(super) async fn commit_log(
+        &'static self,
+        file: &OpenFile,
+        unlock: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        let is_farewell = file.is_database.load(Ordering::Relaxed)
+            && (unlock.first..=unlock.last).contains(&FIRST_SHARED_BYTE);
+        if is_farewell {
+            for journal in self.unsaved_journals(file.ino).await? {
+                let dentry = self.nodes.dentry_of(journal.ino.into());
+                // A rollback journal belongs to another connection, which is still writing it.
+                if dentry.is_some_and(|it| it.name.ends_with(WAL_SUFFIX)) {
+                    self.commit(&journal, proof).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, file: &OpenFile, proof: Proof) -> Result<()> {
+        self.files.committing(file, proof, self.filesystem.commits.commit_inode(file.ino)).await
+    }
+
+    /// The journals and logs of `database` that have writes to commit.
+    pub(super) async fn unsaved_journals(&self, database: Ino) -> Result<Vec<Arc<OpenFile>>> {
+        let mut journals = Vec::new();
+        for file in self.files.writers() {
+            if self.filesystem.commits.is_unsaved(file.ino)
+                && self.is_journal_of(&file, database).await?
+            {
+                journals.push(file);
+            }
+        }
+        Ok(journals)
     }
 
     /// Whether `file` was opened as the journal or log of `database`, or is where its next user will look for one.
@@ -161,8 +196,7 @@ impl Sqlite {
         }
         for ino in inodes {
             if let Some(writer) = self.files.find(|file| file.ino == ino) {
-                let commit = self.filesystem.commits.commit_inode(ino);
-                self.files.committing(&writer, proof, commit).await?;
+                self.commit(&writer, proof).await?;
             }
         }
         Ok(())

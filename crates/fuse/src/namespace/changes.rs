@@ -11,8 +11,8 @@ use crate::notifier::Holding;
 use crate::permissions::Check;
 use crate::threads::Thread;
 
-/// How git, and many programs like it, name a file whose existence is a lock.
-const LOCK_FILE_SUFFIX: &[u8] = b".lock";
+/// How git, and many programs like it, name a file or directory whose existence is a lock.
+pub(crate) const LOCK_FILE_SUFFIX: &[u8] = b".lock";
 
 impl Namespace {
     pub(crate) async fn make(
@@ -85,19 +85,24 @@ impl Namespace {
         Ok(())
     }
 
+    /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
     pub(crate) async fn remove_directory(
         &self,
         check: &Check,
         dentry: Dentry,
+        hand_over: impl Future<Output = Result<Option<Ino>>>,
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
         self.confirm_paths(check, [&dentry]).await?;
+        let guarded = Box::pin(hand_over).await?;
         self.filesystem
             .names
             .remove_directory(check, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
         self.retire_if_alive(doomed).await;
+        // An earlier wait would store the lock without its removal.
+        self.store_change_of(guarded).await;
         Ok(self.cached_names.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 

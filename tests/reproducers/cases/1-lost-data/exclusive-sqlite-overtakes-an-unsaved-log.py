@@ -1,10 +1,7 @@
-"""A SQLite commit in WAL mode is lost if its program ends without closing the database, and another mount is waiting for it with `locking_mode=EXCLUSIVE`.
+"""SQLite's commits in WAL mode are kept if their program ends without closing the database, while another mount is waiting for it with `locking_mode=EXCLUSIVE`.
 
 The program has `synchronous=NORMAL`, and an output file whose descriptor lies between the database's and the log's. The controls
 are a local disk, and a waiter with the normal locking mode.
-
-The program's end closes the database first, which frees its shared lock. The waiter uses no `-shm` file, so nothing else holds it back,
-and it reads the log before that is committed. The daemon could commit the log at the end of any lock on its database.
 """
 import contextlib
 import sqlite3
