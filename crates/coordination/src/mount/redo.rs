@@ -13,7 +13,9 @@ mod ties;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{BatchId, Entry, Ino, Key, KeyRange, Part, Seat, Value, WriterId};
+use tarn_format::{
+    Attributes, BatchId, Entry, Ino, Key, KeyRange, Kind, Part, Seat, Value, WriterId,
+};
 
 use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
@@ -87,10 +89,15 @@ impl Redo {
                 Premise::Unknown
             }
         };
+        // Nothing but a time shows in an inode's attributes that one of these has changed, and a redo may move that.
+        let extended = record.changes.keys().filter(|key| is_xattr(key) && !fresh.contains(key));
+        let extended =
+            extended.filter_map(|key| Some(Premise::Value(key.clone(), view.get(key).ok()?)));
         let premises = leases
             .iter()
             .filter(|lease| !fresh.contains(&lease.range.start))
             .map(premise)
+            .chain(extended)
             .collect();
         self.logged_bytes += record.metadata_bytes();
         self.logged.push_back((sequence, Change { premises, record }));
@@ -153,9 +160,11 @@ impl Redo {
     pub(super) fn suspend(&mut self, view: &View, seat: Seat, carried: Vec<(Key, BatchId)>) {
         self.dropped.extend(carried);
         let keys = self.logged.iter().flat_map(|(_, change)| change.record.changes.keys());
-        for name in keys.filter(|key| matches!(key.part(), Some(Part::Entry(_)))) {
-            self.tallies.entry(name.ino()).or_insert_with(|| {
-                let found = view.scan(&tallies_of(name.ino()), Seat::COUNT.into());
+        let names = keys.filter(|key| matches!(key.part(), Some(Part::Entry(_))));
+        let touched = self.logged.iter().flat_map(|(_, change)| change.touched_directories());
+        for directory in names.map(Key::ino).chain(touched) {
+            self.tallies.entry(directory).or_insert_with(|| {
+                let found = view.scan(&tallies_of(directory), Seat::COUNT.into());
                 found.ok().map(|found| without_seat(found, seat))
             });
         }
@@ -245,6 +254,18 @@ impl Change {
         names.map(move |(key, value)| (key, entry(self.found(key)), entry(value.as_ref())))
     }
 
+    /// The directories whose times this sets, which hides all their tallies so far.
+    fn touched_directories(&self) -> impl Iterator<Item = Ino> {
+        let changes = self.record.changes.iter();
+        changes.filter(|(key, _)| key.part() == Some(Part::Attributes)).filter_map(
+            |(key, value)| {
+                let new = Attributes::decode(value.as_ref()?).ok()?;
+                let old = Attributes::decode(self.found(key)?).ok()?;
+                (new.kind == Kind::Directory && new.version != old.version).then(|| key.ino())
+            },
+        )
+    }
+
     /// Whether this gives `entry` a new name.
     fn moves(&self, entry: Entry) -> bool {
         self.names().any(|(_, _, new)| new == Some(entry))
@@ -260,6 +281,10 @@ impl Change {
         let is_lock = key.part() == Some(Part::Locks) && self.record.changes.len() == 1;
         is_lock.then_some((key.ino(), before, after))
     }
+}
+
+fn is_xattr(key: &Key) -> bool {
+    matches!(key.part(), Some(Part::Xattr(_)))
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

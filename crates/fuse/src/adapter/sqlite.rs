@@ -6,6 +6,7 @@
 //! for as long as it uses it. So locks on such a file exclude all other mounts. SQLite retries for ten
 //! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tarn_format::{Ino, Kind, LockFamily};
@@ -23,6 +24,8 @@ const PRESENCE_BYTE: u64 = 128;
 const RESERVED_BYTE: u64 = 0x4000_0001;
 /// A connection with a rollback journal locks this byte of the database exclusively while it writes.
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
+/// A connection begins by reading this much of its database.
+const HEADER_BYTES: u32 = 100;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
@@ -54,11 +57,19 @@ impl Sqlite {
         }
     }
 
+    /// Notes that `file` is a database, if it is opened and first read as SQLite does it. That comes before any lock,
+    /// and some connections take none.
+    pub(super) fn note_first_read(file: &OpenFile, length: u32, open_flags: i32) {
+        if length == HEADER_BYTES && open_flags & libc::O_NOFOLLOW != 0 {
+            file.is_database.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read
     /// as a corrupt database, which many programs then delete, so only real damage may give that.
     ///
-    /// A new connection reads a database's header before it takes a lock, so any handle of one counts. A journal
-    /// is read only under that lock.
+    /// Any handle of a database counts, since an older SQLite is known only by its locks. A journal is read only
+    /// while its database is open.
     pub(super) fn read_error(&self, handle: Handle, error: Errno) -> Errno {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());
@@ -96,18 +107,52 @@ impl Sqlite {
             && first <= last
             && (self.filesystem.locks)
                 .ends_exclusive_lock(file.ino, LockRequest { first, last, ..request });
-        if !ends_transaction {
-            return Ok(());
-        }
-        for journal in self.files.writers() {
-            if self.filesystem.commits.is_unsaved(journal.ino)
-                && self.is_journal_of(&journal, file.ino).await?
-            {
-                let commit = self.filesystem.commits.commit_inode(journal.ino);
-                self.files.committing(&journal, proof, commit).await?;
+        if ends_transaction {
+            for journal in self.unsaved_journals(file.ino).await? {
+                self.commit(&journal, proof).await?;
             }
         }
         Ok(())
+    }
+
+    /// Commits the write-ahead log of the database `file`, if `unlock` gives up the shared lock that a connection in
+    /// WAL mode holds for as long as it is open. A program that exits closes the database first, and that lock is all
+    /// that keeps out a connection with `locking_mode=EXCLUSIVE`, which uses no shared memory.
+    pub(super) async fn commit_log(
+        &'static self,
+        file: &OpenFile,
+        unlock: LockRequest,
+        proof: Proof,
+    ) -> Result<()> {
+        let is_farewell = file.is_database.load(Ordering::Relaxed)
+            && (unlock.first..=unlock.last).contains(&FIRST_SHARED_BYTE);
+        if is_farewell {
+            for journal in self.unsaved_journals(file.ino).await? {
+                let dentry = self.nodes.dentry_of(journal.ino.into());
+                // A rollback journal belongs to another connection, which is still writing it.
+                if dentry.is_some_and(|it| it.name.ends_with(WAL_SUFFIX)) {
+                    self.commit(&journal, proof).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, file: &OpenFile, proof: Proof) -> Result<()> {
+        self.files.committing(file, proof, self.filesystem.commits.commit_inode(file.ino)).await
+    }
+
+    /// The journals and logs of `database` that have writes to commit.
+    pub(super) async fn unsaved_journals(&self, database: Ino) -> Result<Vec<Arc<OpenFile>>> {
+        let mut journals = Vec::new();
+        for file in self.files.writers() {
+            if self.filesystem.commits.is_unsaved(file.ino)
+                && self.is_journal_of(&file, database).await?
+            {
+                journals.push(file);
+            }
+        }
+        Ok(journals)
     }
 
     /// Whether `file` was opened as the journal or log of `database`, or is where its next user will look for one.
@@ -151,8 +196,7 @@ impl Sqlite {
         }
         for ino in inodes {
             if let Some(writer) = self.files.find(|file| file.ino == ino) {
-                let commit = self.filesystem.commits.commit_inode(ino);
-                self.files.committing(&writer, proof, commit).await?;
+                self.commit(&writer, proof).await?;
             }
         }
         Ok(())
