@@ -262,10 +262,23 @@ impl Handles {
 
     /// Commits as [`Commits::commit`] does, without waiting for the store, and ends the handle.
     pub async fn release(&self, handle: Handle) {
-        let Ok(open) = self.context.open.handle(handle) else { return };
+        self.try_release(handle, false).await;
+    }
+
+    /// The same, but if it `outlasts_outage` and one fails the commit, it keeps the handle and its writes, and returns
+    /// `false`. Try again after [`Filesystem::outlast_outage`](crate::Filesystem::outlast_outage).
+    pub async fn try_release(&self, handle: Handle, outlasts_outage: bool) -> bool {
+        let Ok(open) = self.context.open.handle(handle) else { return true };
         // Stores through a mapping can arrive after the last close.
         let has_staged = open.has_staged();
-        let has_failed = has_staged && self.commits.commit(handle).await.is_err();
+        let committed = if has_staged { self.commits.commit(handle).await } else { Ok(()) };
+        if outlasts_outage
+            && committed == Err(Errno(libc::EIO))
+            && self.context.mount.is_in_outage()
+        {
+            return false;
+        }
+        let has_failed = committed.is_err();
         if has_staged && !has_failed {
             self.context.mount.hurry(Duration::ZERO);
         }
@@ -281,6 +294,7 @@ impl Handles {
         self.context.open.remove(handle);
         drop(turn);
         self.settle_account(open).await;
+        true
     }
 
     /// Ends a handle that has nothing left to commit.

@@ -224,6 +224,7 @@ impl Handles {
             is_synchronous: open.flags & libc::O_DSYNC != 0,
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,
+            has_close_failed: false.into(),
             created_by,
             write_calls,
             bypass,

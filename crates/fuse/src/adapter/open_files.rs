@@ -34,6 +34,8 @@ pub(super) struct OpenFile {
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
+    /// Whether its last close failed to commit, so that its program knows of the loss.
+    pub(super) has_close_failed: AtomicBool,
     /// The reply to the CREATE that gave the handle, until a request shows that the kernel has taken it.
     pub(super) created_by: Mutex<Option<Sending>>,
     pub(super) write_calls: Arc<WriteCalls>,

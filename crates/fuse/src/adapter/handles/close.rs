@@ -1,10 +1,14 @@
 //! close and release: where a file's staged writes are committed, between `write()` calls.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use futures::future::join_all;
 use tarn_fs::{Handle, Result};
 
 use super::Handles;
 use crate::adapter::ioctls::batch_tag;
+use crate::adapter::open_files::OpenFile;
 use crate::threads::Thread;
 use crate::write_calls::Proof;
 
@@ -29,6 +33,7 @@ impl Handles {
             }
             false => Ok(()),
         };
+        file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
         let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
@@ -51,15 +56,29 @@ impl Handles {
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
         self.cache.sentinel.release(handle);
-        let proof = Proof::Released(handle);
         self.locks.unlock_at_release(&file, handle).await;
         match file.access.writes {
-            true => {
-                self.files.committing(&file, proof, self.filesystem.handles.release(handle)).await
-            }
+            true if self.try_release(&file, handle).await => {}
+            // A task of its own is not part of the request, whose time has run out.
+            true => _ = tokio::spawn(self.release_after_outage(file.clone(), handle)).await,
             false => self.filesystem.handles.release(handle).await,
         }
         self.nodes.release(file.ino, file.access, &file.write_calls);
+    }
+
+    /// `false` if an outage has kept it from committing writes whose loss no call would report.
+    async fn try_release(&self, file: &OpenFile, handle: Handle) -> bool {
+        let outlasts_outage = !file.has_close_failed.load(Ordering::Relaxed);
+        let release = self.filesystem.handles.try_release(handle, outlasts_outage);
+        self.files.committing(file, Proof::Released(handle), release).await
+    }
+
+    /// Holds nothing while the outage lasts, so the file's other calls keep their deadlines.
+    async fn release_after_outage(&self, file: Arc<OpenFile>, handle: Handle) {
+        self.filesystem.outlast_outage().await;
+        while !self.try_release(&file, handle).await {
+            self.filesystem.outlast_outage().await;
+        }
     }
 
     /// Has the kernel write back what mappings have stored so far. Then lets the `write()` calls that
