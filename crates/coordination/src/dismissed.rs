@@ -1,6 +1,6 @@
 //! How far the batches went of the writers that the head no longer lists.
 //!
-//! A mount that resumes needs this to tell whether the batches that it dropped were stored
+//! A mount that comes back needs this to tell whether the batches that it dropped were stored
 //! (`mount/doubts.rs`). Every mount keeps a copy of the steward's list, and brings it to the next steward.
 
 use std::collections::VecDeque;

@@ -367,7 +367,7 @@ pub(crate) struct Welcome {
     pub(crate) previews: Vec<Preview>,
     pub(crate) roster: Roster,
     pub(crate) share_lane: bool,
-    /// How far each writer's batches have been published. A mount that resumes is also told of the writers
+    /// How far each writer's batches have been published. A mount that starts afresh is also told of the writers
     /// that have lately gone, since it may have dropped batches of theirs (`mount/doubts.rs`).
     pub(crate) published: Vec<Watermark>,
     /// For a mount that is absent: whether that began under this steward, which alone hears of reads.

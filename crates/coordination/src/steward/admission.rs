@@ -140,7 +140,7 @@ impl Steward {
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
         let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
         let mut published = self.ledger.watermarks();
-        if self.peers[writer].absence().is_some() {
+        if !keeps_view || self.peers[writer].absence().is_some() {
             published.extend(self.ledger.dismissed());
         }
         let head = self.renewal.head();

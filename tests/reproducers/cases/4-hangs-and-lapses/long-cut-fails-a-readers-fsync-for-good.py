@@ -1,7 +1,6 @@
-"""After a cut of over 30 s, a mount that had nothing to lose fails every fsync through a directory that it had open, though nothing was lost.
+"""After a cut of over 30 s, a mount that had nothing to lose can still sync a directory that it had open.
 
-It was carrying a change to that directory, which was stored, and whose maker has since unmounted. The steward has not changed, and knows how far that maker's
-batches went. But it tells only a mount that resumes (`Steward::welcome`), and this one comes back as a new writer. It could tell every mount that has doubts.
+It was carrying a change to that directory, which was stored, and whose maker has since unmounted.
 """
 import os
 import threading
