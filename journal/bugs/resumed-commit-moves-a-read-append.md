@@ -1,9 +1,13 @@
-# A redone commit moves an append that has been read meanwhile
+# A redone commit moved an append that had been read meanwhile
 
 **Found by** a tester of the core.
 
 **How it showed.** A mount's close put another's record behind its own earlier write, and the mount was paused before that was stored. The record was then read at its old offset. The close succeeded after the stall, and the record had moved.
 
-**Cause.** `Merge::of` asks whether the appends have been shown only when the commit is first made. A read changes no key, so the redo's premises hold, and it uses `Use::Read` only for dates (`mount/redo/meanwhile.rs`).
+**Cause.** `Merge::of` asked whether the appends have been shown only when the commit was first made. A read changes no key, so the redo's premises hold, and it used `Use::Read` only for dates (`mount/redo/meanwhile.rs`).
+
+**Fix.** A commit that moves appends, and does not truncate, says that it relies on the file being unread (`Transaction::rely_on_unread`). To its redo, a read in the meantime is a conflict.
+
+**Cost.** That mount lapses, and its close fails. So it does if the file was only opened for reading, or if the steward has changed, since reads are then unknown.
 
 **Test.** `resumed-commit-moves-a-read-append`. With no stall, the read shows the record in its final place.

@@ -249,6 +249,12 @@ impl Transaction<'_> {
         self.effects.record.dated.push(file);
     }
 
+    /// Notes that this change relies on nobody having read `file` as it was. If it has to be made again after
+    /// a suspension, a read in the meantime is a conflict.
+    pub fn rely_on_unread(&mut self, file: Ino) {
+        self.effects.record.unread.push(file);
+    }
+
     /// Whether another mount may yet make changes again that its programs were told of long ago.
     pub fn is_anybody_absent(&self) -> bool {
         self.absent_writers().next().is_some()

@@ -1,8 +1,6 @@
-"""An append that a read has shown moves, when a mount that stalled in the middle of a close makes its commit again.
+"""An append that a read has shown does not move when a mount that stalled in the middle of a close is back.
 
-That commit put the record behind its own earlier write, rightly, since nobody had read it yet. During the stall another mount reads the record where it
-was. The redo checks only that the file's attributes are the same, so a follower of the log misses bytes and gets the record twice.
-A commit that moves appends could conflict if its file has been read meanwhile, as the redo is already told (`Use::Read`).
+That commit put the record behind its own earlier write, rightly, since nobody had read it yet. During the stall another mount reads the record where it was.
 """
 import os
 import threading

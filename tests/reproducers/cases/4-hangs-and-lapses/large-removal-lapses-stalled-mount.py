@@ -1,7 +1,6 @@
-"""A stalled mount lapses over an unsaved create if another removes over 100,000 other names meanwhile, one of them in the same directory.
+"""A stalled mount does not lapse over an unsaved create if another removes over 100,000 other names meanwhile, one of them in the same directory.
 
-So it is for `rm -rf node_modules` beside an editor's save. The steward gives up its list of removed names at that length (`missed.rs`), and
-the redo then takes any change in the directory for a conflict. It could drop only the largest directories' names, and say which those are.
+So it is for `rm -rf node_modules` beside an editor's save.
 """
 import os
 import shutil

@@ -1,8 +1,8 @@
 //! What programs on other mounts did with the tree while it lacked this writer's changes.
 //!
 //! Those changes had returned, so nothing that began afterwards may suffer from their coming late. A
-//! change conflicts if it would take a name from a file that has been opened for writing, or move a
-//! directory below which something has been written. And new bytes are dated afresh if the old ones
+//! change conflicts if it would take a name from a file that has been opened for writing, move a
+//! directory below which something has been written, or move appends that have been read. And new bytes are dated afresh if the old ones
 //! have been read, so that whatever was built from those is older.
 
 use std::collections::BTreeSet;
@@ -42,6 +42,11 @@ impl Meanwhile {
             // A commit shows in the premises, and a mount that still has the file open tells each steward.
             _ => self.was_written(old.ino),
         })
+    }
+
+    /// Whether `change` would move bytes that another mount may have read where they are.
+    pub(super) fn has_read_before(&self, change: &Change) -> bool {
+        change.record.unread.iter().any(|file| self.may_have_been_read(*file))
     }
 
     /// Whether `change` could undo writes of which nothing is known. Only a move of a directory can.

@@ -11,6 +11,7 @@ use super::locks::{self, held};
 use super::{Change, Premise, Redo, Step, is_xattr, tallies_of, without_seat};
 use crate::Unavailable;
 use crate::message::Gap;
+use crate::missed;
 use crate::mount::doubts::Fate;
 use crate::mount::record::Record;
 use crate::mount::shared::Shared;
@@ -112,7 +113,10 @@ impl Redo {
                 }
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
-                if !holds || self.meanwhile.is_undone_by(change) {
+                if !holds
+                    || self.meanwhile.is_undone_by(change)
+                    || self.meanwhile.has_read_before(change)
+                {
                     return Err(CHANGED);
                 }
                 early.map_or(Ok(()), Err)?;
@@ -216,7 +220,7 @@ impl Redo {
             Premise::Unknown => return Ok(false),
         };
         let now = reader.get_bytes(key)?;
-        let was_untouched = reader.view.missed.as_ref().map(|missed| !missed.contains(key));
+        let was_untouched = reader.view.missed.as_ref().and_then(|keys| missed::spares(keys, key));
         Ok(match (key.part(), was_untouched) {
             (Some(Part::Locks), _) => held(&now) == held(then),
             (Some(Part::Attributes), _) if self.may_be_redated(key, reader) => {
