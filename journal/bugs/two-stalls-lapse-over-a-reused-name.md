@@ -8,3 +8,6 @@
 on which the create was built.
 
 **Test.** `two-stalls-lapse-over-a-reused-name`. It holds if the second mount makes another name.
+
+**Still open.** No fix has been built. Leaving out one removal by the dropped batch's maker is not safe. A batch keeps only the last value of each key, so the redone removal looks just like one that is followed by a whole turn of the lock file.
+So does a later turn, if the first removal was stored after all. Either would let two programs hold the lock. The list would have to name each removal's batch, and a redo would have to keep its batches' numbers and bounds.

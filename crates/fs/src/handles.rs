@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join;
 use tarn_coordination::{Unavailable, Use};
 use tarn_format::{Ino, Key, Kind, Part};
 
@@ -197,13 +196,13 @@ impl Handles {
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;
-        let settle = || try_join(mount.settle_as_shown(open.opening()), mount.settle_paths());
+        let settle = || mount.settle_as_shown(open.opening());
         let settled = match settle().await {
             // A lapse ends every wait, whatever it has taken. Another look shows whether this file has lost anything.
             Err(Unavailable::Lapsed) if !open.may_have_written() => Box::pin(settle()).await,
             settled => settled,
         };
-        Ok(settled.map(drop)?)
+        Ok(settled?)
     }
 
     /// Waits for `saving`, unless closes of `ino` are deferred.

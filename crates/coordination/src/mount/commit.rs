@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -90,21 +91,26 @@ impl Mount {
         self.check_lease()
     }
 
-    /// Like [`Self::settle`], but also fails if the inode has lost a change by another mount that this
-    /// one had shown since it was opened. Nothing is left to wait for then, and yet the file is not saved.
+    /// Like [`Self::settle`], for the inode and its path. It also fails if either has lost a change by another mount
+    /// that this one had shown. Nothing is left to wait for then, and yet the file is not saved.
     pub async fn settle_as_shown(&self, open: Opening) -> Result<(), Unavailable> {
         let doubts_raised = || self.shared.in_use.with_doubts(|doubts| doubts.raised);
         loop {
             let before = doubts_raised();
             if self.shared.in_use.is_in_doubt(open.ino) {
-                let check = self.transact(|transaction| match transaction.is_as_shown(open) {
-                    Ok(true) => Ok(()),
-                    Ok(false) => Err(Unavailable::Vanished),
-                    Err(_) => Err(Unavailable::Unreadable),
+                let check = self.transact(|transaction| {
+                    match transaction
+                        .is_as_shown(open)
+                        .and_then(|it| Ok(it && transaction.is_where_shown(open)?))
+                    {
+                        Ok(true) => Ok(()),
+                        Ok(false) => Err(Unavailable::Vanished),
+                        Err(_) => Err(Unavailable::Unreadable),
+                    }
                 });
                 Box::pin(check).await?;
             }
-            self.settle(open.ino).await?;
+            try_join(self.settle(open.ino), self.settle_paths()).await?;
             if doubts_raised() == before {
                 return Ok(());
             }
@@ -185,9 +191,9 @@ impl Mount {
         })
     }
 
-    /// Waits until every move of a directory that this mount has made or seen is durable. A file does not
-    /// know which directories are above it, and is not saved while it could come back under another path.
-    pub async fn settle_paths(&self) -> Result<(), Unavailable> {
+    /// Waits until every name of a directory or a symbolic link that this mount has made or seen is durable. A file
+    /// does not know which are on its path, and is not saved while it could come back under another.
+    async fn settle_paths(&self) -> Result<(), Unavailable> {
         self.pass(|state| {
             if state.writer.as_ref().is_some_and(|writer| writer.outbox.is_changing_paths()) {
                 self.shared.barrier_after_everything(state);
@@ -426,6 +432,7 @@ impl Shared {
             && !std::mem::replace(&mut session.has_asked_to_leave, true)
         {
             tracing::debug!(is_sending = writer.lane.is_sending(), "asking to leave");
+            state.uses.report(&session.sender);
             self.report_reads(state);
             state.send(&ToSteward::Leave);
         }

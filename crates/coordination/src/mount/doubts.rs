@@ -45,10 +45,19 @@ pub(super) struct Doubts {
     pub(super) raised: u64,
 }
 
-/// One maker's dropped changes to one inode.
+/// What a doubt is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Subject {
+    Inode,
+    /// The path by which the inode may have been reached. Writes to it do not depend on that.
+    Path,
+}
+
+/// One maker's dropped changes to one inode, or to its path.
 #[derive(Clone, Debug)]
 pub(super) struct Doubt {
     number: u64,
+    subject: Subject,
     /// The last batch that held any of them.
     batch: BatchId,
     /// The keys that they changed, as this mount last showed them.
@@ -71,19 +80,20 @@ impl Fate {
 }
 
 impl Doubts {
-    /// Doubts the `dropped` changes, each a key and its batch. The `view` must still show them.
+    /// Doubts the `dropped` changes, each an open inode, a key and its batch. The `view` must still show them.
     pub(super) fn raise<'a>(
         &mut self,
-        dropped: impl Iterator<Item = (&'a Key, BatchId)>,
+        subject: Subject,
+        dropped: impl Iterator<Item = (Ino, &'a Key, BatchId)>,
         view: &View,
     ) {
         let earlier = self.raised;
-        for (key, batch) in dropped {
-            let doubts = self.by_inode.entry(key.ino()).or_default();
+        for (ino, key, batch) in dropped {
+            let doubts = self.by_inode.entry(ino).or_default();
             let is_same = |it: &Doubt| it.number > earlier && it.batch.writer == batch.writer;
             let position = doubts.iter().position(is_same).unwrap_or_else(|| {
                 self.raised += 1;
-                doubts.push(Doubt { number: self.raised, batch, shown: Vec::new() });
+                doubts.push(Doubt { number: self.raised, subject, batch, shown: Vec::new() });
                 doubts.len() - 1
             });
             doubts[position].batch = batch;
@@ -128,7 +138,17 @@ impl Transaction<'_> {
     /// Whether the inode still has every change by another mount that this mount has shown since it was
     /// opened. If that is not yet decided, the operation waits.
     pub fn is_as_shown(&mut self, open: Opening) -> Result<bool, Incomplete> {
-        for doubt in self.in_use.with_doubts(|doubts| doubts.about(open.ino, open.since)) {
+        self.resolve_doubts(open, Subject::Inode)
+    }
+
+    /// The same for the directories and links through which it may have been reached.
+    pub(super) fn is_where_shown(&mut self, open: Opening) -> Result<bool, Incomplete> {
+        self.resolve_doubts(open, Subject::Path)
+    }
+
+    fn resolve_doubts(&mut self, open: Opening, subject: Subject) -> Result<bool, Incomplete> {
+        let doubts = self.in_use.with_doubts(|doubts| doubts.about(open.ino, open.since));
+        for doubt in doubts.into_iter().filter(|doubt| doubt.subject == subject) {
             let mut is_unchanged = true;
             for (key, shown) in &doubt.shown {
                 is_unchanged &= self.get_leased(key)? == *shown;
@@ -139,7 +159,11 @@ impl Transaction<'_> {
             match Fate::of(doubt.batch, self.roster, self.view) {
                 Fate::Undecided if !is_unchanged => return Err(self.await_maker()),
                 Fate::Lost if !is_unchanged => {
-                    tracing::error!("inode {} has lost another mount's unsaved change", open.ino);
+                    tracing::error!(
+                        ?subject,
+                        "inode {} has lost another mount's unsaved change",
+                        open.ino
+                    );
                     return Ok(false);
                 }
                 _ => self.in_use.with_doubts(|doubts| doubts.dismiss(open.ino, doubt.number)),

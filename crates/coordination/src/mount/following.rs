@@ -11,6 +11,7 @@ use tarn_store::Version;
 
 use super::holdings::Holdings;
 use super::joining::Joining;
+use super::outbox::NewPath;
 use super::shared::Shared;
 use super::state::State;
 use super::view::NextIndex;
@@ -93,6 +94,7 @@ impl Shared {
             // batch could still be lost.
             ToMount::Carry(_) if session.has_asked_to_leave && !session.hosts_steward => {}
             ToMount::Carry(loose) => {
+                let paths = NewPath::all_in(&loose.batch, &state.view, self.in_use.openings());
                 if state.view.apply_loose(&loose) {
                     let id = loose.batch.id;
                     tracing::trace!(
@@ -102,7 +104,7 @@ impl Shared {
                     );
                     let changed = loose.batch.changes.iter().map(|(key, _)| key.ino());
                     let open = self.in_use.open_among(changed);
-                    writer.outbox.carry(now, loose, open);
+                    writer.outbox.carry(now, loose, open, paths);
                     self.dispatch(state);
                     // An idle mount's ticker is asleep, and must store the batch if nobody else does.
                     if state.ticker_wakes_at > now + RESPITE {

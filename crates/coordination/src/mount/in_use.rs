@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::{Ino, KeyRange};
 
-use super::doubts::{Doubts, Opening};
+use super::doubts::{Doubts, Opening, Subject};
 use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::shown::{Guards, Heard};
@@ -45,6 +45,10 @@ struct Forfeit {
 #[derive(Debug, Default)]
 struct Inodes {
     open: BTreeMap<Ino, usize>,
+    /// How many times an inode has been opened.
+    openings: u64,
+    /// For each that is open, how many times one had been before it last was.
+    last_openings: BTreeMap<Ino, u64>,
     doubts: Doubts,
     heard: Heard,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
@@ -78,7 +82,14 @@ impl Registry {
             return None;
         }
         *inodes.open.entry(ino).or_default() += 1;
+        let earlier = inodes.openings;
+        inodes.last_openings.insert(ino, earlier);
+        inodes.openings += 1;
         Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
+    }
+
+    pub(super) fn openings(&self) -> u64 {
+        self.inodes.lock().openings
     }
 
     pub(super) fn has_open(&self) -> bool {
@@ -110,11 +121,20 @@ impl Registry {
 
     /// Notes that the open inodes may lose the changes that `outbox` carries and has shown, as it is given up.
     pub(super) fn doubt(&self, outbox: &Outbox, view: &View) {
-        let Inodes { open, doubts, .. } = &mut *self.inodes.lock();
+        let Inodes { open, last_openings, doubts, .. } = &mut *self.inodes.lock();
         let shown = outbox.carried().filter(|(key, batch)| {
             open.contains_key(&key.ino()) && outbox.may_have_shown(key.ino(), *batch)
         });
-        doubts.raise(shown, view);
+        doubts.raise(Subject::Inode, shown.map(|(key, batch)| (key.ino(), key, batch)), view);
+
+        // A file does not know its path. Any may be on a new one that has been opened or named since.
+        let (paths, named) = (Vec::from_iter(outbox.followed_paths()), outbox.redo.named());
+        let reached = last_openings.iter().flat_map(|(ino, opening)| {
+            let is_named = named.contains(ino);
+            let earlier = paths.iter().filter(move |path| is_named || path.openings <= *opening);
+            earlier.map(|path| (*ino, &path.name, path.batch))
+        });
+        doubts.raise(Subject::Path, reached, view);
     }
 
     pub(super) fn open_among(&self, inodes: impl Iterator<Item = Ino>) -> Vec<Ino> {
@@ -202,6 +222,7 @@ impl Drop for InUse {
         let mut inodes = self.inodes.lock();
         count_down(&mut inodes.open, self.ino);
         if !inodes.open.contains_key(&self.ino) {
+            inodes.last_openings.remove(&self.ino);
             inodes.doubts.forget(self.ino);
             inodes.heard.forget(self.ino);
         }

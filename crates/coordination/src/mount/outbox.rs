@@ -17,6 +17,7 @@ use tarn_host::Moment;
 use super::losses::Loss;
 use super::record::Record;
 use super::redo::Redo;
+use super::view::View;
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
 
@@ -28,7 +29,7 @@ pub(super) struct Outbox {
     open_id: BatchId,
     open: Record,
     open_bytes: usize,
-    open_names_directory: bool,
+    open_changes_paths: bool,
     /// When the open batch must be closed, if it holds anything.
     pub(super) close_at: Option<Moment>,
     closed: VecDeque<Pending>,
@@ -36,9 +37,11 @@ pub(super) struct Outbox {
     tickets_issued: u64,
     /// The last ticket that may have been given up before it was durable.
     abandoned_through: u64,
-    /// For each carried batch and each open inode that it changes: whether an operation has looked at
-    /// that inode since. Operations that only read set these side by side.
+    /// For each carried batch, and each inode that it changes and that is open or has a new path: whether an
+    /// operation has looked at that inode since. Operations that only read set these side by side.
     sightings: BTreeMap<(Ino, BatchId), AtomicBool>,
+    /// The new paths in the carried batches, in order.
+    new_paths: Vec<NewPath>,
     /// This writer's own changes in those batches, transaction by transaction, in case they must be
     /// redone.
     pub(super) redo: Redo,
@@ -56,7 +59,31 @@ pub(super) struct Pending {
     pub(super) in_lane: bool,
     /// Whether the batch has been offered to the steward.
     pub(super) offered: bool,
-    names_directory: bool,
+    changes_paths: bool,
+}
+
+/// A name that a carried batch gives to a symbolic link, or to a directory that it moves.
+pub(super) struct NewPath {
+    pub(super) name: Key,
+    pub(super) batch: BatchId,
+    ino: Ino,
+    /// How many times an inode had been opened before this mount knew the name.
+    pub(super) openings: u64,
+}
+
+impl NewPath {
+    /// Those in `batch`, which is not in the `view` yet.
+    pub(super) fn all_in(batch: &Batch, view: &View, openings: u64) -> Vec<Self> {
+        // Whatever is in a new directory has been made or moved there, and is in doubt for that.
+        let is_new_directory = |it: &Entry| {
+            it.kind == Kind::Directory && matches!(view.get(&Key::first_of(it.ino)), Ok(None))
+        };
+        let paths = batch.changes.iter().filter_map(|(name, value)| {
+            let Entry { ino, .. } = waypoint((name, value)).filter(|it| !is_new_directory(it))?;
+            Some(Self { name: name.clone(), batch: batch.id, ino, openings })
+        });
+        paths.collect()
+    }
 }
 
 impl Outbox {
@@ -66,13 +93,14 @@ impl Outbox {
             open_id,
             open: Record::default(),
             open_bytes: 0,
-            open_names_directory: false,
+            open_changes_paths: false,
             close_at: None,
             closed: VecDeque::new(),
             closed_bytes: 0,
             tickets_issued: 0,
             abandoned_through: 0,
             sightings: BTreeMap::new(),
+            new_paths: Vec::new(),
             redo: Redo::default(),
         }
     }
@@ -89,7 +117,7 @@ impl Outbox {
     pub(super) fn append(&mut self, now: Moment, record: Record) {
         let chunk_bytes: usize = record.chunks.iter().map(|(_, frame)| frame.len()).sum();
         self.open_bytes += record.metadata_bytes() + chunk_bytes;
-        self.open_names_directory |= record.changes.iter().any(names_directory);
+        self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;
@@ -122,7 +150,7 @@ impl Outbox {
             freed_bytes,
         });
         self.open_id.sequence += 1;
-        (self.open_bytes, self.open_names_directory) = (0, false);
+        (self.open_bytes, self.open_changes_paths) = (0, false);
         self.push(now, LooseBatch { batch: batch.clone(), frames });
         Some(batch)
     }
@@ -133,7 +161,11 @@ impl Outbox {
         self.closed_bytes += bytes;
         self.closed.push_back(Pending {
             ticket: self.tickets_issued,
-            names_directory: loose.batch.changes.iter().any(|(key, it)| names_directory((key, it))),
+            changes_paths: loose
+                .batch
+                .changes
+                .iter()
+                .any(|(key, it)| waypoint((key, it)).is_some()),
             loose,
             bytes,
             since: now,
@@ -143,10 +175,17 @@ impl Outbox {
         });
     }
 
-    /// Takes in another writer's batch, whose changes to the `open` inodes no program has seen yet.
-    pub(super) fn carry(&mut self, now: Moment, loose: LooseBatch, open: Vec<Ino>) {
-        let id = loose.batch.id;
-        self.sightings.extend(open.into_iter().map(|ino| ((ino, id), AtomicBool::new(false))));
+    /// Takes in another writer's batch, whose new `paths` and changes to the `open` inodes no program has seen yet.
+    pub(super) fn carry(
+        &mut self,
+        now: Moment,
+        loose: LooseBatch,
+        open: Vec<Ino>,
+        paths: Vec<NewPath>,
+    ) {
+        let unseen = open.into_iter().chain(paths.iter().map(|path| path.ino));
+        self.sightings.extend(unseen.map(|ino| ((ino, loose.batch.id), AtomicBool::new(false))));
+        self.new_paths.extend(paths);
         self.push(now, loose);
     }
 
@@ -161,6 +200,11 @@ impl Outbox {
         self.sightings.get(&(ino, batch)).is_none_or(|is_seen| is_seen.load(Ordering::Relaxed))
     }
 
+    /// The new paths in the carried batches that a program may have followed.
+    pub(super) fn followed_paths(&self) -> impl Iterator<Item = &NewPath> {
+        self.new_paths.iter().filter(|path| self.may_have_shown(path.ino, path.batch))
+    }
+
     /// Takes out a batch that has become durable. False if it was not here.
     pub(super) fn remove(&mut self, batch: BatchId) -> bool {
         let position = self.closed.iter().position(|pending| pending.loose.batch.id == batch);
@@ -168,6 +212,7 @@ impl Outbox {
             self.redo.note_durable(batch.sequence);
         }
         self.sightings.retain(|(_, carried), _| *carried != batch);
+        self.new_paths.retain(|path| path.batch != batch);
         let removed = position.and_then(|position| self.closed.remove(position));
         removed.inspect(|pending| self.closed_bytes -= pending.bytes).is_some()
     }
@@ -179,6 +224,7 @@ impl Outbox {
         if !std::mem::take(&mut self.closed).is_empty() {
             tracing::debug!("dropping what this read-only mount carried");
             self.sightings.clear();
+            self.new_paths.clear();
             (self.abandoned_through, self.closed_bytes) = (self.tickets_issued, 0);
         }
     }
@@ -218,14 +264,14 @@ impl Outbox {
         batch == self.open_id || self.closed().any(|pending| pending.loose.batch.id == batch)
     }
 
-    /// Whether the open batch gives a directory a name, and so may change the paths of many files.
+    /// Whether the open batch gives a directory or a symbolic link a name, and so may change the paths of many files.
     pub(super) fn is_changing_paths(&self) -> bool {
-        self.open_names_directory
+        self.open_changes_paths
     }
 
     /// The ticket of the last closed batch that does.
     pub(super) fn last_change_of_paths(&self) -> Option<u64> {
-        self.closed.iter().rfind(|pending| pending.names_directory).map(|pending| pending.ticket)
+        self.closed.iter().rfind(|pending| pending.changes_paths).map(|pending| pending.ticket)
     }
 
     /// Whether any of this writer's own changes is not yet durable.
@@ -263,7 +309,8 @@ impl Outbox {
     }
 }
 
-fn names_directory((key, value): (&Key, &Option<Bytes>)) -> bool {
-    let entry = value.as_ref().filter(|_| matches!(key.part(), Some(Part::Entry(_))));
-    entry.is_some_and(|bytes| Entry::decode(bytes).is_ok_and(|it| it.kind == Kind::Directory))
+/// The entry that a change makes, if a path can lead on through it.
+fn waypoint((key, value): (&Key, &Option<Bytes>)) -> Option<Entry> {
+    let bytes = value.as_ref().filter(|_| matches!(key.part(), Some(Part::Entry(_))))?;
+    Entry::decode(bytes).ok().filter(|it| matches!(it.kind, Kind::Directory | Kind::Symlink))
 }

@@ -129,6 +129,11 @@ impl Redo {
         self.changes().flat_map(|change| change.record.changes.keys())
     }
 
+    /// The inodes to which those changes give names.
+    pub(super) fn named(&self) -> BTreeSet<Ino> {
+        self.changes().flat_map(Change::names).filter_map(|(_, _, new)| Some(new?.ino)).collect()
+    }
+
     fn changes(&self) -> impl Iterator<Item = &Change> {
         let pending = self.pending.iter().filter_map(|step| match step {
             Step::Repeat(change) => Some(change),
@@ -189,20 +194,11 @@ impl Redo {
         for (ino, before, _) in lost.iter().filter_map(Change::lock_change) {
             self.first_locks.entry(ino).or_insert_with(|| before.clone());
         }
-        // Locks that were given up before anything else was lost have nothing left to protect.
-        let leading = lost.iter().take_while(|change| change.lock_change().is_some()).count();
-        let files = |changes: &[Change]| -> BTreeSet<Ino> {
-            changes.iter().filter_map(|change| Some(change.lock_change()?.0)).collect()
-        };
-        dropped.extend(&(&files(&lost[..leading]) - &files(&lost[leading..])) - locked);
-
         let mut held = locked.clone();
         for (ino, before, _) in lost.iter().rev().filter_map(Change::lock_change) {
-            match locks_of(writer, before).is_empty() {
-                true => held.remove(&ino),
-                false => held.insert(ino),
-            };
+            locks::note_holding(&mut held, writer, ino, before);
         }
+        dropped.extend(&locks::unused(writer, &lost, held.clone()) - locked);
         let is_needed = |change: &Change| {
             change.lock_change().is_none_or(|(ino, before, after)| {
                 // A change that left this writer's locks as they were only touched the queue of

@@ -1,8 +1,4 @@
-"""After a crash, a file that has been synced is not found by the path that opened it, if its mount had just made a symbolic link on that path.
-
-An fsync waits for the last unsaved batch that names a directory (`Mount::settle_paths`), but not for one that names a link.
-`names_directory` in `mount/outbox.rs` could count links too.
-"""
+"""After a crash, a file that has been synced is found by the path that opened it, though its mount had just made a symbolic link on that path."""
 import os
 
 

@@ -1,9 +1,7 @@
-"""An fsync and a close succeed, and yet no mount finds the file by the path that made it.
+"""If an fsync and a close succeed, the file is at the path that made it.
 
 The steward renames a directory, and another mount follows the new name and makes a file two levels down. The steward dies, and the other
-stalls for a moment, before either has stored anything. It drops the rename that it carried, and its redo reads only the file's own directory.
-Doubts are raised only about open inodes (`mount/doubts.rs`), and `Mount::settle_paths` then finds nothing to wait for. A dropped
-batch that names a directory could be doubted for every descriptor that was open.
+stalls for a moment, before either has stored anything.
 """
 import os
 import signal

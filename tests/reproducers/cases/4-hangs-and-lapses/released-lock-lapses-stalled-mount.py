@@ -1,8 +1,6 @@
-"""A mount that stalls for two seconds lapses because another takes a lock that it had already given up.
+"""A mount that stalls for two seconds does not lapse because another takes a lock that it had already given up, with nothing changed under it.
 
 It renames a file, and then reads under a shared lock on another, as any SQLite query does. That unlock does not wait for the store.
-The redo takes the lock again only to give it up, and finds it contested, though nothing was changed under it. `Redo::resume` drops
-such locks only if they come before every other lost change. It could drop any that was given up with no change made while it was held.
 """
 import fcntl
 import os

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part, Value, WriterId};
 
+use super::Change;
 use crate::mount::transaction::{Incomplete, Transaction};
 
 /// Returns whether this writer still has its locks on `file`.
@@ -54,6 +55,32 @@ pub(super) fn repeat(
     let stays = |lock: &FileLock| !removed.contains(lock) && !is_waiter(lock);
     store(transaction, file, &now, stays, &Vec::from_iter(added), &claims);
     Ok(!is_contested && locks_of(writer, &now) == locks_of(writer, before))
+}
+
+/// The files whose locks are among the `lost` changes, and were not held during any of the others. Once given up, such
+/// locks have nothing left to protect. `held` are the files that were locked before the first change.
+pub(super) fn unused(writer: WriterId, lost: &[Change], mut held: BTreeSet<Ino>) -> BTreeSet<Ino> {
+    let mut unused: BTreeSet<_> = lost.iter().filter_map(|it| Some(it.lock_change()?.0)).collect();
+    for change in lost {
+        match change.lock_change() {
+            Some((file, _, after)) => note_holding(&mut held, writer, file, after),
+            None => held.iter().for_each(|file| _ = unused.remove(file)),
+        }
+    }
+    unused
+}
+
+/// Has `file` among the `held` if, and only if, `writer` has a lock in its `list`.
+pub(super) fn note_holding(
+    held: &mut BTreeSet<Ino>,
+    writer: WriterId,
+    file: Ino,
+    list: &Option<Bytes>,
+) {
+    match locks_of(writer, list).is_empty() {
+        true => held.remove(&file),
+        false => held.insert(file),
+    };
 }
 
 /// The locks in a value of [`Part::Locks`].

@@ -1,0 +1,36 @@
+"""A save that a stalled mount makes again is newer than what was built from the old bytes meanwhile, though the builder has unmounted."""
+import os
+import subprocess
+import threading
+
+
+def make(where):
+    subprocess.run(["make", "-sC", where], check=True)
+    return (where / "out").read_text()
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store, is_storing = threading.Event(), threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else is_storing.set())
+    steward, builder, editor = rig.mount("steward"), rig.mount("builder"), rig.mount("editor", env=held)
+    (editor / "in").write_text("old")
+    source = os.open(editor / "in", os.O_WRONLY)
+    os.write(source, b"new")
+    may_store.clear()
+    closing = threading.Thread(target=os.close, args=[source])
+    closing.start()
+    is_storing.wait()
+    rig.pause("editor")
+    # The builder must write nothing after its read, since that would report it.
+    read = (builder / "in").read_text()
+    assert read == "old", "the save was stored before the pause"
+    rig.umount("builder")
+    (steward / "Makefile").write_text("out: in\n\tcp $< $@\n")
+    (steward / "out").write_text(read)
+    may_store.set()
+    rig.resume("editor")
+    closing.join()
+    built = make(steward)
+    rig.expect(built == "new", f"after a successful save of 'new', make leaves '{built}' in its output")
