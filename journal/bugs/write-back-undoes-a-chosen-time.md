@@ -1,4 +1,4 @@
-# The write-back of earlier stores undoes a chosen time (open)
+# The write-back of earlier stores undoes a chosen time
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,9 @@
 
 **Cause.** Stores are dated when the kernel writes them back, and a change of attributes does not have dirty pages written back first. [A rename](rename-publishes-zeros-for-mapped-stores.md) has the same gap.
 
-**Test.** `write-back-undoes-a-chosen-time`, which is expected to fail.
+**Fix.** The same as the rename's. But stores that are written back could let a bystander's change commit half of a rewrite. So while a file is emptied, only a chosen time
+has them written back, and they count as the writes of the process that emptied it or last wrote to it.
+
+**Cost.** As for the rename.
+
+**Test.** `write-back-undoes-a-chosen-time`, and `commit-skips-dirty-pages` for a rewrite.

@@ -7,6 +7,7 @@
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
 //! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
 //!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
+//! - until then too, a rename or a link of the file, if pages were refused and such a handle is still open;
 //! - the batch that answers for such a handle.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -113,6 +114,11 @@ impl HandleLosses {
     /// Fails a write that would otherwise be committed without those that came before it.
     pub(crate) fn check_write(&self) -> Result<()> {
         if self.own == Some(Loss::Discarded) { Err(Loss::Discarded.errno()) } else { Ok(()) }
+    }
+
+    /// Fails a call that would publish the file without stores that were refused.
+    pub(crate) fn check_stores(&self) -> Result<()> {
+        if let Some(Loss::Refused(errno)) = self.own { Err(errno) } else { Ok(()) }
     }
 
     pub(crate) fn check_close(&self) -> Result<()> {

@@ -5,6 +5,7 @@
 //! until a call of our own has *seen* the kernel take them. A wait that runs out of time fails the
 //! request, and never assumes that the kernel has caught up.
 
+mod dirty_pages;
 mod revocation;
 mod stamps;
 

@@ -5,7 +5,7 @@ mod truncation;
 use std::sync::Arc;
 
 use tarn_format::Kind;
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, Stat};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
@@ -129,6 +129,16 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
+        }
+        if !is_empty && !is_own && !is_truncation {
+            match changes.modified {
+                // Stores are dated by their write-back, which would undo this.
+                Some(SetTime::To(_)) => self.cache.write_back(ino).await?,
+                _ => self.cache.write_back_unless_emptied(ino).await?,
+            }
+        }
+        if changes.size == Some(0) {
+            self.nodes.note_writer(ino, Some(thread), true);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;

@@ -180,6 +180,7 @@ impl Handles {
             let opened = self.filesystem.handles.open(ino, mode).await?;
             self.filesystem.writes.drop_privileges(opened.0, lost)?;
             self.nodes.note_emptied(ino);
+            self.nodes.note_writer(ino, Some(open.caller.thread), true);
             Ok(opened)
         };
         let drop_pages = async {

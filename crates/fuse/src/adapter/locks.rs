@@ -216,6 +216,9 @@ impl Locks {
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         if may_downgrade {
+            if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
+                self.write_back(file, request).await?;
+            }
             Box::pin(self.sqlite.commit_journals(file, request, proof)).await?;
             self.files.committing(file, proof, attempt).await
         } else {
@@ -351,8 +354,8 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Option<Result<()>> {
-        let handed_over = Box::pin(self.sqlite.commit_journals(file, request, proof))
-            .await
+        let handed_over = (self.write_back(file, request).await)
+            .and(Box::pin(self.sqlite.commit_journals(file, request, proof)).await)
             .and(self.sqlite.hand_over_database(file, request, proof).await)
             .and(self.lmdb.hand_over_database(file.ino, request, proof).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
@@ -360,6 +363,14 @@ impl Locks {
         }
         let unlock = self.filesystem.locks.unlock(file.ino, request);
         Some(handed_over.and(self.files.committing(file, proof, unlock).await?))
+    }
+
+    /// Has the stores to mappings staged, so that giving up the lock in `request` commits them.
+    async fn write_back(&self, file: &OpenFile, request: LockRequest) -> Result<()> {
+        let is_needed = self.cache.nodes.may_be_dirty(file.ino)
+            && self.filesystem.locks.holds_lock(file.ino, request.owner)
+            && !self.sqlite.needs_no_write_back(file, request);
+        if is_needed { self.cache.write_back(file.ino).await } else { Ok(()) }
     }
 }
 

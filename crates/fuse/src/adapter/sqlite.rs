@@ -87,6 +87,14 @@ impl Sqlite {
         LockRequest { excludes_other_mounts: self.shared_memory(ino).is_some(), ..request }
     }
 
+    /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But no
+    /// other mount uses what is in its shared memory, and it changes a database only under an exclusive lock.
+    pub(super) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
+        self.shared_memory(file.ino).is_some()
+            || file.is_database.load(Ordering::Relaxed)
+                && !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
+    }
+
     /// Where `ino` is, if it is a database's shared memory.
     fn shared_memory(&self, ino: Ino) -> Option<Dentry> {
         self.nodes.dentry_of(ino.into()).filter(|it| it.name.ends_with(SHARED_MEMORY_SUFFIX))

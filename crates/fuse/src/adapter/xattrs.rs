@@ -55,6 +55,7 @@ impl Xattrs {
     ) -> Result<()> {
         let (ino, name) = (self.nodes.ino(node), settable(&name)?);
         self.cache.end_write_call(ino).await;
+        self.cache.write_back_unless_emptied(ino).await?;
         let _holding = self.notifier.holding(node);
         let author = self.nodes.author(ino, check.caller.thread);
         self.filesystem.xattrs.set(check, author, ino, name, &value, mode).await
@@ -69,6 +70,7 @@ impl Xattrs {
         let (ino, name) = (self.nodes.ino(node), supported(&name)?);
         if name != CAPABILITIES {
             self.cache.end_write_call(ino).await;
+            self.cache.write_back_unless_emptied(ino).await?;
         }
         let _holding = self.notifier.holding(node);
         let author = self.nodes.author(ino, check.caller.thread);

@@ -52,6 +52,7 @@ impl Namespace {
         self.confirm_paths(check, [&dentry]).await?;
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
+        self.cache.write_back_whole(ino).await?;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
         self.filesystem.commits.publish(ino).await?;
         let (thread, takes_place) = (check.caller.thread, self.is_unsaved(&dentry).await?);
@@ -121,6 +122,7 @@ impl Namespace {
         let moving = if mode == RenameMode::Exchange { &locked[..] } else { &locked[..1] };
         for ino in moving.iter().flatten() {
             self.cache.end_write_call(*ino).await;
+            self.cache.write_back_whole(*ino).await?;
         }
         let may_move = |at_source, at_target: Option<Ino>| {
             self.cached_names.may_move(from, at_source)

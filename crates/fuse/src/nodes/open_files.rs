@@ -83,8 +83,12 @@ impl Nodes {
         self.with(ino, |node| Some(node.open.as_ref()?.write_calls.clone()))
     }
 
-    /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.
+    /// Notes the thread that has emptied or written to `ino`, which is `None` for a mapping's pages.
     pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>, is_rewrite: bool) {
+        // Stores are taken to be those of whoever has begun the rewrite.
+        if thread.is_none() && is_rewrite {
+            return;
+        }
         let known = self.with(ino, |node| {
             node.open.as_ref().filter(|open| open.last_writer == thread)?.last_rewriter
         });

@@ -1,9 +1,6 @@
-"""A file that is filled through a mapping and renamed over another is published as zeros, and a crash leaves it so, with the old file gone.
+"""A file that is filled through a mapping and renamed over another is published with its stores, and keeps them in a crash.
 
-`link` publishes the zeros too. The controls fill the file with `write`, and with a mapping and `msync`. None closes it before the rename.
-
-The rename commits what is staged, which is the `ftruncate`, but the stores are still in the kernel's dirty pages.
-It could have those written back first, as an unlock of LMDB's lock file does.
+The controls fill the file with `write`, and with a mapping and `msync`. None closes it before the rename.
 """
 import subprocess
 import sys

@@ -1,9 +1,6 @@
-"""A modification time that is set after stores to a mapping is replaced by the present, when those earlier stores are written back.
+"""A modification time that is set after stores to a mapping is kept, as on a local disk, though the pages were still dirty.
 
-So a program that copies or unpacks through a mapping, and calls `futimens` before it unmaps, does not preserve times. A local disk keeps
-the time. The control calls `msync` first.
-
-The daemon dates stores from their write-back, and the change of attributes does not have the dirty pages written back before it.
+The control calls `msync` first.
 """
 import mmap
 import os
