@@ -6,6 +6,7 @@
 mod alerts;
 mod attributes;
 mod handles;
+mod holders;
 mod ioctls;
 mod listing;
 mod lmdb;
@@ -110,6 +111,13 @@ impl Adapter {
             && let Some(reply) = file.created_by.lock().take()
         {
             self.cache.nodes.copy(file.ino, |copy| copy.note_handle_used(&reply));
+        }
+    }
+
+    /// Notes that the process which locks as `owner` is writing through `handle`.
+    pub(crate) fn note_writer(&self, handle: Handle, owner: u64) {
+        if let Ok(file) = self.files.get(handle) {
+            file.holders.lock().note_write(owner);
         }
     }
 

@@ -187,8 +187,12 @@ impl Dispatcher {
                 self.answer_for_open_file(id, Operation::Read, work)
             }
             FUSE_WRITE => {
-                let fuse_write_in { fh, offset, size, write_flags, flags, .. } = request.take()?;
+                let fuse_write_in { fh, offset, size, write_flags, lock_owner, flags, .. } =
+                    request.take()?;
                 adapter.note_handle_used(Handle(fh));
+                if write_flags & FUSE_WRITE_LOCKOWNER != 0 {
+                    adapter.note_writer(Handle(fh), lock_owner);
+                }
                 let write = Write {
                     caller,
                     offset,

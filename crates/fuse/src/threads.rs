@@ -111,6 +111,12 @@ impl Thread {
         pending().is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0)
     }
 
+    /// Whether it has let go of its table of descriptors, which only its exit does. Unlike the flag in
+    /// `stat`, this can be read while its process is in `exec`.
+    pub(crate) fn is_exiting(self) -> bool {
+        self.read("status").is_some_and(|status| field(&status, "FDSize:") == Some("0"))
+    }
+
     /// Returns if it is seen to be killed. The kernel's INTERRUPT is no sign of that, since it comes for any signal.
     pub(crate) async fn killed(self) {
         loop {
@@ -222,6 +228,11 @@ impl Thread {
         let number = |name| field(&status, name)?.split_whitespace().next()?.parse().ok();
         let user = self.namespace_owner().or_else(|| number("Uid:"))?;
         Some(Process { leader: Self(number("Tgid:")?), user })
+    }
+
+    /// The first thread of its process.
+    pub(crate) fn leader(self) -> Option<Self> {
+        field(&self.read("status")?, "Tgid:")?.parse().ok().map(Self)
     }
 
     pub(crate) fn parent(self) -> Option<Self> {

@@ -5,6 +5,7 @@ mod close;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
 
+use super::holders::Holders;
 use super::ioctls::batch_tag;
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
@@ -213,10 +214,13 @@ impl Handles {
             self.filesystem.handles.note_mappable(handle);
         }
         let (lock_owners, first_reader, is_commit_due, created_by) = Default::default();
+        let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
         let file = OpenFile {
             ino,
             lock_owners,
             unfinished_unlocks: Default::default(),
+            left_open: Default::default(),
+            holders: Holders::new(opener).into(),
             first_reader,
             is_database: Default::default(),
             named_after,

@@ -116,9 +116,17 @@ impl Locks {
         &'static self,
         file: &Arc<OpenFile>,
         owner: u64,
-        proof: Proof,
+        thread: Thread,
     ) -> Result<()> {
+        if self.filesystem.locks.holds_lock(file.ino, owner)
+            && thread.is_exiting()
+            && let Some(leader) = thread.leader()
+        {
+            let held = self.files.held_by(owner, leader);
+            file.left_open.lock().extend(held);
+        }
         file.lock_owners.lock().remove(&(owner, false));
+        let proof = Proof::Thread(thread);
         self.unlock_stretch(file, owner, LockFamily::Range, EVERYTHING, proof).await?;
         let owners: Vec<_> = file.lock_owners.lock().keys().map(|(owner, _)| *owner).collect();
         self.filesystem.locks.prepare_for_release(file.ino, &owners).await
@@ -377,12 +385,32 @@ impl Locks {
             .await
             .and(Box::pin(self.sqlite.commit_log(file, request, proof)).await)
             .and(self.sqlite.hand_over_database(file, request, proof).await)
-            .and(self.lmdb.hand_over_database(file.ino, request, proof).await);
+            .and(self.lmdb.hand_over_database(file.ino, request, proof).await)
+            .and(Box::pin(self.commit_left_open(file, proof)).await);
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
         let unlock = self.filesystem.locks.unlock(file.ino, request);
         Some(handed_over.and(self.files.committing(file, proof, unlock).await?))
+    }
+
+    /// Commits what the closes of an exiting process are about to, since its lock on `file` may guard any of that.
+    async fn commit_left_open(&self, file: &OpenFile, proof: Proof) -> Result<()> {
+        let (commits, mut outcome) = (&self.filesystem.commits, Ok(()));
+        let handles = file.left_open.lock().clone();
+        for handle in handles {
+            if let Ok(other) = self.files.get(handle)
+                && commits.has_staged(handle)
+            {
+                match self.files.committing(&other, proof, commits.commit(handle)).await {
+                    Ok(()) => commits.await_alerts(other.ino).await,
+                    Err(errno) if self.filesystem.is_in_outage() => return Err(errno),
+                    Err(errno) => outcome = Err(errno),
+                }
+            }
+            file.left_open.lock().retain(|it| *it != handle);
+        }
+        outcome
     }
 }
 

@@ -10,10 +10,12 @@ use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 use tokio::task::JoinHandle;
 
+use super::holders::Holders;
 use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
 use crate::nodes::{Access, Sending};
 use crate::own_calls::OwnCalls;
+use crate::threads::Thread;
 use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
@@ -22,6 +24,9 @@ pub(super) struct OpenFile {
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.
     pub(super) unfinished_unlocks: Mutex<Vec<JoinHandle<Result<()>>>>,
+    /// The handles that a process has yet to close, whose exit is ending its locks through this one.
+    pub(super) left_open: Mutex<Vec<Handle>>,
+    pub(super) holders: Mutex<Holders>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
     /// Whether SQLite has locked the file through this handle.
@@ -87,6 +92,13 @@ impl OpenFiles {
         let files = self.files.lock();
         let read = files.iter().filter(|(_, file)| file.first_reader.get() == Some(&owner));
         read.map(|(handle, file)| (*handle, file.clone())).collect()
+    }
+
+    /// The handles whose [`Holders`] include a process.
+    pub(super) fn held_by(&self, owner: u64, leader: Thread) -> Vec<Handle> {
+        let files = self.files.lock().clone();
+        let held = files.into_iter().filter(|(_, file)| file.holders.lock().include(owner, leader));
+        held.map(|(handle, _)| handle).collect()
     }
 
     /// One of the handles through which `ino` could be mapped for writing.

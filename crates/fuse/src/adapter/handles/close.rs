@@ -18,6 +18,7 @@ impl Handles {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
+        file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let caught_up = match file.access.writes && !is_in_batch {
             true => self.filesystem.handles.catch_up(handle).await,
@@ -29,7 +30,7 @@ impl Handles {
             }
             false => Ok(()),
         };
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
+        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;
