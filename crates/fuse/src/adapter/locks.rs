@@ -246,6 +246,9 @@ impl Locks {
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         if may_downgrade {
+            if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
+                self.write_back(file, request).await?;
+            }
             Box::pin(self.sqlite.commit_journals(file, request, proof)).await?;
             self.files.committing(file, proof, attempt).await
         } else {
@@ -381,8 +384,8 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Option<Result<()>> {
-        let handed_over = Box::pin(self.sqlite.commit_journals(file, request, proof))
-            .await
+        let handed_over = (self.write_back(file, request).await)
+            .and(Box::pin(self.sqlite.commit_journals(file, request, proof)).await)
             .and(Box::pin(self.sqlite.commit_log(file, request, proof)).await)
             .and(self.sqlite.hand_over_database(file, request, proof).await)
             .and(self.lmdb.hand_over_database(file.ino, request, proof).await)
@@ -411,6 +414,14 @@ impl Locks {
             file.left_open.lock().retain(|it| *it != handle);
         }
         outcome
+    }
+
+    /// Has the stores to mappings staged, so that giving up the lock in `request` commits them.
+    async fn write_back(&self, file: &OpenFile, request: LockRequest) -> Result<()> {
+        let is_needed = self.cache.nodes.may_be_dirty(file.ino)
+            && self.filesystem.locks.holds_lock(file.ino, request.owner)
+            && !self.sqlite.needs_no_write_back(file, request);
+        if is_needed { self.cache.write_back(file.ino).await } else { Ok(()) }
     }
 }
 
