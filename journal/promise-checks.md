@@ -197,6 +197,63 @@ The judge's rule is too narrow there, and is still unchanged.
 
 At 71999aae, in the maintainer's own runs, `scripts/conformance.sh` passed all six suites: pjdfstest, fsx, fio, dbench, stress-ng and cpython.
 
+## Runs at 0c457dc2
+
+A release build, fresh seeds, each run once, with nothing allowed. Up to four ran at once, at a load average of 50 to 210, but the check itself never lagged. No run lost confirmed data, and no daemon crashed.
+
+| Profile | Seed | Operations | Broken at the root |
+| --- | --- | ---: | --- |
+| `mixed` | 371396 | 397,436 | 67, two unlocks; 43 by the check's mistake |
+| `load` | 663641 | 506,685 | 43 by the check's mistake; 2,159 changes and 350 fsyncs a second |
+| `overlaps` | 144254 | 203,215 | none |
+| `fast-log` | 815269 | 267,099 | 67, two renames and an unlock |
+| `flags` | 442438 | 254,323 | 67, an `ftruncate` and an `fallocate` |
+| `aimed` | 793356 | 158,788 | 49, 32 times |
+| `last-calls` | 439140 | 194,156 | none |
+| `races` | 797541 | 105,231 | none |
+| `rough` | 710303 | 276,187 | none |
+| `lapses` | 269205 | 82,830 | none |
+| `mixed`, long faults | 911640 | 177,945 | 67, an unlock |
+| `overlaps` | 715495 | 200,800 | 47, once |
+
+The long faults were `cut:shared:50:both`, `outage:50`, `cut:steward:50:store`, `pause:steward:40&outage:20`, `cut:shared:35:peers`, `outage:45&kill:steward` and `blackout`.
+
+| Root | Reproducer |
+| --- | --- |
+| 67, for unlocks | `unlock-outwaits-deadline`. |
+| 67, for renames | `repeated-swap-overtakes-a-queued-rename`, found here. |
+| 67, for `ftruncate` and `fallocate` | `truncation-outwaits-deadline`, found here. |
+| 47 | [`ENOEXEC` on a dead mount](bugs/exec-enoexec-on-a-dead-mount.md). The call began as every daemon was killed. |
+| 49 | A moved directory's lock had two holders on one mount, with no stall. The two lookups after the move each took 80 ms, which fits `busy-parent-leaves-a-lock-behind`, but that is not proved. |
+
+65 held only within the slack in `load`, where a killed steward held the others up for 2.8 s, and in the first `overlaps` a paused mount held one up for 3.7 s beside another fault. 67 did in both runs of `overlaps` (40.8 and 41.2 s).
+
+**The check's mistake.** It took a short `sendfile` for the end of the file. Both times the count ended at a page's boundary, on a mount that had just lapsed or died. In `load` the call before had shown the new size, and the next gave `EIO`.
+Now a call that ends short at such a boundary is followed by one at that offset. If that fails, the count is not taken for a size, and the failure needs its own excuse. If it returns anything, or nothing, the first count is judged as before.
+The last two runs had that change, and with it `--self-test` (seed 553121) catches all 67 histories. Nobody else has reviewed it.
+
+**`relay` and `aside/`** are new, for the promises that the profiles leave out.
+
+| Check | Seed | Calls | Verdict |
+| --- | --- | ---: | --- |
+| `relay`, 25 faults | 253562 | 51,420 | 48 and 50, once |
+| `relay`, 45 faults, three containers | 267204 | 75,386 | 48 and 50, twice; 99 |
+| `relay`, no faults, two containers | 811958 | 70,833 | 99 |
+| `relay` with mostly renames, no faults | 627465 | 45,351 | 99 |
+| The same, with cuts | 296628 | 54,184 | 48 and 50, seven times in 7 s |
+| The same, with kills and SIGTERMs | 779071 | 52,867 | 99 |
+| The six scripts in `aside/` | | | hold |
+
+| Root | Reproducer |
+| --- | --- |
+| 99 and 101 | `removal-of-a-renamed-file-frees-no-quota`, found here. |
+| 48 and 50 | **None yet.** Under a daemon in a container, root's `rename` gave `ESTALE` though no other call was in that tree. Each call that we could trace moved another user's directory to a new parent, which is sent back to the kernel once. Each came within 10 s of another mount's cut, death or SIGTERM, and none in 116,000 calls with no fault. Aimed attempts, with stalls and without, all held. |
+
+`relay` exercises 15, 39, 40 (links, and chosen times), 41 (but not set-id bits), 49, 50, 82, 83 (wall clocks ten minutes out), 99, 109 and 120. It allows the cache a fifth more than its size.
+The scripts try 10, 33, 35, 55, 62, 63, 78, 84, 86 to 89, 91, 93, 94, 96 to 102, 106 to 109, 111 to 113, 116, 119 and 121. Most get one try of one clause: 107 only git, 116 only damaged objects, and 121 thirty crashes and not 128 mounts.
+
+**Not exercised:** 9, 110, 114, 115, 117, 118 and 122.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
