@@ -230,7 +230,7 @@ The long faults were `cut:shared:50:both`, `outage:50`, `cut:steward:50:store`, 
 
 **The check's mistake.** It took a short `sendfile` for the end of the file. Both times the count ended at a page's boundary, on a mount that had just lapsed or died. In `load` the call before had shown the new size, and the next gave `EIO`.
 Now a call that ends short at such a boundary is followed by one at that offset. If that fails, the count is not taken for a size, and the failure needs its own excuse. If it returns anything, or nothing, the first count is judged as before.
-The last two runs had that change, and with it `--self-test` (seed 553121) catches all 67 histories. Nobody else has reviewed it.
+The last two runs, at least, had that change, and with it `--self-test` (seed 553121) catches all 67 histories. Nobody else has reviewed it.
 
 **`relay` and `aside/`** are new, for the promises that the profiles leave out.
 
