@@ -1,5 +1,6 @@
 //! Turning a file's staged writes into one transaction.
 
+mod late;
 mod record;
 mod refill;
 

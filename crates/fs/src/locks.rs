@@ -100,7 +100,7 @@ impl FileLocks {
         loop {
             match self.conflicting(ino, request).await? {
                 Some(lock) if asked.insert(lock.writer) => {
-                    self.context.mount.await_releases(lock.writer, ino).await
+                    self.context.mount.await_releases(lock.writer, ino).await;
                 }
                 conflict => return Ok(conflict),
             }

@@ -16,6 +16,7 @@ mod logs;
 mod mapped_buffers;
 mod open_files;
 mod read;
+mod releases;
 mod set_id;
 mod sqlite;
 mod write;
@@ -37,6 +38,7 @@ use self::logs::Logs;
 use self::open_files::OpenFiles;
 pub(crate) use self::read::Read;
 use self::read::Reads;
+use self::releases::Releases;
 use self::set_id::SetId;
 pub(crate) use self::set_id::bits_lost;
 pub(crate) use self::write::Write;
@@ -58,6 +60,7 @@ pub(crate) struct Adapter {
     pub(crate) namespace: &'static Namespace,
     pub(crate) replay: &'static Replay,
     files: &'static OpenFiles,
+    pub(crate) releases: &'static Releases,
     logs: &'static Logs,
     pub(crate) locks: &'static Locks,
     pub(crate) xattrs: &'static Xattrs,
@@ -81,6 +84,7 @@ impl Adapter {
         let namespace = leak(Namespace::new(cache));
         let replay = leak(Replay::new(cache, namespace));
         let files = leak(OpenFiles::new(&cache.own_calls));
+        let releases = leak(Releases::new(files));
         let logs = leak(Logs::new(cache, files));
         let locks = leak(Locks::new(cache, files));
         let set_id = leak(SetId::new(cache, files));
@@ -92,12 +96,13 @@ impl Adapter {
             namespace,
             replay,
             files,
+            releases,
             logs,
             locks,
             xattrs,
             reads,
             writes: Writes::new(cache, files, reads, logs, set_id),
-            handles: Handles::new(cache, namespace, replay, files, locks, set_id),
+            handles: Handles::new(cache, namespace, replay, files, releases, locks, set_id),
             attributes: InodeAttributes::new(cache, namespace, replay, files, set_id),
             listings: Listings::new(cache),
             ioctls: Ioctls::new(cache, files),
@@ -111,6 +116,10 @@ impl Adapter {
         {
             self.cache.nodes.copy(file.ino, |copy| copy.note_handle_used(&reply));
         }
+    }
+
+    pub(crate) fn is_for_writing(&self, handle: Handle) -> bool {
+        self.files.get(handle).is_ok_and(|file| file.access.writes)
     }
 
     /// Does the work that no request asks for. The future never ends.

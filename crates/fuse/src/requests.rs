@@ -232,17 +232,19 @@ impl Dispatcher {
             FUSE_FLUSH => {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
-                self.answer_for_open_file(
-                    id,
-                    Operation::Close,
-                    adapter.handles.close(Handle(fh), thread, lock_owner),
-                )
+                self.answer_for_open_file(id, Operation::Close, async move {
+                    let close = || adapter.handles.close(Handle(fh), thread, lock_owner);
+                    match adapter.is_for_writing(Handle(fh)) {
+                        true => self.after_releases(file, close).await,
+                        false => close().await,
+                    }
+                })
             }
-            FUSE_FSYNC => self.answer_for_open_file(
-                id,
-                Operation::Fsync,
-                adapter.writes.sync(Handle(request.take()?), thread),
-            ),
+            FUSE_FSYNC => {
+                let handle = Handle(request.take()?);
+                let sync = move || adapter.writes.sync(handle, thread);
+                self.answer_for_open_file(id, Operation::Fsync, self.after_releases(file, sync))
+            }
             FUSE_RELEASE => self.acknowledge(adapter.handles.release(Handle(request.take()?))),
 
             // Open directories.
@@ -262,11 +264,11 @@ impl Dispatcher {
                     Ok(page)
                 })
             }
-            FUSE_FSYNCDIR => self.answer(
-                id,
-                Operation::Fsync,
-                adapter.listings.sync_directory(node, Handle(request.take()?)),
-            ),
+            FUSE_FSYNCDIR => {
+                let handle = Handle(request.take()?);
+                let sync = move || adapter.listings.sync_directory(node, handle);
+                self.answer(id, Operation::Fsync, self.after_releases(file, sync))
+            }
             FUSE_IOCTL => {
                 let fuse_ioctl_in { fh, cmd, in_size, .. } = request.take()?;
                 let argument = Bytes::copy_from_slice(request.take_bytes(in_size)?);
@@ -324,11 +326,13 @@ impl Dispatcher {
                     FUSE_SETLKW => Locking::Wait(request.id()),
                     _ => Locking::Try,
                 };
-                self.answer(
-                    id,
-                    Operation::Lock,
-                    adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking),
-                )
+                self.answer(id, Operation::Lock, async move {
+                    if let Locking::Unlock = locking {
+                        // An unlock must not fail for an outage.
+                        let _ = self.outlast_releases(file).await;
+                    }
+                    adapter.locks.set_lock(Handle(set.fh), thread, lock(&set), locking).await
+                })
             }
             FUSE_INTERRUPT => {
                 adapter.locks.interrupt(request.take::<fuse_interrupt_in>()?.unique);

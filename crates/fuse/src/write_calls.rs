@@ -313,6 +313,11 @@ impl WriteCalls {
         turn
     }
 
+    /// Whether somebody is waiting for the kernel's lock on the file, which a call may keep for any time.
+    pub(crate) fn is_outlasting_call(&self) -> bool {
+        self.locking.try_lock().is_err()
+    }
+
     /// Has the kernel's lock on the file change hands, unless somebody is seeing to that already.
     pub(crate) async fn pass_lock(&self, lock: impl Future<Output = Option<FileLock>>) {
         if let Ok(_locking) = self.locking.try_lock()

@@ -16,7 +16,8 @@ use super::shared::{Mount, Shared};
 use crate::message::ToSteward;
 use crate::timing::{OPERATION_DEADLINE, RESPITE};
 
-/// Ends once the locks on an inode whose files have been closed so far have been given up.
+/// Ends once the locks on an inode whose files have been closed so far have been given up, and their
+/// writes committed.
 pub type FinishReleases = Box<dyn Fn(Ino) -> BoxFuture<'static, ()> + Send + Sync>;
 
 impl Mount {
@@ -26,8 +27,8 @@ impl Mount {
     }
 
     /// Waits until `holder` has given up the locks on `ino` whose files have been closed. The caller has
-    /// asked not to block, so another mount, which may be stalled, is not waited for long.
-    pub async fn await_releases(&self, holder: WriterId, ino: Ino) {
+    /// asked not to block, so another mount, which may be stalled, is not waited for long. Returns whether it answered.
+    pub async fn await_releases(&self, holder: WriterId, ino: Ino) -> bool {
         let answer = self.shared.with_state(|state| {
             if state.writer_id() == Some(holder) {
                 return None;
@@ -40,10 +41,11 @@ impl Mount {
             state.send(&ToSteward::FinishReleases { holder, ino, question });
             Some(answer)
         });
-        match answer {
-            Some(answer) => _ = timeout(RESPITE, answer).await,
-            None => self.shared.finish_own_releases(ino).await,
-        }
+        let Some(answer) = answer else {
+            self.shared.finish_own_releases(ino).await;
+            return true;
+        };
+        timeout(RESPITE, answer).await.is_ok()
     }
 }
 

@@ -79,6 +79,8 @@ impl InodeAttributes {
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
+        } else {
+            self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread).await;
@@ -129,6 +131,7 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
+            self.filesystem.commits.await_late_as_known(ino).await?;
         }
         if !is_empty && !is_own && !is_truncation {
             match changes.modified {

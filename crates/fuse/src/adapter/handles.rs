@@ -8,6 +8,7 @@ use tarn_fs::{Errno, Filesystem, Handle, NewNode, OpenMode, Result, Stat};
 use super::ioctls::batch_tag;
 use super::locks::Locks;
 use super::open_files::{OpenFile, OpenFiles};
+use super::releases::Releases;
 use super::set_id::SetId;
 use super::sqlite::Sqlite;
 use crate::bypass::Bypass;
@@ -51,6 +52,7 @@ pub(crate) struct Handles {
     namespace: &'static Namespace,
     replay: &'static Replay,
     files: &'static OpenFiles,
+    releases: &'static Releases,
     locks: &'static Locks,
     set_id: &'static SetId,
     sqlite: Sqlite,
@@ -62,6 +64,7 @@ impl Handles {
         namespace: &'static Namespace,
         replay: &'static Replay,
         files: &'static OpenFiles,
+        releases: &'static Releases,
         locks: &'static Locks,
         set_id: &'static SetId,
     ) -> Self {
@@ -75,6 +78,7 @@ impl Handles {
             namespace,
             replay,
             files,
+            releases,
             locks,
             set_id,
             sqlite,
@@ -202,9 +206,8 @@ impl Handles {
         // either in `stat` or heeded as an alert.
         let (write_calls, bypass) = self.nodes.open(ino, access);
         // Only a try shows whether a program can be inspected. Even root may be refused.
-        if access.writes
-            && !open.caller.thread.waiting_call().await.is_some_and(|call| call.opens_file())
-        {
+        let call = if access.writes { open.caller.thread.waiting_call().await } else { None };
+        if access.writes && !call.is_some_and(|call| call.opens_file()) {
             self.nodes.note_unseen_writer(ino, open.flags & libc::O_APPEND != 0);
         }
         let opened = self.open_handle(ino, open, (&write_calls, &bypass), proof).await;
@@ -223,6 +226,7 @@ impl Handles {
             named_after,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
+            may_skip_close: call.is_some_and(|call| call.is_queued_io()),
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,
             created_by,

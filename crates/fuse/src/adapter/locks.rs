@@ -84,6 +84,7 @@ impl Locks {
             self.filesystem.commits.await_alerts(file.ino).await;
         }
         // The new holder must see what the last one wrote, even through a mapping.
+        self.filesystem.commits.await_late_as_known(file.ino).await?;
         self.cache.catch_up(file.ino.into(), Some(thread)).await.map(drop)
     }
 

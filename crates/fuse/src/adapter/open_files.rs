@@ -30,6 +30,8 @@ pub(super) struct OpenFile {
     pub(super) named_after: Option<Ino>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
+    /// Whether io_uring has opened it for writing, perhaps as a direct descriptor, whose close sends no FLUSH.
+    pub(super) may_skip_close: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).

@@ -87,6 +87,7 @@ impl Reads {
             self.files.get(handle).map(|file| (file.ino, file.access, file.bypass.clone()))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
+            self.filesystem.commits.await_late(ino).await?;
             // Once a `read` has returned new bytes, a mapping of the file must not go on showing
             // old ones.
             if self.nodes.may_be_mapped(ino) {
@@ -293,6 +294,7 @@ impl Reads {
                 Ok(change) => {
                     self.notifier.drop_pages_at_once(ino.into(), place).await;
                     file.bypass.end(change).await;
+                    self.cache.announce_stores(handle, ino).await;
                     return Ok(());
                 }
                 // That handle has been released meanwhile, but the mapping's own has not.

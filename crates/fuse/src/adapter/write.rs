@@ -108,6 +108,8 @@ impl Writes {
         };
         if outcome.is_err() {
             file.write_calls.note_refusal().await;
+        } else if file.may_skip_close {
+            self.filesystem.commits.announce_late(handle).await;
         }
         outcome
     }

@@ -19,6 +19,8 @@ pub(super) struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     pub(super) is_mapped: bool,
+    /// Whether a descriptor that could be mapped for writing has been closed. A mapping outlives that.
+    may_outlive_close: bool,
     has_appended: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
@@ -72,7 +74,7 @@ impl Nodes {
                 let position = open.handles.iter().position(|handle| *handle == access);
                 position.map(|position| open.handles.swap_remove(position));
                 if !open.can_store() {
-                    open.twins = Twins::default();
+                    (open.twins, open.may_outlive_close) = (Twins::default(), false);
                 }
                 open.handles.is_empty()
             })
@@ -134,6 +136,17 @@ impl Nodes {
             node.copy.has_former_sizes()
                 && node.open.as_ref().is_some_and(|it| it.has_unseen_writer)
         })
+    }
+
+    pub(crate) fn note_close(&self, ino: Ino, access: Access) {
+        if access.reads && access.writes {
+            self.with(ino, |node| node.open.as_mut().map(|open| open.may_outlive_close = true));
+        }
+    }
+
+    /// Whether stores may come from a mapping that no close will follow.
+    pub(crate) fn may_be_stored_to_after_close(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.may_outlive_close))
     }
 
     pub(crate) fn note_closed_by(&self, ino: Ino, writer: Thread) {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
+use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_queue::SegQueue;
@@ -82,10 +83,36 @@ impl Dispatcher {
         outcome.transpose().map(|outcome| Answer(id, outcome))
     }
 
-    /// Waits until the locks on `ino` whose files have been closed so far have been given up.
+    /// Waits until the locks on `ino` whose files have been closed so far have been given up, and their
+    /// writes committed.
     pub(crate) async fn finish_releases(&self, ino: Ino) {
         self.intake.drain(&self.device).await;
         self.adapter.locks.await_releases(ino).await;
+        self.adapter.releases.outlast(|released| released == ino).await;
+    }
+
+    /// Waits for the commits of earlier releases: all of this mount's, and other mounts' of `ino`.
+    pub(super) async fn outlast_releases(&self, ino: Ino) -> Result<()> {
+        let filesystem = &self.adapter.cache.filesystem;
+        let released = async {
+            if filesystem.commits.may_be_late() {
+                self.intake.catch_up().await;
+            }
+            self.adapter.releases.outlast(|_| true).await;
+            filesystem.commits.await_late_as_known(ino).await
+        };
+        filesystem.unless_outage_lasts(pin!(released)).await?
+    }
+
+    /// Does `work`, which saves `ino`, after those commits. If an outage ends that wait, the work is still
+    /// done, since a close must end its locks.
+    pub(super) async fn after_releases<F: Future<Output = Result<()>>>(
+        &self,
+        ino: Ino,
+        work: impl FnOnce() -> F,
+    ) -> Result<()> {
+        let released = self.outlast_releases(ino).await;
+        work().await.and(released)
     }
 
     /// If locks have been lost, leaves `request` to a task that first looks at its caller, and returns true.

@@ -43,10 +43,19 @@ impl Intake {
             while !is_queue_empty() {
                 sleep(LOOK_INTERVAL).await;
             }
-            while self.0.load(Ordering::SeqCst) > 0 {
-                sleep(LOOK_INTERVAL).await;
-            }
+            self.all_begun().await;
         };
         let _ = timeout(PATIENCE, drained).await;
+    }
+
+    /// Waits until the releases that were queued ahead of a request that has been read have been begun.
+    pub(super) async fn catch_up(&self) {
+        let _ = timeout(PATIENCE, self.all_begun()).await;
+    }
+
+    async fn all_begun(&self) {
+        while self.0.load(Ordering::SeqCst) > 0 {
+            sleep(LOOK_INTERVAL).await;
+        }
     }
 }

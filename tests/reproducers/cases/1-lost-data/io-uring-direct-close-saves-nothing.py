@@ -1,43 +1,12 @@
-"""A file that is opened, written and closed through one of io_uring's direct descriptors is neither committed nor durable when the close succeeds.
+"""A file that is opened, written and closed through one of io_uring's direct descriptors is not yet durable when the close succeeds.
 
-Another mount then reads the old bytes, and a crash loses the new ones. The control makes the same calls with an ordinary descriptor.
+A crash just then loses the new bytes. The control makes the same calls with an ordinary descriptor.
 
-The kernel sends no FLUSH for such a close, but only a RELEASE, for which it does not wait. So the documents must except it.
+The kernel sends no FLUSH for such a close, but only a RELEASE, for which it does not wait.
 """
 import subprocess
 
-SOURCE = r"""
-#include <fcntl.h>
-#include <linux/io_uring.h>
-#include <string.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static struct io_uring_params p;
-static char *queues, bytes[8 << 20];
-static struct io_uring_sqe *calls;
-static int ring, made;
-
-static int call(struct io_uring_sqe it) {
-    calls[made] = it;
-    ((unsigned *)(queues + p.sq_off.array))[made] = made;
-    *(unsigned *)(queues + p.sq_off.tail) = made + 1;
-    syscall(SYS_io_uring_enter, ring, 1, made + 1, IORING_ENTER_GETEVENTS, 0, 0);
-    return ((struct io_uring_cqe *)(queues + p.cq_off.cqes))[made++].res;
-}
-
-int main(int count, char **words) {
-    int is_direct = !strcmp(words[2], "direct"), none = -1;
-    ring = syscall(SYS_io_uring_setup, 4, &p);
-    queues = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
-    calls = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
-    syscall(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &none, 1);
-    memset(bytes, 'n', sizeof bytes);
-    int fd = call((struct io_uring_sqe){.opcode = IORING_OP_OPENAT, .fd = AT_FDCWD, .addr = (long)words[1], .open_flags = O_WRONLY, .file_index = is_direct});
-    int written = call((struct io_uring_sqe){.opcode = IORING_OP_WRITE, .flags = is_direct ? IOSQE_FIXED_FILE : 0, .fd = fd, .addr = (long)bytes, .len = sizeof bytes});
-    return written != sizeof bytes || call((struct io_uring_sqe){.opcode = IORING_OP_CLOSE, .fd = fd, .file_index = is_direct});
-}
-"""
+from direct_descriptors import SOURCE
 
 
 def run(rig):
@@ -45,13 +14,9 @@ def run(rig):
     b, save = rig.mount("b"), rig.compile(SOURCE)
     for kind in "ordinary", "direct":
         a = rig.mount(kind)
-        for name in "read", "crashed":
-            (a / name).write_bytes(b"old")
-        subprocess.run([save, a / "read", kind], check=True)
-        is_fresh = (b / "read").stat().st_size > 3
+        (a / "crashed").write_bytes(b"old")
         subprocess.run([save, a / "crashed", kind], check=True)
         rig.kill(kind)
         is_saved = (b / "crashed").stat().st_size > 3
-        assert kind == "direct" or (is_fresh and is_saved), "the control failed"
-        rig.expect(is_fresh, "another mount saw the old size after the close")
+        assert kind == "direct" or is_saved, "the control failed"
         rig.expect(is_saved, "a crash lost a file whose close had succeeded")

@@ -1,10 +1,7 @@
-"""The last unmapping returns, and its program ends, before the stores that it is said to commit are committed.
+"""Whatever follows the last unmapping of a closed file comes after the commit of its stores, though the kernel does not wait for that.
 
-Another mount then reads the old bytes, and what it writes and syncs is replaced by those earlier stores. A stamp that is closed
-afterwards outlives them in a crash, so that `make` takes the old file for the new. The control closes the file after unmapping it.
-
-The commit is left to the RELEASE, for which the kernel does not wait, and no other mount's lease or later close waits for it either.
-The daemon could do as it does for the locks of a file that is being released, and have later calls wait for such a commit.
+Another mount reads the new bytes, and what it writes and syncs stays. A stamp that is closed afterwards does not outlive them
+in a crash. The control closes the file after unmapping it.
 """
 import os
 import subprocess

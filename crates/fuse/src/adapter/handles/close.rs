@@ -18,6 +18,7 @@ impl Handles {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
+        self.nodes.note_close(file.ino, file.access);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let caught_up = match file.access.writes && !is_in_batch {
             true => self.filesystem.handles.catch_up(handle).await,
@@ -50,6 +51,9 @@ impl Handles {
     /// too.
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
+        if self.filesystem.commits.has_staged(handle) {
+            self.releases.begin(handle, &file);
+        }
         self.cache.sentinel.release(handle);
         let proof = Proof::Released(handle);
         self.locks.unlock_at_release(&file, handle).await;
@@ -59,6 +63,7 @@ impl Handles {
             }
             false => self.filesystem.handles.release(handle).await,
         }
+        self.releases.end(handle);
         self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 

@@ -83,6 +83,8 @@ impl Writes {
             self.nodes.twins(ino, |twins| twins.note_written_back(start, pages));
             file.write_calls.if_idle(writes.commit_if_much_filler(handle)).await?;
         }
+        drop(turn);
+        self.cache.announce_stores(handle, ino).await;
         Ok(has_all != Some(false))
     }
 }
