@@ -1,4 +1,4 @@
-# Under a daemon in a container, a batch succeeds without its stores to a mapping (open)
+# Under a daemon in a container, a batch succeeds without its stores to a mapping
 
 **Found by** a tester of the clients and connectors.
 
@@ -6,4 +6,8 @@
 
 **Cause.** If the daemon cannot see the command, `commands/batch.rs` falls back on an `fsync` of the directory. That neither waits for the commit of a file that is being released, nor hears of lost writes.
 
-**Test.** `unseen-batch-skips-mapped-stores`, which is expected to fail.
+**Fix.** That `fsync` now [waits for the commits of releases](last-unmapping-commits-late.md). And such a batch asks the mount for its count of lost writes, before the command and after the `fsync`, and fails if it has risen.
+
+**Cost.** One more `ioctl`. The daemon cannot tell whose writes they were, so another program's loss on the same mount fails the batch too.
+
+**Test.** `unseen-batch-skips-mapped-stores`.

@@ -120,6 +120,12 @@ impl Batches {
         require(!batch.has_lost_writes && !handles.any(has_lost_writes), libc::EIO)
     }
 
+    /// A number that rises whenever anybody's writes on this mount may have been lost. A command whose
+    /// processes cannot be told from the rest answers for all of those.
+    pub fn count_losses(&self) -> u64 {
+        self.context.open.losses.total()
+    }
+
     /// Ends the batch that was begun on `handle`, and fails any that answers for writes that it lost.
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();

@@ -276,6 +276,9 @@ impl Handles {
         if is_unsaved && !self.commits.has_other_owner(&open) {
             self.commits.lose(&open.file);
         }
+        if is_unsaved {
+            self.context.open.losses.note_failed_release();
+        }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
         self.batches.note_release(handle, has_lost_writes);
         self.context.open.remove(handle);

@@ -37,6 +37,8 @@ pub(crate) struct Losses {
     /// The inode numbers of the files with a loss that no fsync has reported.
     unreported: Mutex<RangeSet<u64>>,
     counts: [AtomicU64; COUNTS],
+    /// The releases that have failed to commit. Their writes are lost, or left to another handle.
+    failed_releases: AtomicU64,
 }
 
 /// The losses of a file while one handle has been open on it.
@@ -70,6 +72,15 @@ impl Losses {
     /// A number that rises with each loss of `ino`.
     pub(crate) fn count(&self, ino: Ino) -> u64 {
         self.counts[ino.0 as usize % COUNTS].load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_failed_release(&self) {
+        self.failed_releases.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// A number that rises with each loss of any file, and each release that fails.
+    pub(crate) fn total(&self) -> u64 {
+        self.counts.iter().chain([&self.failed_releases]).map(|it| it.load(Ordering::Relaxed)).sum()
     }
 
     /// Forgets the losses of `ino`, and returns whether any had not been reported.

@@ -21,6 +21,7 @@ pub(crate) const BEGIN_BATCH: u32 = opcode::read::<u64>(GROUP, 0x10) as _;
 pub(crate) const END_BATCH: u32 = opcode::write::<u64>(GROUP, 0x11) as _;
 pub(crate) const MARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x12) as _;
 pub(crate) const UNMARK_REBUILDABLE: u32 = opcode::write::<Name>(GROUP, 0x13) as _;
+pub(crate) const COUNT_LOSSES: u32 = opcode::read::<u64>(GROUP, 0x14) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
 ///
@@ -56,6 +57,12 @@ impl Batch {
     pub fn end(mut self) -> io::Result<()> {
         request(&self.directory, END_BATCH, &mut self.tag.0)
     }
+}
+
+/// A number that rises whenever writes may have been lost on the mount that `directory` is in.
+pub fn count_losses(directory: &File) -> io::Result<u64> {
+    let mut count = 0u64;
+    request(directory, COUNT_LOSSES, &mut count).map(|()| count)
 }
 
 /// Marks the directory `name` in `parent` as rebuildable, or removes that mark.

@@ -52,7 +52,7 @@ mod threads;
 mod write_calls;
 
 pub use bulk_stat::{Stamp, bulk_stat};
-pub use ioctls::{Batch, set_rebuildable};
+pub use ioctls::{Batch, count_losses, set_rebuildable};
 pub use meter::Timings;
 pub use mount::{Mount, MountOptions, Place, Serving};
 pub use mount_lock::MountLock;

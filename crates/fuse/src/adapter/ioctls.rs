@@ -11,7 +11,9 @@ use super::open_files::OpenFiles;
 use crate::bulk_stat::{self, BULK_STAT};
 use crate::caller::Caller;
 use crate::dentry::NodeId;
-use crate::ioctls::{BEGIN_BATCH, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE};
+use crate::ioctls::{
+    BEGIN_BATCH, COUNT_LOSSES, END_BATCH, MARK_REBUILDABLE, TAG_LIMIT, UNMARK_REBUILDABLE,
+};
 use crate::kernel_cache::KernelCache;
 use crate::mount_table::MountEntry;
 use crate::nodes::Nodes;
@@ -51,6 +53,10 @@ impl Ioctls {
                 return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
             }
             END_BATCH => self.end_batch(handle).await?,
+            COUNT_LOSSES => {
+                let count = self.filesystem.batches.count_losses();
+                return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
+            }
             BULK_STAT => {
                 let directory = self.nodes.ino(node);
                 return bulk_stat::answer(

@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
 
-use tarn_fuse::Batch;
+use tarn_fuse::{Batch, count_losses};
 
 use crate::failure::Failure;
 use crate::foreground;
@@ -56,8 +56,7 @@ pub(crate) fn run(Args { dir, command: words }: Args) -> ! {
     });
     let saved = match batch {
         Ok(batch) => batch.end(),
-        // Each close was durable, but a rename or a removal after the last one need not be yet.
-        Err(Unbatched(directory)) => directory.sync_all(),
+        Err(unbatched) => unbatched.end(),
     };
     if let Err(error) = saved {
         let failure = Failure::at(&dir, error).during("some of what the command wrote may be lost");
@@ -70,7 +69,25 @@ pub(crate) fn run(Args { dir, command: words }: Args) -> ! {
 }
 
 /// A directory in a mount that cannot run a batch. The command is then only slower.
-struct Unbatched(File);
+struct Unbatched {
+    directory: File,
+    /// `None` if the daemon is too old to count them.
+    losses_before: Option<u64>,
+}
+
+impl Unbatched {
+    /// The daemon cannot tell the command's writes from the rest, so the loss of anybody's fails it.
+    fn end(self) -> io::Result<()> {
+        // Each close was durable, but a rename, a removal or an unmapping after the last one need not be yet.
+        self.directory.sync_all()?;
+        match self.losses_before {
+            Some(before) if count_losses(&self.directory)? != before => {
+                Err(io::Error::from_raw_os_error(libc::EIO))
+            }
+            _ => Ok(()),
+        }
+    }
+}
 
 fn begin(path: &Path) -> Result<Result<Batch, Unbatched>, Failure> {
     let cannot_begin = |failure: Failure| failure.during("cannot begin a batch");
@@ -86,7 +103,7 @@ fn begin(path: &Path) -> Result<Result<Batch, Unbatched>, Failure> {
         _ => return Err(cannot_begin(Failure::at(path, error))),
     };
     eprintln!("Warning: every close will wait for the store, because {reason}.");
-    Ok(Err(Unbatched(directory)))
+    Ok(Err(Unbatched { losses_before: count_losses(&directory).ok(), directory }))
 }
 
 fn exit(code: i32, failure: Failure) -> ! {

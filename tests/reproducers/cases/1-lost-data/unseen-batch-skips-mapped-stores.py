@@ -1,9 +1,6 @@
-"""Under a daemon in another pid namespace, `tarn batch` succeeds although its command's stores through a mapping are not saved.
+"""Under a daemon in another pid namespace, `tarn batch` succeeds only once its command's stores through a mapping are saved.
 
-A crash just afterwards loses them, and if the quota refuses them the status is 0 all the same. The control is a daemon that sees the command.
-
-Such a batch only syncs its directory at the end. That neither waits for the commit of a file that is being released, nor hears of lost writes.
-It could instead answer for every handle that is released on the mount while it runs.
+They outlast a crash just afterwards, and if the quota refuses them the batch fails. The control is a daemon that sees the command.
 """
 import contextlib
 import os
