@@ -6,6 +6,7 @@
 mod alerts;
 mod attributes;
 mod handles;
+mod holders;
 mod ioctls;
 mod listing;
 mod lmdb;
@@ -120,6 +121,13 @@ impl Adapter {
 
     pub(crate) fn is_for_writing(&self, handle: Handle) -> bool {
         self.files.get(handle).is_ok_and(|file| file.access.writes)
+    }
+
+    /// Notes that the process which locks as `owner` is writing through `handle`.
+    pub(crate) fn note_writer(&self, handle: Handle, owner: u64) {
+        if let Ok(file) = self.files.get(handle) {
+            file.holders.lock().note_write(owner);
+        }
     }
 
     /// Does the work that no request asks for. The future never ends.
