@@ -217,3 +217,9 @@ The two changes that were undone, and the judge's line, were then checked by a t
 | The removal in `read-link-or-old-lock-lapses-stalled-mount` has its ordinary mount back (260ee9db) | **As strict as it first was.** It keeps one added `sync`, before the scene. Both halves fail on d77f543, which has the bug. At 5a7990ae the case holds, and the log shows that the mount was suspended and made its removal again. |
 | `moved-directory-stalls-a-create-behind-a-rename` moves every 20 ms again (8657ee9c) | **As strict as it first was:** the file is that of f15676eb, byte for byte. It fails on 71999aae, and held in 15 runs of 15 at a load average of about 200. |
 | The judge of promises resets `steady` (649e7ad5) | **As strict.** It is false by default, no record sets it, and only the function that now resets it ever makes it true, so no first judgment changes. In the self-test, a doctored call no longer keeps what was true of the real one. |
+
+One more was judged by a tester, at 7c05b019.
+
+| Change | Verdict |
+| --- | --- |
+| `killed-batch-of-unequal-aio-appends-is-torn` kills after the shorter append, and no longer at the first piece (bdb0e21c) | **As strict, together with the new case.** Its check is the same, and it still shows the bug and is listed. Its old form fails on 0c457dc2, and held in 6 runs of 6. That scene is now in `killed-first-of-unequal-aio-appends-is-torn`, which fails on 0c457dc2 too. That case allows a torn append once the shorter's length is reached, which is the part that is still open. |

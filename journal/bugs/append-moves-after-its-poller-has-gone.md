@@ -15,3 +15,6 @@
 **Why no fix is possible** for a mount that comes and goes while the steward is silent (`append-moves-after-an-unknown-poller`). It writes nothing and reaches nobody, so the others get just what they get in
 `stall-fails-a-write-beside-appends`, where the write must be saved. Nor can the poller tell which records may move, so it could only refuse to show any log. Either loses more than a record that is read twice.
 A known mount that is cut off from a running steward could be allowed for in the same way as after a pause, but then every stall of a reader would fail other mounts' writes.
+
+**Attacked.** The record stayed with the write on either mount, with its `close` queued during the pause, with either mount resumed first, and with the poller killed, stopped or unmounted. A write that began after the pause was saved.
+But [a pause that is too short for polling](short-pause-fails-a-write-beside-a-reader.md) now loses a write too.

@@ -13,3 +13,6 @@
 **What is left.** Other mounts' changes from before the descriptor is received give no event, since nothing shows what a descriptor in a socket watches. And it is lost from sight if it is passed on between two looks.
 
 **Test.** `inotify-watch-that-is-received-late-is-deaf`. `inotify-watch-in-a-socket-misses-events` is expected to fail.
+
+**Attacked.** The watch was heard through a datagram socket, through a connection that had not been accepted, behind another descriptor, by another user, and from a sender that closed it and lived on.
+It is [deaf if a new child receives it](inotify-watch-that-a-child-receives-is-deaf.md), as it was before the fix.

@@ -14,3 +14,6 @@ longer just there sends the same requests as one after the shorter has ended, wh
 **Cost.** As for equal lengths, up to that point.
 
 **Test.** `killed-first-of-unequal-aio-appends-is-torn`.
+
+**Attacked.** We ran 448 random batches of two to four appends, of 4 KiB to 12 MiB, with vectors, bad addresses, `O_DSYNC` and `O_DIRECT`, and killed each at a random point or after its end.
+No byte was wrong, and no batch that had ended lost any. Without those flags, a finished first append was always kept, and among large ones none was torn short of the shortest.

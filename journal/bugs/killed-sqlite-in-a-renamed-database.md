@@ -11,3 +11,6 @@
 **Cost.** One lookup at such an open, while any database is in use on the mount.
 
 **Test.** `killed-sqlite-in-a-renamed-database` and `renamed-database-is-handed-over-without-its-log`.
+
+**Attacked.** We killed SQLite with a rollback journal, and with a log in exclusive mode, after another mount had renamed both files, also into another directory. Meanwhile the writer's mount looked up the old names or the new,
+listed the directory, or watched it. The reader always found the last whole transaction.

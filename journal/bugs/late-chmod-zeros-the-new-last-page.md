@@ -17,3 +17,6 @@ A deep sleep counts only inside the call that raises it.
 **Cost.** One more notification in each of those cases. A `sendfile` beside a truncation can meet `EINTR` or the padding of the last page for a little longer, until that truncation's alert has been heeded.
 
 **Test.** `kernel_cache/sizes_in_replies.rs`, whose three tests fail every time without the fix. None covers the older reply.
+
+**Attacked.** Another mount shrank and grew a file 11,123 times, beside loops of `fchown`, `fchmod`, `futimens`, `stat` and `sendfile`, under an ordinary daemon and one in a container.
+After each `fsync`, one of `lseek`, `fstat` and `sendfile` was checked. None gave an old size, zeros or an error.

@@ -13,3 +13,5 @@
 **What is left.** SQLite before 3.31 does not give that flag. The length alone would change the error of any program that reads 100 bytes.
 
 **Test.** `sqlite-attach-calls-an-unread-database-corrupt`. `older-sqlite-calls-an-unread-database-corrupt` is expected to fail.
+
+**Attacked.** With the keys refused, `ATTACH`, `immutable=1`, `nolock=1` and a connection that had already read all gave an I/O error. That was so on a snapshot, on a read-only mount, and under a daemon in a container.

@@ -1,0 +1,9 @@
+# A plain overwrite fails for a size that nobody asked for
+
+**Found by** a tester of how files are written and read, in an attack on [the fix for writes at an old size](write-at-an-old-size-meets-a-moved-append.md), which caused it.
+
+**How it showed.** A program opened an empty file with `O_WRONLY`. Another mount's close then moved an append in it. The program's write at offset 0 gave `EIO`, and did so even after it had truncated the file itself and a new record had come.
+
+**Cause.** The size at the `open` counts as shown. An old end is forgotten only by a read through that descriptor, and outlives truncations.
+
+**Test.** `old-end-fails-a-plain-overwrite`, which is expected to fail.

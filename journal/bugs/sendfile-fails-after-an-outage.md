@@ -1,0 +1,9 @@
+# New calls of `sendfile` go on failing after an outage
+
+**Found by** a tester of how files are written and read, in an attack on [the deadline of a page's second try](two-sendfiles-beside-a-write-outwait-deadline.md), which caused it.
+
+**How it showed.** The store refused reads for 44 s, and then answered each in 1.5 s. Five new threads a second sent different parts of one file. All that began in the next 4 s got `EIO` after 2 s, and some did for 9 s.
+
+**Cause.** A read of pages that follows a failed one on the same file counts as overdue, whatever its thread and its page. It waits for only a second. Its failure then proves the outage anew, and makes the next one overdue.
+
+**Test.** `sendfile-fails-after-an-outage`, which is expected to fail.

@@ -1,0 +1,9 @@
+# A short pause loses a write on a volume with a read-only mount
+
+**Found by** a tester of how files are written and read, in an attack on [the steward's report after a pause](append-moves-after-its-poller-has-gone.md), which caused it.
+
+**How it showed.** The steward was paused for 1.7 s, and a mount with read-only keys was idle. A write that lay where another mount had since appended was lost, and its `close` gave `EIO`. Nobody had read the file.
+
+**Cause.** The steward reports possible polling once it has not heard from such a mount for 1.6 s. That is less than the head must stand still before anybody polls.
+
+**Test.** `short-pause-fails-a-write-beside-a-reader`, which is expected to fail.

@@ -1,0 +1,30 @@
+"""A pause of the steward for under 2 s loses a write beside appends that nobody has read, if a mount with read-only keys has joined the volume. Its `close` gives EIO.
+
+Cause: the steward reports that such a mount may have polled once it has not heard from it for 1.6 s (`steward/reports.rs`), though polling begins only when the head has stood still for longer.
+Possible fix: report only if the head's last swap is old enough for that.
+"""
+import os
+import time
+
+START, EARLIER, RECORD = b"start\n", b"earlier", b"record\n"
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    rig.mount("c", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
+    (a / "log").write_bytes(START)
+    job = os.open(a / "log", os.O_WRONLY)
+    os.pwrite(job, EARLIER, len(START))
+    with open(b / "log", "ab") as log:
+        log.write(RECORD)
+    # The other writer is paused too, so that it does not take over.
+    rig.pause("a"), rig.pause("b")
+    time.sleep(1.7)
+    rig.resume("a"), rig.resume("b")
+    try:
+        os.close(job)
+    except OSError as error:
+        rig.expect(False, f"the close gave: {error.strerror}")
+    log = (b / "log").read_bytes()
+    rig.expect(log == START + EARLIER + RECORD, f"the log is {log}")
