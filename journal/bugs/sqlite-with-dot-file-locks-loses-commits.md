@@ -13,4 +13,4 @@ after the removal and not before, or a crash could keep the lock for good.
 **Cost.** One PUT for each such transaction, during which the parent directory is locked on that mount. The commit is made under that lock, and so cuts short a large `write`
 that another thread is making to `NAME` at that moment. A directory of that name that is no lock commits `NAME` early.
 
-**Test.** `sqlite-with-dot-file-locks-loses-commits`.
+**Test.** `sqlite-with-dot-file-locks-loses-commits` and `lock-directory-hands-its-file-over`.

@@ -162,6 +162,7 @@ impl Locks {
             Err(_) => return Ok(None),
         };
         let Some(guarded) = self.files.find(|file| file.ino == ino) else { return Ok(None) };
+        self.cache.write_back(ino).await?;
         let mut unsaved = self.sqlite.unsaved_journals(ino).await?;
         unsaved.extend(commits.is_unsaved(ino).then_some(guarded));
         for file in &unsaved {
