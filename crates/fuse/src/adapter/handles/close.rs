@@ -18,6 +18,8 @@ impl Handles {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
+        self.nodes.note_close(file.ino, file.access);
+        file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let caught_up = match file.access.writes && !is_in_batch {
             true => self.filesystem.handles.catch_up(handle).await,
@@ -29,7 +31,7 @@ impl Handles {
             }
             false => Ok(()),
         };
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
+        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;
@@ -50,6 +52,9 @@ impl Handles {
     /// too.
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
+        if self.filesystem.commits.has_staged(handle) {
+            self.releases.begin(handle, &file);
+        }
         self.cache.sentinel.release(handle);
         let proof = Proof::Released(handle);
         self.locks.unlock_at_release(&file, handle).await;
@@ -59,6 +64,7 @@ impl Handles {
             }
             false => self.filesystem.handles.release(handle).await,
         }
+        self.releases.end(handle);
         self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 
