@@ -140,7 +140,7 @@ impl Steward {
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
         let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
         let mut published = self.ledger.watermarks();
-        if self.peers[writer].absence().is_some() {
+        if !keeps_view || self.peers[writer].absence().is_some() {
             published.extend(self.ledger.dismissed());
         }
         let head = self.renewal.head();
@@ -187,6 +187,7 @@ impl Steward {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_file });
         }
         self.holders.welcome(writer, &mut self.peers);
+        self.late_commits.welcome(writer, &mut self.peers);
         self.peers[writer].send_uses();
         let dismissed: Vec<_> = self.ledger.dismissed().collect();
         if !dismissed.is_empty() {

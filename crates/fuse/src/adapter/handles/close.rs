@@ -22,6 +22,8 @@ impl Handles {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
+        self.nodes.note_close(file.ino, file.access);
+        file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
         let caught_up = match file.access.writes && !is_in_batch {
             true => self.filesystem.handles.catch_up(handle).await,
@@ -34,7 +36,7 @@ impl Handles {
             false => Ok(()),
         };
         file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, proof).await;
+        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;
@@ -55,6 +57,9 @@ impl Handles {
     /// too.
     pub(crate) async fn release(&'static self, handle: Handle) {
         let Some(file) = self.files.remove(handle) else { return };
+        if self.filesystem.commits.has_staged(handle) {
+            self.releases.begin(handle, &file);
+        }
         self.cache.sentinel.release(handle);
         self.locks.unlock_at_release(&file, handle).await;
         match file.access.writes {
@@ -63,6 +68,7 @@ impl Handles {
             true => _ = tokio::spawn(self.release_after_outage(file.clone(), handle)).await,
             false => self.filesystem.handles.release(handle).await,
         }
+        self.releases.end(handle);
         self.nodes.release(file.ino, file.access, &file.write_calls);
     }
 
