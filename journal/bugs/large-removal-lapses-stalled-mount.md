@@ -12,3 +12,5 @@ The list is still dropped if it would have over 50,000 directories.
 **Cost.** In protocol version 14, a list of missed keys can hold the key of a directory's attributes, with that meaning.
 
 **Test.** `large-removal-lapses-stalled-mount`. Also `a_shrunk_list_never_says_that_a_removed_name_was_spared`.
+
+**Still open.** A create in one of those directories still lapses its mount (`large-removal-in-its-directory-lapses-stalled-mount`).
