@@ -134,11 +134,16 @@ impl Serving {
     /// When this returns, no `write()` call is half-way through and no new one can start, so every
     /// file may be committed. And the kernel has no pages that would go out of date.
     pub async fn until(self, stop: impl Future<Output = ()>) {
-        tokio::select! {
-            () = self.readers.ended() => {}
-            () = stop => self.dispatcher.adapter.cache.own_calls.hold_on(),
-        }
-        drop(self.attachment);
+        let lock = tokio::select! {
+            () = self.readers.ended() => None,
+            () = stop => {
+                // Holding on makes the mount busy, which would fail a `tarn umount` that has the lock.
+                let lock = MountLock::take(&self.attachment.entry.directory);
+                self.dispatcher.adapter.cache.own_calls.hold_on();
+                Some(lock)
+            }
+        };
+        drop((self.attachment, lock));
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
     }
