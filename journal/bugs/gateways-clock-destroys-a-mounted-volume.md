@@ -10,4 +10,4 @@
 
 **Cost.** As there.
 
-**Test.** `gateways-clock-destroys-a-mounted-volume`, `gateways-clock-destroys-a-stalled-mounts-volume` and `gateways-clock-unpins-a-mounted-snapshot`.
+**Test.** `gateways-clock-destroys-a-mounted-volume`, `gateways-clock-destroys-a-stalled-mounts-volume`, `gateways-clock-undoes-a-fork` and `gateways-clock-unpins-a-mounted-snapshot`.

@@ -1,10 +1,11 @@
-//! Telling whether the mounts that should be rewriting an object have died.
+//! Telling whether the processes that should be rewriting an object have died.
 //!
 //! An object's age only raises the suspicion. It also grows while the store is down, and a gateway's
 //! clock can add anything to it. The proof is to see the object stand still for a whole lease, while
 //! the store answers. Less will do for mounts whose processes have evidently gone.
 
 use std::io::ErrorKind::ConnectionRefused;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,7 +29,7 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const REWRITE_AGE_FALL: Duration = Duration::from_secs(10);
 
 /// Whether the store says that `stored` was written long ago.
-pub(crate) fn looks_abandoned(stored: &Object) -> bool {
+fn looks_abandoned(stored: &Object) -> bool {
     stored.age.is_some_and(|age| age >= SUSPECT_AGE)
 }
 
@@ -41,7 +42,7 @@ pub(crate) async fn is_abandoned(
     if !looks_abandoned(stored) {
         return Ok(false);
     }
-    tracing::warn!("watching {key} for {LEASE_LOOKS} s, to be sure that its mounts have died");
+    tracing::warn!("watching {key} for {LEASE_LOOKS} s, to be sure that nobody uses it any more");
     // Nobody can show a sign of life to a store that only answers reads.
     first_contact(store, |store| async move { store.main_bucket().may_write().await }).await?;
     stands_still(store, key, stored, LEASE_LOOKS).await
@@ -56,7 +57,9 @@ pub(crate) async fn check_gone(
     let addresses: Vec<_> = members.into_iter().map(|member| member.address.clone()).collect();
     let are_gone = if addresses.is_empty() {
         true
-    } else if looks_abandoned(stored) && all_refuse(&addresses).await {
+    } else if looks_abandoned(stored)
+        && !join_all(addresses.iter().map(|it| refuses(it))).await.contains(&false)
+    {
         // None of them is stalled, then. But a healthy one may be behind a firewall.
         stands_still(store, Head::KEY, stored, RENEWAL_LOOKS).await?
     } else {
@@ -65,11 +68,12 @@ pub(crate) async fn check_gone(
     if are_gone { Ok(()) } else { Err(VolumeError::Mounted(addresses)) }
 }
 
-/// Whether nothing listens at any of `addresses`. The kernel takes calls even for a paused process.
-async fn all_refuse(addresses: &[String]) -> bool {
-    let calls = addresses.iter().map(|it| timeout(LOOK_INTERVAL, TcpStream::connect(it.as_str())));
-    let outcomes = join_all(calls).await;
-    outcomes.iter().all(|it| matches!(it, Ok(Err(error)) if error.kind() == ConnectionRefused))
+/// Whether nothing listens at `address`. The kernel takes calls even for a paused process. A name
+/// proves nothing, since it may lead elsewhere by now.
+async fn refuses(address: &str) -> bool {
+    let Ok(address) = address.parse::<SocketAddr>() else { return false };
+    let outcome = timeout(LOOK_INTERVAL, TcpStream::connect(address)).await;
+    matches!(outcome, Ok(Err(error)) if error.kind() == ConnectionRefused)
 }
 
 async fn stands_still(

@@ -19,7 +19,7 @@ use tarn_format::{
 use tarn_store::{Listed, Object, Store, StoreError, Version};
 use tarn_upkeep::{Pins, list_pins};
 
-use crate::abandonment::{is_abandoned, looks_abandoned};
+use crate::abandonment::is_abandoned;
 use crate::deletion::{after, delete_log, empty_log, list_doomed};
 use crate::head::read_head;
 use crate::pins::holder_of;
@@ -217,8 +217,7 @@ async fn release_if_stale(store: &Store, depth: usize, key: PinKey) -> Result<()
         Ok(head) if is_fork_of_original(store, &head).await? => true,
         Ok(head) if head.fork_id() == key.fork => match head.phase() {
             Phase::Live => head.kinship.is_some_and(|it| it.pin.is_some_and(|it| it != key.digest)),
-            // If its maker is alive after all, that fails, and has lost nothing.
-            Phase::Forking if looks_abandoned(&stored) => {
+            Phase::Forking if is_abandoned(&fork, Head::KEY, &stored).await? => {
                 return retire(&fork, head, &stored.version).await.map(drop);
             }
             Phase::Forking => false,
