@@ -223,3 +223,11 @@ One more was judged by a tester, at 7c05b019.
 | Change | Verdict |
 | --- | --- |
 | `killed-batch-of-unequal-aio-appends-is-torn` kills after the shorter append, and no longer at the first piece (bdb0e21c) | **As strict, together with the new case.** Its check is the same, and it still shows the bug and is listed. Its old form fails on 0c457dc2, and held in 6 runs of 6. That scene is now in `killed-first-of-unequal-aio-appends-is-torn`, which fails on 0c457dc2 too. That case allows a torn append once the shorter's length is reached, which is the part that is still open. |
+
+## When every open began to store a marker
+
+| Change | Verdict |
+| --- | --- |
+| Both `Join` specimens of version 14 in `earlier.txt` were rewritten (6268b534) | **Looser.** The test says to remove nothing, and would have caught that two fields went into the middle of a join. Versions 11 to 13 are untouched, and version 14 was never released, so only earlier builds of it suffer. But they are not refused: a mount of 0c457dc2 joined a newer steward, which could not read its join after a short stall, and it lapsed. A new version would have refused it at once. |
+| `commit_after_maker_has_left` takes what happens next as a parameter (6268b534) | **Stricter**, by reading. Both old scenes are the same, step for step, and one of them must now hold. Two are new. |
+| `make-misses-a-link-that-is-made-anew` and `make-misses-a-swap-that-gave-way` take a parameter (6268b534) | **As strict.** The defaults give the old scenes and checks. Both fail on 0c457dc2, and hold at 7c05b019. |

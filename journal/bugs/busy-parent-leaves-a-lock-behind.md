@@ -25,3 +25,6 @@ A node in [a layer of overlayfs](overlay-goes-through-a-moved-directory.md) must
 
 **Attacked.** Three mounts, one in a container, kept exchanging two directories while other programs listed them and held them open. Over 200 opens met another node, and no call failed.
 Now and then all calls there stalled for 2 or 4 s, as they did before. The promise check held with `aimed` (seeds 108 and 360472) and `rough` (742331), each of which had broken 49.
+
+**Attacked again.** With random moves, exchanges and inversions of eight locked directories, and with lockers and tree walkers beside saves and syncs in both parents, also in a container. No lock had two holders, where the earlier build had 16 to 24 in 29 moves, and no open by name failed.
+But the cost is common under that load: over half of the programs that entered the directory got `ESTALE` from a listing, one in fifteen with saves alone, and none with idle parents. And a directory that is moved out of the daemon's reach [cannot be opened](open-directory-moved-out-of-reach-cannot-be-opened.md). Both are new with this fix.

@@ -15,3 +15,5 @@ Such a name is not cached, so no lookup is misled by it.
 If the places that it leaves are removed at once, there is no parent to put it in (`getcwd-fails-as-its-former-parents-are-removed`).
 
 **Test.** `getcwd-fails-during-constant-moves`.
+
+**Attacked.** Two threads looked up each former path that `getcwd` gave, and created files there, while directories and links took those names. None was led to the moved directory.

@@ -13,3 +13,5 @@ changes meanwhile, the open does both steps again.
 **Cost.** During an absence, which lasts for 30 s after a crash, one PUT when a mount first opens an older file for writing. If that mount and the steward then die within about 0.15 s, a redo waits for up to 30 s.
 
 **Test.** `late-removal-takes-a-rejected-mounts-open`, and `a_removal_spares_a_file_that_a_rejected_mount_opened_as_the_steward_crashed` in the simulator.
+
+**Attacked.** Only its cost was measured. Three seconds after another mount's crash, opening 100 files for writing took 3.3 s, where it had taken 0.1 s, on a store that takes 20 to 80 ms.

@@ -26,3 +26,6 @@ Calling such a change a conflict, if its old name has been read, would cover the
 **Attacked.** Three mounts swapped links, files and directories in two watched directories for 20 s, and no call took over 0.4 s. With a store of 50 ms, git, `npm ci`, `cargo build` and `sed -i` took no longer.
 An `rsync -a` that replaced 30 files took 4.9 s instead of 3.4 s, and 1.8 s instead of 0.2 s under `tarn batch`, which does not defer this wait. The kernel holds its locks throughout. So if the store
 refuses every segment but takes the head, listings of both directories, and other moves between directories, wait with the rename for up to 40 s (`waiting-rename-holds-up-listings`, which is expected to fail).
+
+**Attacked again.** As for links that are made anew: a rename to a name that had just been removed holds, and so does a swap of a directory in two renames. A `link` that waits does not hold up another mount's write or `chown` of its file, nor leave a mapping stale.
+A link [in a directory that is made anew](make-misses-a-link-in-a-remade-directory.md) is still missed, and a call behind a `link` can now [outwait its deadline](call-behind-a-link-outwaits-deadline.md).

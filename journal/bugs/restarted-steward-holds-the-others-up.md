@@ -11,3 +11,5 @@ counted from its own first sight of the head, and at the greatest length that an
 **Cost.** One more field in a join, in protocol version 14. Three earlier traces had a successor in office only after 2.4 s, on an overloaded machine. They were not kept, and this fix does not explain that.
 
 **Test.** `a_steward_that_is_killed_and_mounted_again_holds_the_others_up_for_no_longer`, in the simulator.
+
+**Attacked.** On real mounts, eight times: a reader was cut off as the steward was killed, and the steward was mounted again within 1.1 s. The reader never saw old bytes after another mount's close.

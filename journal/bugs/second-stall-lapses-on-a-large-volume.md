@@ -12,3 +12,5 @@
 **Cost.** A redone create may read one more block of the index.
 
 **Test.** `second-stall-lapses-on-a-large-volume`. It holds with one stall, and with 100 names.
+
+**Attacked.** With two stalls over new trees, renames, links, removals, extended attributes, a touch and a lock on a new file. No mount lapsed, and no name was lost.

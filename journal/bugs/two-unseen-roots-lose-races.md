@@ -15,3 +15,5 @@ No format or protocol changed.
 **What is left.** No rule can tell whose call has ended, so a second try still fails if its program gets no processor during that pause. It always did after 300 ms.
 
 **Test.** `two-unseen-roots-lose-races` and `two-unseen-roots-lose-races-to-chown`.
+
+**Attacked.** Six programs on two such mounts called `chmod`, `chown` and `utime` on one file, beside a third mount's `chown`, `stat` and appends. None of 27,000 calls failed, where 174 of 9,400 had, and none took over 0.1 s. The third mount's `chown` and `stat` ran at half their earlier rate.

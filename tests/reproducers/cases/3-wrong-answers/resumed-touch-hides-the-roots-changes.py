@@ -1,0 +1,30 @@
+"""The root directory's times go back to before a confirmed create, when a mount that had just touched it is back from a short stall.
+
+Cause: the redo dates a directory afresh only if a write in it has been reported, and none ever is for the root (`note_below` in crates/fs/src/uses.rs).
+Fix: for the root, go by the tallies alone, or report it too.
+"""
+import os
+
+STALLS = True
+
+
+def times(path):
+    stat = os.stat(path)
+    return stat.st_mtime_ns, stat.st_ctime_ns
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a")
+    (a / "elsewhere").mkdir(), (a / "first").write_text("")
+    os.utime(a)
+    before = times(a)
+    if STALLS:
+        rig.pause("a")
+    (b / "second").write_text("work")
+    rig.resume("a")
+    try:
+        (a / "elsewhere/afterwards").write_text("")
+    except OSError:
+        return
+    rig.expect(times(b) > before, "the root has a new file, and the times that it had before")

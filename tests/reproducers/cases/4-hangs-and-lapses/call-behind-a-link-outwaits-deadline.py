@@ -1,0 +1,43 @@
+"""On a mount that is cut off, an `fchmod` waits for up to 80 s, if it is queued behind a `link` of its file that is waiting for the store. So it does behind such a rename.
+
+Cause: those calls hold the file's lock, but their requests name its directory. So the next request on the file gets a deadline of its own
+(`may_have_awaited` in crates/fuse/src/requests/queues.rs).
+Fix: note the failure against the file too.
+"""
+import os
+import subprocess
+import sys
+import threading
+import time
+
+TIMEOUT, CUT, BOUND = 120, 50, 45
+IS_MADE_ANEW = True
+CHANGE_MODE = """import os, sys, time
+file = os.open(sys.argv[1], os.O_RDONLY)
+print(flush=True), input()
+began = time.monotonic()
+try:
+    os.fchmod(file, 0o600)
+finally:
+    print(time.monotonic() - began, flush=True)"""
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    rig.mount("steward")
+    a = rig.mount("a", env=held)
+    (a / "current").write_text("1"), (a / "file").write_text("2")
+    changer = subprocess.Popen([sys.executable, "-c", CHANGE_MODE, a / "file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    changer.stdout.readline()
+    may_store.clear()
+    os.unlink(a / "current")
+    threading.Thread(target=os.link, args=[a / "file", a / ("current" if IS_MADE_ANEW else "other")]).start()
+    time.sleep(0.2)
+    changer.stdin.write(b"\n"), time.sleep(0.1)
+    rig.cut("a")
+    threading.Timer(CUT, lambda: (may_store.set(), rig.heal("a"))).start()
+    waited = float(changer.stdout.readline())
+    rig.expect(waited < BOUND, f"an fchmod waited {waited:.0f} s in a cut of {CUT} s")

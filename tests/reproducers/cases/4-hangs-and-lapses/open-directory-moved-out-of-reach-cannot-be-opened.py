@@ -1,0 +1,29 @@
+"""A directory gives ESTALE to every open by its true name, while one program keeps it open and another mount has moved it below one that the daemon may not search.
+
+Nothing is busy, and nobody takes a lock. It needs a daemon without root's right to search every directory.
+Cause: the open node cannot be moved there, but the new one is turned back all the same (`give_way_to_rival` in crates/fuse/src/namespace/rivals.rs).
+Fix: let the open through if the place is out of reach, or have the caller's own lookup move the node.
+"""
+import os
+import time
+
+WITHOUT_SEARCH = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"]
+IS_KEPT_OPEN = True
+
+
+def run(rig):
+    rig.start(latency="5")
+    there, here = rig.mount("there"), rig.mount("here", prefix=WITHOUT_SEARCH)
+    (here / "work").mkdir(), (here / "home/projects").mkdir(parents=True)
+    os.chown(here / "home", 1000, 1000), os.chmod(here / "home", 0o700)
+    if IS_KEPT_OPEN:
+        os.open(here / "work", os.O_RDONLY)
+    (there / "work").rename(there / "home/projects/work")
+    failures = 0
+    for _ in range(5):
+        try:
+            os.listdir(here / "home/projects/work")
+        except OSError:
+            failures += 1
+        time.sleep(0.5)
+    rig.expect(not failures, f"{failures} of 5 listings failed")
