@@ -7,6 +7,7 @@
 //! - the next fsync through each handle that was open on the file, and the file's first through any other;
 //! - until that fsync, every close of a handle whose writes it may have taken. A close does not count as
 //!   having told anybody, since programs ignore its errors, and `exec` closes duplicates unasked;
+//! - until then too, a rename or a link of the file, if pages were refused and such a handle is still open;
 //! - the batch that answers for such a handle.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,6 +37,8 @@ pub(crate) struct Losses {
     /// The inode numbers of the files with a loss that no fsync has reported.
     unreported: Mutex<RangeSet<u64>>,
     counts: [AtomicU64; COUNTS],
+    /// The releases that have failed to commit. Their writes are lost, or left to another handle.
+    failed_releases: AtomicU64,
 }
 
 /// The losses of a file while one handle has been open on it.
@@ -69,6 +72,15 @@ impl Losses {
     /// A number that rises with each loss of `ino`.
     pub(crate) fn count(&self, ino: Ino) -> u64 {
         self.counts[ino.0 as usize % COUNTS].load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_failed_release(&self) {
+        self.failed_releases.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// A number that rises with each loss of any file, and each release that fails.
+    pub(crate) fn total(&self) -> u64 {
+        self.counts.iter().chain([&self.failed_releases]).map(|it| it.load(Ordering::Relaxed)).sum()
     }
 
     /// Forgets the losses of `ino`, and returns whether any had not been reported.
@@ -113,6 +125,11 @@ impl HandleLosses {
     /// Fails a write that would otherwise be committed without those that came before it.
     pub(crate) fn check_write(&self) -> Result<()> {
         if self.own == Some(Loss::Discarded) { Err(Loss::Discarded.errno()) } else { Ok(()) }
+    }
+
+    /// Fails a call that would publish the file without stores that were refused.
+    pub(crate) fn check_stores(&self) -> Result<()> {
+        if let Some(Loss::Refused(errno)) = self.own { Err(errno) } else { Ok(()) }
     }
 
     pub(crate) fn check_close(&self) -> Result<()> {

@@ -5,7 +5,7 @@ mod truncation;
 use std::sync::Arc;
 
 use tarn_format::Kind;
-use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, Stat};
+use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat};
 
 use super::open_files::OpenFiles;
 use super::set_id::SetId;
@@ -79,6 +79,8 @@ impl InodeAttributes {
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
+        } else {
+            self.filesystem.commits.await_late(self.nodes.ino(node)).await?;
         }
         let stat = self.cache.catch_up(node, Some(thread)).await;
         self.replay.note_caller(thread).await;
@@ -129,6 +131,17 @@ impl InodeAttributes {
         // These can commit the file.
         if !is_empty && !is_own || is_truncation {
             self.cache.end_write_call(ino).await;
+            self.filesystem.commits.await_late_as_known(ino).await?;
+        }
+        if !is_empty && !is_own && !is_truncation {
+            match changes.modified {
+                // Stores are dated by their write-back, which would undo this.
+                Some(SetTime::To(_)) => self.cache.write_back(ino).await?,
+                _ => self.cache.write_back_unless_emptied(ino).await?,
+            }
+        }
+        if changes.size == Some(0) {
+            self.nodes.note_writer(ino, Some(thread), true);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;
