@@ -228,6 +228,6 @@ One more was judged by a tester, at 7c05b019.
 
 | Change | Verdict |
 | --- | --- |
-| Both `Join` specimens of version 14 in `earlier.txt` were rewritten (6268b534) | **Looser.** The test says to remove nothing, and would have caught that two fields went into the middle of a join. Versions 11 to 13 are untouched, and version 14 was never released, so only earlier builds of it suffer. But they are not refused: a mount of 0c457dc2 joined a newer steward, which could not read its join after a short stall, and it lapsed. A new version would have refused it at once. |
+| Both `Join` specimens of version 14 in `earlier.txt` were rewritten (6268b534) | **Looser.** The test says to remove nothing, and would have caught that two fields went into the middle of a join. Versions 11 to 13 are untouched, and version 14 was never released, so only earlier builds of it suffer. But they are not refused: a mount of 0c457dc2 joined a newer steward, which could not read its join after a short stall, and it lapsed. A new version would have refused it at once. **Mended:** the specimens are back as they were, and the protocol has version 15. |
 | `commit_after_maker_has_left` takes what happens next as a parameter (6268b534) | **Stricter**, by reading. Both old scenes are the same, step for step, and one of them must now hold. Two are new. |
 | `make-misses-a-link-that-is-made-anew` and `make-misses-a-swap-that-gave-way` take a parameter (6268b534) | **As strict.** The defaults give the old scenes and checks. Both fail on 0c457dc2, and hold at 7c05b019. |

@@ -82,7 +82,7 @@ These came after 71999aae.
 
 ## Compatibility
 
-The protocol goes from version 11 at ae38934, through 12 at d77f543 and 13 at 71999aae, to 14. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
+The protocol goes from version 11 at ae38934, through 12 at d77f543, 13 at 71999aae and 14 at 0c457dc2, to 15. Mounts of different versions refuse each other, so a volume must be unmounted for the upgrade. Volumes that earlier builds wrote need no
 conversion, whether they were unmounted or crashed (`tests/reproducers/upgrade.py`).
 
 [Formats 4 to 8](../docs/operations.md#upgrades) are new, and earlier builds refuse them. A volume has 4 or 5 only for a while, and 7 only

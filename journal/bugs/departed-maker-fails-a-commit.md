@@ -13,7 +13,7 @@ its batches had survived.
 **Test.** `a_commit_is_not_refused_over_a_stored_change_whose_maker_has_left`.
 
 **Attacked.** Seed 880107255 had the steward change after the maker had left, and the commit still failed. Witnesses knew how far that maker's batches went, but not whether it ended in the middle of a redo,
-and so used a number twice. So the steward's own list is now handed on, through the mounts and the head that closes the volume (`dismissed.rs`). That adds up to 8 KB to a join and a welcome, in protocol version 14.
+and so used a number twice. So the steward's own list is now handed on, through the mounts and the head that closes the volume (`dismissed.rs`). That adds up to 8 KB to a join and a welcome, in protocol version 15.
 See `a_commit_is_not_refused_over_a_stored_change_whose_maker_left_under_an_earlier_steward` and `a_witness_tells_the_next_steward_of_a_maker_that_has_left`.
 
 **Still open.** If the steward and every other mount die, the list goes with them (`a_commit_is_not_refused_over_a_stored_change_whose_maker_left_before_all_the_others_died`, which is expected to fail).

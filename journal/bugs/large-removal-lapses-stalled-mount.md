@@ -9,7 +9,7 @@
 **Fix.** At that length it stops listing the names of the directories that have most, and lists those directories instead. Only in them does any change count as a conflict.
 The list is still dropped if it would have over 50,000 directories.
 
-**Cost.** In protocol version 14, a list of missed keys can hold the key of a directory's attributes, with that meaning.
+**Cost.** In protocol version 15, a list of missed keys can hold the key of a directory's attributes, with that meaning.
 
 **Test.** `large-removal-lapses-stalled-mount`. Also `a_shrunk_list_never_says_that_a_removed_name_was_spared`.
 

@@ -17,7 +17,7 @@ Holding the lease until the commit would not do, since a recall must be answered
 **What is not waited for.** A mount that is suspended, and an announcement that could not be completed in 1.6 s, or has yet to be repeated to a new steward. A release that the kernel has not yet queued, as when 256 background
 requests are open. And one that is waiting for another program's `write` to the file, with which any user could otherwise stop every close on the mount. A mapping on another mount shows the stores once they are committed, as before.
 
-**Cost.** Two new messages, in version 14 of the protocol. One round trip and a message to each mount for each commit of such stores. While they are staged, those calls on other mounts take a round trip each, wait about 2.5 s for a mount that has stalled,
+**Cost.** Two new messages, in version 15 of the protocol. One round trip and a message to each mount for each commit of such stores. While they are staged, those calls on other mounts take a round trip each, wait about 2.5 s for a mount that has stalled,
 and wait for up to 40 s if its release cannot reach the store. A close waits for the upload of a file that was unmapped before it. Each `stat` of a file and each `read` makes one more lookup in memory.
 
 **Test.** `last-unmapping-commits-late` and `late-commit-is-overtaken`.

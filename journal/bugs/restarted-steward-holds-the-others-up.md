@@ -8,7 +8,7 @@ counted from its own first sight of the head, and at the greatest length that an
 **Fix.** A join says which revision of the last steward's head its mount has read, and how much longer that one's read leases can last. If it is the revision that the new steward replaced, the wait ends then
 (`steward/witnesses.rs`). That is the wait which the joining mount would have kept to, had it taken over itself.
 
-**Cost.** One more field in a join, in protocol version 14. Three earlier traces had a successor in office only after 2.4 s, on an overloaded machine. They were not kept, and this fix does not explain that.
+**Cost.** One more field in a join, in protocol version 15. Three earlier traces had a successor in office only after 2.4 s, on an overloaded machine. They were not kept, and this fix does not explain that.
 
 **Test.** `a_steward_that_is_killed_and_mounted_again_holds_the_others_up_for_no_longer`, in the simulator.
 

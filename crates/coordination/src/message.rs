@@ -37,7 +37,7 @@ use crate::missed::Missed;
 use crate::previews::{News, Preview};
 
 /// Each end of a link sends this first. Builds that differ in it refuse each other.
-const PROTOCOL_VERSION: u32 = 14;
+const PROTOCOL_VERSION: u32 = 15;
 
 /// How many files one message about held files lists at most.
 pub(crate) const HELD_PER_MESSAGE: usize = 4096;
