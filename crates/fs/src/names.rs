@@ -1,5 +1,6 @@
 //! Looking up, listing, making and removing names.
 
+mod remade;
 pub(crate) mod rename;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use tarn_coordination::Use;
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
+use self::remade::Remade;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
@@ -55,6 +57,7 @@ pub struct Names {
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
     lookups: Lookups,
+    remade: Remade,
 }
 
 impl Names {
@@ -64,7 +67,14 @@ impl Names {
         commits: Arc<Commits>,
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
-        Self { context, quotas, commits, rebuildable, lookups: Lookups::default() }
+        Self {
+            context,
+            quotas,
+            commits,
+            rebuildable,
+            lookups: Lookups::default(),
+            remade: Remade::default(),
+        }
     }
 
     /// What `name` refers to in `parent`.
@@ -120,10 +130,12 @@ impl Names {
             .await
     }
 
-    /// Whether `name` has a change that is not yet stored. If it is free, the store may still have what it named.
+    /// Whether the path to `name` has a change that is not yet stored. If it is free, the store may still have what it named.
     pub async fn is_unsaved(&self, parent: Ino, name: &[u8]) -> Result<bool> {
         let key = inode::entry_key(parent, name)?;
-        self.context.inspect(|transaction| Ok(!transaction.is_key_saved(&key))).await
+        self.context
+            .inspect(|transaction| Ok(self.remade.unsaved_on_path(transaction, &key).is_some()))
+            .await
     }
 
     /// A name that has been found to refer to a directory goes on doing so for as long as this stays the
@@ -220,6 +232,9 @@ impl Names {
                 let entry = Entry { ino, kind: node.kind };
                 inode::set_entry(transaction, &key, None, Some(entry), now)?;
                 self.rebuildable.note_name(entry, &key);
+                if is_directory && transaction.confirm().is_ok() {
+                    self.remade.note(transaction, &key, ino);
+                }
                 Ok(Stat { ino, attributes })
             })
             .await

@@ -82,7 +82,8 @@ impl Names {
                     transaction.note_dated(source.ino);
                 }
                 // The store may still have whatever has just lost the name.
-                let takes_place = target.is_some() || !transaction.is_key_saved(&to);
+                let takes_place =
+                    target.is_some() || self.remade.unsaved_on_path(transaction, &to).is_some();
                 renamed.antedated = (takes_place && !is_dated).then_some(source.ino);
                 let mut moving = [source].into_iter().chain(exchanged);
                 match moving.find(|entry| {

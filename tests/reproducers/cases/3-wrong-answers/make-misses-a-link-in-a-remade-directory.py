@@ -1,8 +1,4 @@
-"""`make` says for ever that there is nothing to do, if a stalled mount had removed a directory, made it again, and put a link to older times in it.
-
-Cause: a link or a rename waits for the store only if its own name has an unsaved change, and a name in a new directory has none.
-Fix: wait too if any directory above it has taken another's place, and that is unsaved.
-"""
+"""`make` builds again if a mount removes a directory, makes it again, puts a link to older times in it, and stalls."""
 import os
 import shutil
 import subprocess
