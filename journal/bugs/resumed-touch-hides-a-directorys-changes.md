@@ -10,8 +10,8 @@ Only files are dated afresh.
 **Fix.** The redo dates such a directory afresh, if another mount has reported a write in or below it, and the others' tallies of it have changed since the suspension (`mount/redo/replay.rs`).
 The report alone would move a chosen time for a write further down. The tallies alone would for a change from before the touch, which can arrive late.
 
-**Cost.** None. The redo takes no lease on the directory's names, so it does not see a change that another mount has yet to store.
+**Cost.** None.
 
 **Test.** `resumed-touch-hides-a-directorys-changes` and `resumed-touch-keeps-a-directorys-chosen-time`. With no stall, the times move forward.
 
-**Attacked.** With nine kinds of change of names, after a lost `utime`, `chmod` or `setxattr`. All hold once they are stored. The bug remains [for the root](resumed-touch-hides-the-roots-changes.md), and for [a change that is not yet stored](resumed-touch-hides-an-unstored-change.md).
+**Attacked.** With nine kinds of change of names, after a lost `utime`, `chmod` or `setxattr`. All hold once they are stored. The bug remained [for the root](resumed-touch-hides-the-roots-changes.md), and for [a change that is not yet stored](resumed-touch-hides-an-unstored-change.md). Both are fixed.

@@ -14,4 +14,4 @@ even one that was stored and never redone.
 
 **Test.** `resumed-xattr-overwrites-a-synced-one`. Without the other mount's earlier change, the stalled mount lapses and the synced value stays.
 
-**Attacked.** Its cause remains for the other changes that only a time shows: [a synced time or mode is still overwritten](resumed-change-overwrites-a-synced-mode-or-time.md).
+**Attacked.** Its cause remained for the other changes that only a time shows: [a synced time or mode was still overwritten](resumed-change-overwrites-a-synced-mode-or-time.md).

@@ -9,6 +9,7 @@ mod locks;
 mod meanwhile;
 pub(super) mod replay;
 mod ties;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -93,9 +94,14 @@ impl Redo {
         let extended = record.changes.keys().filter(|key| is_xattr(key) && !fresh.contains(key));
         let extended =
             extended.filter_map(|key| Some(Premise::Value(key.clone(), view.get(key).ok()?)));
+        // A redo leases the names of a directory that it dates, and does not rely on them.
+        let dated = match self.pending.front() {
+            Some(Step::Repeat(change)) => change.touched_directories().map(names_of).collect(),
+            _ => Vec::new(),
+        };
         let premises = leases
             .iter()
-            .filter(|lease| !fresh.contains(&lease.range.start))
+            .filter(|lease| !fresh.contains(&lease.range.start) && !dated.contains(&lease.range))
             .map(premise)
             .chain(extended)
             .collect();
@@ -281,6 +287,10 @@ impl Change {
 
 fn is_xattr(key: &Key) -> bool {
     matches!(key.part(), Some(Part::Xattr(_)))
+}
+
+fn names_of(directory: Ino) -> KeyRange {
+    Key::family(directory, Part::Entry(b""))
 }
 
 fn tallies_of(directory: Ino) -> KeyRange {

@@ -1,8 +1,6 @@
-"""A mount that is back from a short cut silently replaces a file's time, or its mode, that another has set and synced meanwhile.
+"""A mount that is back from a short cut does not replace a file's time, or its mode, that another has set and synced meanwhile.
 
-It had made its own change just after another mount's change to the file, which it was still carrying. Its redo then ignores the file's times
-(`may_be_redated` in crates/coordination/src/mount/redo/replay.rs). Only those show a `touch -m`, or a `chmod` to the mode that the store still has.
-Fix: ignore them only if the carried change has really been made again, and then expect the times that it was given.
+It had made its own change just after another mount's change to the file, which it was still carrying. Only the file's times show a `touch -m`, or a `chmod` to the mode that the store still has.
 """
 import os
 import threading

@@ -1,8 +1,4 @@
-"""A directory's times go back for good to before another mount's `mkdir`, if a mount that had just touched it is back from a stall before that is stored.
-
-Cause: the redo takes no lease on the directory's names, so it finds the tallies unchanged, and its new generation then hides the other mount's.
-Fix: have the other mounts give up their leases on those names before the tallies are compared.
-"""
+"""A directory's times show another mount's `mkdir`, though a mount that had just touched it is back from a stall before that is stored."""
 import os
 import threading
 

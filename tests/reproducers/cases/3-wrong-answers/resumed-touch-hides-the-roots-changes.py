@@ -1,8 +1,4 @@
-"""The root directory's times go back to before a confirmed create, when a mount that had just touched it is back from a short stall.
-
-Cause: the redo dates a directory afresh only if a write in it has been reported, and none ever is for the root (`note_below` in crates/fs/src/uses.rs).
-Fix: for the root, go by the tallies alone, or report it too.
-"""
+"""The root directory's times show a confirmed create, though a mount that had just touched it is back from a short stall."""
 import os
 
 STALLS = True

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time, Value};
 
 use super::Change;
+use super::times::postpone;
 use crate::message::Use;
 use crate::mount::record::Record;
 
@@ -70,6 +71,11 @@ impl Meanwhile {
         self.uses.contains(&(ino, Use::Write))
     }
 
+    /// The directories whose times `change` sets, and in which others may have changed names. Writes in the root are not reported.
+    pub(super) fn busy_directories_of(&self, change: &Change) -> impl Iterator<Item = Ino> {
+        change.touched_directories().filter(|it| *it == Ino::ROOT || self.was_written(*it))
+    }
+
     pub(super) fn was_followed(&self, link: Ino) -> bool {
         self.uses.contains(&(link, Use::Follow))
     }
@@ -87,16 +93,17 @@ impl Meanwhile {
     pub(super) fn redate(&self, change: &Change, record: &mut Record, now: Time) {
         for ino in self.outdated_by(change) {
             record.edit_attributes(ino, |attributes| {
-                (attributes.modified, attributes.changed) = (now, attributes.changed.max(now));
+                let changed = postpone(attributes.changed, now);
+                attributes.modified = if attributes.changed < now { changed } else { now };
+                attributes.changed = changed;
             });
         }
     }
 
     pub(super) fn note_redone(&mut self, change: &Change) {
-        let outdated: Vec<_> = self.outdated_by(change).collect();
+        let outdated: Vec<_> =
+            self.outdated_by(change).chain(self.busy_directories_of(change)).collect();
         self.redated.extend(outdated);
-        let is_written = |ino: &Ino| self.uses.contains(&(*ino, Use::Write));
-        self.redated.extend(change.touched_directories().filter(is_written));
         let stale: Vec<_> = self.stale_names_of(change).collect();
         for (name, successor) in stale {
             self.stale_names.insert(name.clone());

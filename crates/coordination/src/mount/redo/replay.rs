@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tarn_format::{Attributes, BatchId, Ino, Key, Part, Seat, Tally, Time, Value};
 use tokio::time::sleep;
 
 use super::locks::{self, held};
-use super::{Change, Premise, Redo, Step, is_xattr, tallies_of, without_seat};
+use super::times::{is_same_or_redated, postpone};
+use super::{Change, Premise, Redo, Step, is_xattr, names_of, tallies_of, without_seat};
 use crate::Unavailable;
+use crate::lease::Mode;
 use crate::message::Gap;
 use crate::missed;
 use crate::mount::doubts::Fate;
@@ -165,7 +166,7 @@ impl Redo {
                         if attributes.modified == then.modified {
                             attributes.modified = current.modified;
                         }
-                        attributes.changed = attributes.changed.max(current.changed);
+                        attributes.changed = postpone(attributes.changed, current.changed);
                     });
                 }
                 // Others may have been shown the first time as a preview, and then the directory
@@ -183,10 +184,13 @@ impl Redo {
         }
         self.meanwhile.redate(change, &mut record, now);
         // Names that others have changed since came after these times were set, and so must move them.
-        for directory in change.touched_directories().filter(|it| self.meanwhile.was_written(*it)) {
+        for directory in self.meanwhile.busy_directories_of(change) {
+            // This brings the changes of names that are not stored yet, and their tallies with them.
+            reader.need(names_of(directory), Mode::Shared);
             if !self.has_same_tallies(directory, reader)? {
                 record.edit_attributes(directory, |attributes| {
-                    attributes.changed = now.max(attributes.changed.saturating_add(1));
+                    attributes.changed =
+                        postpone(attributes.changed, now.max(attributes.changed.saturating_add(1)));
                     attributes.modified = attributes.changed;
                 });
             }
@@ -224,7 +228,7 @@ impl Redo {
         Ok(match (key.part(), was_untouched) {
             (Some(Part::Locks), _) => held(&now) == held(then),
             (Some(Part::Attributes), _) if self.may_be_redated(key, reader) => {
-                without_times(&now) == without_times(then)
+                is_same_or_redated(then, &now)
             }
             _ if now != *then => false,
             (Some(Part::Entry(_)), Some(was_untouched)) => was_untouched,
@@ -249,9 +253,4 @@ impl From<Unavailable> for Setback {
     fn from(why: Unavailable) -> Self {
         Self::Unavailable(why)
     }
-}
-
-fn without_times(value: &Option<Bytes>) -> Option<Attributes> {
-    let attributes = Attributes::decode(value.as_ref()?).ok()?;
-    Some(Attributes { modified: 0, changed: 0, ..attributes })
 }
