@@ -14,4 +14,4 @@ A truncation is left out, since the kernel writes nothing back during one. So ar
 
 **Cost.** Those calls drop the pages of a file that is mapped and open for both reading and writing, so they are read again. Dirty ones come back one at a time.
 
-**Test.** `rename-publishes-zeros-for-mapped-stores`, and `commit-skips-dirty-pages` for the other calls and the quota.
+**Test.** `rename-publishes-zeros-for-mapped-stores`, and `commit-skips-dirty-pages` for the other calls and the quota. `waiting-fault-holds-up-a-write-back` guards the deadline.
