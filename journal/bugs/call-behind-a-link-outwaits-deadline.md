@@ -6,4 +6,8 @@
 
 **Cause.** Those calls hold the file's lock, but their requests name its directory. So `may_have_awaited` (`fuse/src/requests/queues.rs`) does not see that the next request on the file was queued behind them.
 
-**Test.** `call-behind-a-link-outwaits-deadline`. It holds if the link has a new name, and so does not wait.
+**Fix.** A link, rename or removal whose time runs out is noted against its files too (`files_locked_by`). A link's request names its file, and the others' are what their thread last looked up.
+
+**Cost.** A call on such a file [can fail early](timeout-fails-a-call-that-has-just-begun.md), as one on its directory could already.
+
+**Test.** `call-behind-a-link-outwaits-deadline` and `call-behind-a-rename-outwaits-deadline`.

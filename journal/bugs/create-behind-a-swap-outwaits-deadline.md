@@ -13,4 +13,4 @@ But the kernel then goes on to look the name up (`lookup_open` in `fs/namei.c`),
 
 **Test.** `create-behind-a-swap-outwaits-deadline`. The check's run had a `stat` in the place of the rename, and was not repeated.
 
-**Attacked.** A create behind a `symlink` or a `link` that waits keeps its deadline too. A call on the file that is being linked or renamed [does not](call-behind-a-link-outwaits-deadline.md).
+**Attacked.** A create behind a `symlink` or a `link` that waits keeps its deadline too. A call on the file that is being linked or renamed [did not](call-behind-a-link-outwaits-deadline.md).

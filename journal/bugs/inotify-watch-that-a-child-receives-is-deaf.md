@@ -6,4 +6,8 @@
 
 **Cause.** Only a sweep notes a socket with descriptors in it. A new process is searched once, and only for watches.
 
-**Test.** `inotify-watch-that-a-child-receives-is-deaf`, which is expected to fail.
+**Fix.** While any of a user's processes is awaiting descriptors, and for one search more, that user's new processes have their sockets looked at too.
+
+**Cost.** Meanwhile the descriptors of each new process are listed twice.
+
+**Test.** `inotify-watch-that-a-child-receives-is-deaf`.

@@ -15,4 +15,4 @@
 **Test.** `inotify-watch-that-is-received-late-is-deaf`. `inotify-watch-in-a-socket-misses-events` is expected to fail.
 
 **Attacked.** The watch was heard through a datagram socket, through a connection that had not been accepted, behind another descriptor, by another user, and from a sender that closed it and lived on.
-It is [deaf if a new child receives it](inotify-watch-that-a-child-receives-is-deaf.md), as it was before the fix.
+It was still [deaf if a new child received it](inotify-watch-that-a-child-receives-is-deaf.md), as it was before the fix.

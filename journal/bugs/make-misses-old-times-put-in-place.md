@@ -28,4 +28,4 @@ An `rsync -a` that replaced 30 files took 4.9 s instead of 3.4 s, and 1.8 s inst
 refuses every segment but takes the head, listings of both directories, and other moves between directories, wait with the rename for up to 40 s (`waiting-rename-holds-up-listings`, which is expected to fail).
 
 **Attacked again.** As for links that are made anew: a rename to a name that had just been removed holds, and so does a swap of a directory in two renames. A `link` that waits does not hold up another mount's write or `chown` of its file, nor leave a mapping stale.
-A link [in a directory that is made anew](make-misses-a-link-in-a-remade-directory.md) is still missed, and a call behind a `link` can now [outwait its deadline](call-behind-a-link-outwaits-deadline.md).
+A link [in a directory that is made anew](make-misses-a-link-in-a-remade-directory.md) is still missed, and a call behind a `link` could [outwait its deadline](call-behind-a-link-outwaits-deadline.md).

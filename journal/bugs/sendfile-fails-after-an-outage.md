@@ -6,4 +6,9 @@
 
 **Cause.** A read of pages that follows a failed one on the same file counts as overdue, whatever its thread and its page. It waits for only a second. Its failure then proves the outage anew, and makes the next one overdue.
 
-**Test.** `sendfile-fails-after-an-outage`, which is expected to fail.
+**Fix.** Another thread's read shares the deadline only if it begins at the same page, and a thread that has had its full time is still waiting for its second try there (`is_in_way_of_second_try`).
+A read that has borrowed its deadline thus lends it to nobody.
+
+**Cost.** If that thread is killed, or does not need the page, calls for that one page can fail early for 5 s.
+
+**Test.** `sendfile-fails-after-an-outage`. `two-sendfiles-beside-a-write-outwait-deadline` still holds.

@@ -8,7 +8,7 @@
 
 **Fix.** SQLite opens a database with `O_NOFOLLOW`, and first reads exactly its header of 100 bytes. A descriptor that is used in that way now counts as a database's too (`note_first_read`).
 
-**Cost.** Another program that does both gets `ENOLCK` in place of `EIO` from that file.
+**Cost.** Another program that does both gets `ENOLCK` in place of `EIO` from that file, [if its size is one that a database can have](tar-is-taken-for-sqlite.md).
 
 **What is left.** SQLite before 3.31 does not give that flag. The length alone would change the error of any program that reads 100 bytes.
 

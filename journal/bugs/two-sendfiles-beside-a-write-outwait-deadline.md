@@ -13,4 +13,4 @@ waiter locks the page first. The other `sendfile` kept the page until its own ti
 
 **Test.** `two-sendfiles-beside-a-write-outwait-deadline`.
 
-**Attacked.** With a new `sendfile` every 0.2 s on other pages of one file, no call waited over 43 s. But each failure makes the next call overdue, so on a slow store [they go on failing after the outage](sendfile-fails-after-an-outage.md). That is new.
+**Attacked.** With a new `sendfile` every 0.2 s on other pages of one file, no call waited over 43 s. But each failure makes the next call overdue, so on a slow store [they went on failing after the outage](sendfile-fails-after-an-outage.md). The rule is now narrower.

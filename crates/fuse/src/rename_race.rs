@@ -146,6 +146,11 @@ impl Sightings {
         })
     }
 
+    /// What the thread's last two lookups found, latest first.
+    pub(crate) fn last_found_by(&self, thread: Thread) -> [Option<Ino>; 2] {
+        self.trails.last_found(thread)
+    }
+
     /// Notes that a call on this mount has removed or replaced a name.
     pub(crate) fn note_removed(&self, dentry: &Dentry) {
         self.common.vacate(dentry);

@@ -227,6 +227,7 @@ impl Handles {
             holders: Holders::new(opener).into(),
             first_reader,
             is_database: Default::default(),
+            is_locked_as_database: Default::default(),
             named_after,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,

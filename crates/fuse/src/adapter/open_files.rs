@@ -29,8 +29,10 @@ pub(super) struct OpenFile {
     pub(super) holders: Mutex<Holders>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
-    /// Whether SQLite has locked the file through this handle.
+    /// Whether SQLite seems to have read or locked the file through this handle.
     pub(super) is_database: AtomicBool,
+    /// Whether it has taken its lock, which no other program does by chance.
+    pub(super) is_locked_as_database: AtomicBool,
     /// The SQLite database whose journal, log or shared memory it was, by its name, when it was opened for writing.
     pub(super) named_after: Option<Ino>,
     pub(super) access: Access,

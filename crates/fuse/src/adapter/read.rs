@@ -216,7 +216,7 @@ impl Reads {
     pub(crate) fn note_start_read(&self, handle: Handle, owner: u64, length: u32, flags: i32) {
         if let Ok(file) = self.files.get(handle) {
             if file.first_reader.get().is_none() {
-                Sqlite::note_first_read(&file, length, flags);
+                self.sqlite.note_first_read(&file, length, flags);
             }
             file.first_reader.get_or_init(|| owner);
         }

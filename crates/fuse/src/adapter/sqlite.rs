@@ -26,6 +26,8 @@ const RESERVED_BYTE: u64 = 0x4000_0001;
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 /// A connection begins by reading this much of its database.
 const HEADER_BYTES: u32 = 100;
+/// A database's size is a multiple of this.
+const PAGE_BYTES_MIN: u64 = 512;
 
 /// Treats the locks on a database's shared memory specially.
 pub(super) struct Sqlite {
@@ -54,13 +56,17 @@ impl Sqlite {
     pub(super) fn note_lock(file: &OpenFile, request: LockRequest) {
         if request.family == LockFamily::Range && request.first == FIRST_SHARED_BYTE {
             file.is_database.store(true, Ordering::Relaxed);
+            file.is_locked_as_database.store(true, Ordering::Relaxed);
         }
     }
 
     /// Notes that `file` is a database, if it is opened and first read as SQLite does it. That comes before any lock,
-    /// and some connections take none.
-    pub(super) fn note_first_read(file: &OpenFile, length: u32, open_flags: i32) {
-        if length == HEADER_BYTES && open_flags & libc::O_NOFOLLOW != 0 {
+    /// and some connections take none. `tar` and `rsync` do the same to a file of just that length.
+    pub(super) fn note_first_read(&self, file: &OpenFile, length: u32, open_flags: i32) {
+        if length == HEADER_BYTES
+            && open_flags & libc::O_NOFOLLOW != 0
+            && self.nodes.copy(file.ino, |copy| copy.least_size()).is_multiple_of(PAGE_BYTES_MIN)
+        {
             file.is_database.store(true, Ordering::Relaxed);
         }
     }
@@ -92,7 +98,7 @@ impl Sqlite {
     /// other mount uses what is in its shared memory, and it changes a database only under an exclusive lock.
     pub(super) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
         self.shared_memory(file.ino).is_some()
-            || file.is_database.load(Ordering::Relaxed)
+            || file.is_locked_as_database.load(Ordering::Relaxed)
                 && !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
     }
 

@@ -45,6 +45,11 @@ impl Trails {
         [last].into_iter().chain(previous).find(|(at, _)| at == dentry)?.1
     }
 
+    pub(super) fn last_found(&self, thread: Thread) -> [Option<Ino>; 2] {
+        let found = |trail: &Trail| [trail.last.1, trail.previous.as_ref().and_then(|it| it.1)];
+        self.trails.get(&thread).map(|trail| found(&trail)).unwrap_or_default()
+    }
+
     pub(super) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if let Some(mut trail) = self.trails.get_mut(&thread) {
             let last = std::mem::replace(&mut trail.last, (dentry, found));

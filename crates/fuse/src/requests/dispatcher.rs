@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_queue::SegQueue;
+use fuse_abi::linux::fuse_opcode;
 use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
@@ -21,6 +22,7 @@ use super::queues::Queues;
 use super::replies::Reply;
 use super::request::Heading;
 use crate::adapter::Adapter;
+use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
 use crate::lost_locks;
 use crate::meter::{Meter, Operation};
@@ -197,11 +199,27 @@ impl Dispatcher {
             let is_overdue =
                 matches!(operation, Create | Remove | Rename) && age >= Timing::OPERATION_DEADLINE;
             if (has_failed || is_overdue) && filesystem.is_in_outage() {
-                self.queues.note_failure(heading, arrival);
+                self.queues.note_failure(heading, arrival, began == Some(arrival));
+                for node in self.files_locked_by(heading) {
+                    self.queues.note_failure(Heading { node, ..heading }, arrival, false);
+                }
             }
             self.answer_late(Answer(heading.id, outcome));
         });
         Ok(None)
+    }
+
+    /// The files whose locks the call holds, though its request names only their directory.
+    fn files_locked_by(&self, request: Heading) -> Vec<NodeId> {
+        let found = |count| {
+            let found = self.adapter.namespace.sightings.last_found_by(request.thread);
+            found.into_iter().take(count).flatten().map(NodeId::from).collect()
+        };
+        match request.kind {
+            Ok(fuse_opcode::FUSE_UNLINK) => found(1),
+            Ok(fuse_opcode::FUSE_RENAME | fuse_opcode::FUSE_RENAME2) => found(2),
+            _ => Vec::from_iter(request.linked),
+        }
     }
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a

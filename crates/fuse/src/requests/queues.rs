@@ -26,6 +26,8 @@ use crate::threads::Thread;
 const SUCCESSION: Duration = Duration::from_millis(500);
 /// How long before the first request that failed another call may have joined the queue for its lock.
 const HEAD_START: Duration = Duration::from_secs(5);
+/// How long a thread may wait for its second try at a page. One that has been killed never makes it.
+const SECOND_TRY_MAX: Duration = Duration::from_secs(5);
 const SLOTS: usize = 4096;
 
 pub(super) struct Queues {
@@ -42,8 +44,21 @@ struct Failures {
     /// Those that have only just failed, oldest first.
     fresh: VecDeque<(Instant, Heading)>,
     last_of: HashMap<Thread, Instant>,
+    /// The reads of pages that had their full time, and whose threads have yet to fail again.
+    first_tries: Vec<(Instant, Heading)>,
     /// When the earliest of them arrived.
     first_arrival: Duration,
+}
+
+impl Failures {
+    /// Whether a thread whose time has run out is waiting for the page that `request` has locked. The kernel tries a
+    /// page twice for each call, and the threads that need it take their turns in any order.
+    fn is_in_way_of_second_try(&self, request: Heading) -> bool {
+        let is_waiting =
+            |(at, it): &(Instant, _)| at.elapsed() < SECOND_TRY_MAX && fill_same_page(request, *it);
+        self.fresh.iter().any(|(_, failed)| fill_same_page(request, *failed))
+            && self.first_tries.iter().any(is_waiting)
+    }
 }
 
 impl Default for Queues {
@@ -55,7 +70,7 @@ impl Default for Queues {
 
 impl Queues {
     /// Call this before the reply is sent.
-    pub(super) fn note_failure(&self, request: Heading, arrival: Began) {
+    pub(super) fn note_failure(&self, request: Heading, arrival: Began, had_full_time: bool) {
         let (mut failures, now) = (self.failures.lock(), Instant::now());
         let is_first =
             failures.last_of.values().all(|at| now - *at > 2 * Timing::OPERATION_DEADLINE);
@@ -63,6 +78,11 @@ impl Queues {
             failures.first_arrival = arrival.moment().0;
         }
         failures.fresh.push_back((now, request));
+        (failures.first_tries)
+            .retain(|(at, it)| it.thread != request.thread && now - *at < SECOND_TRY_MAX);
+        if request.fills_pages && had_full_time {
+            failures.first_tries.push((now, request));
+        }
         failures.last_of.retain(|_, at| now - *at < Timing::OPERATION_DEADLINE);
         failures.last_of.insert(request.thread, now);
         self.has_failures.store(true, Ordering::Relaxed);
@@ -82,6 +102,7 @@ impl Queues {
             .fresh
             .iter()
             .any(|(_, failed)| repeats(request, *failed) || goes_on(request, *failed))
+            || failures.is_in_way_of_second_try(request)
         {
             return Began::LONG_AGO;
         }
@@ -109,15 +130,14 @@ impl Queues {
 }
 
 /// Whether it is the kernel's second try within one call, and not its program's next call.
-///
-/// The second try at a page falls to any of the threads that wait for it, and the others then wait for that one.
 fn repeats(request: Heading, failed: Heading) -> bool {
-    let subject = |it: Heading| (it.node, it.kind, it.looked_up);
-    subject(request) == subject(failed)
-        && match request.thread == failed.thread {
-            true => request.fills_pages || request.looked_up.is_some(),
-            false => request.fills_pages && failed.fills_pages,
-        }
+    let subject = |it: Heading| (it.thread, it.node, it.kind, it.looked_up);
+    subject(request) == subject(failed) && (request.fills_pages || request.looked_up.is_some())
+}
+
+/// Whether both read into the kernel's pages, beginning with the same one.
+fn fill_same_page(a: Heading, b: Heading) -> bool {
+    a.fills_pages && b.fills_pages && (a.node, a.read_from) == (b.node, b.read_from)
 }
 
 /// Whether it is the lookup with which a create goes on, though its check of permissions has failed. A new

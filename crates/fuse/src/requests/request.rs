@@ -31,6 +31,10 @@ pub(super) struct Heading {
     pub(super) kind: Result<fuse_opcode>,
     pub(super) node: NodeId,
     pub(super) thread: Thread,
+    /// The offset, if it is a READ.
+    pub(super) read_from: Option<u64>,
+    /// The file, if it is a LINK.
+    pub(super) linked: Option<NodeId>,
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
@@ -98,13 +102,29 @@ impl<'a> Request<'a> {
     /// Call this before taking any argument.
     pub(super) fn heading(&self) -> Heading {
         let (id, kind, node, thread) = (self.id(), self.kind(), self.node(), self.caller().thread);
-        let fills_pages = kind == Ok(fuse_opcode::FUSE_READ)
-            && fuse_read_in::read_from_prefix(self.arguments)
-                .is_ok_and(|(read, _)| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        let read = self.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
+        let read_from = read.as_ref().map(|read| read.offset);
+        let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
+        let linked = self.peek(fuse_opcode::FUSE_LINK).map(NodeId);
         let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
             .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
         let is_part_of_call = self.is_part_of_call();
-        Heading { id, kind, node, thread, is_part_of_call, fills_pages, looked_up }
+        Heading {
+            id,
+            kind,
+            node,
+            thread,
+            read_from,
+            linked,
+            is_part_of_call,
+            fills_pages,
+            looked_up,
+        }
+    }
+
+    /// The first argument, if the request is of this `kind`.
+    fn peek<T: FromBytes>(&self, kind: fuse_opcode) -> Option<T> {
+        (self.kind() == Ok(kind)).then(|| Some(T::read_from_prefix(self.arguments).ok()?.0))?
     }
 
     /// A kind that came with a newer kernel is not implemented.

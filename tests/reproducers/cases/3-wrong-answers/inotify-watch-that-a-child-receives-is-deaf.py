@@ -1,8 +1,4 @@
-"""A watch whose sender has ended is deaf if its socket passes to a new child first, as when a server detaches, and that child receives it later.
-
-Cause: only a sweep, or an earlier look at the same process, notes descriptors in a socket. A new process is searched once, and for watches alone (`fuse/src/replay/lookout/search.rs`).
-Possible fix: look at a newcomer's sockets too, while any process is known to be awaiting descriptors.
-"""
+"""A watch whose sender has ended hears of other mounts, though its socket passes to a new child that receives it later, as when a server detaches."""
 import ctypes
 import os
 import select

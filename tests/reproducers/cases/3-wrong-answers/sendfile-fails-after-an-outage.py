@@ -1,9 +1,4 @@
-"""For some seconds after an outage, new calls of `sendfile` on a busy file give EIO after 2 s, though the store answers every request, in 1.5 s.
-
-Cause: a read of pages that follows a failed one on the same file counts as overdue, whatever its thread and page (`repeats` in `fuse/src/requests/queues.rs`).
-It then waits for only a second, and its failure both proves the outage anew and makes the next call overdue.
-Possible fix: share the deadline only for the pages that have failed, and not from before the thread's start or last failure.
-"""
+"""Calls of `sendfile` that begin after an outage succeed on a store that takes 1.5 s, though earlier ones on the same file are still failing."""
 import os
 import threading
 import time

@@ -1,9 +1,4 @@
-"""On a mount that is cut off, an `fchmod` waits for up to 80 s, if it is queued behind a `link` of its file that is waiting for the store. So it does behind such a rename.
-
-Cause: those calls hold the file's lock, but their requests name its directory. So the next request on the file gets a deadline of its own
-(`may_have_awaited` in crates/fuse/src/requests/queues.rs).
-Fix: note the failure against the file too.
-"""
+"""On a mount that is cut off, an `fchmod` keeps to one deadline, though it is queued behind a `link` of its file that is waiting for the store."""
 import os
 import subprocess
 import sys

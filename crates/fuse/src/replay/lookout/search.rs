@@ -49,6 +49,8 @@ pub(super) struct Processes {
     pub(super) has_lost_watcher: bool,
     /// The processes that have had descriptors on their way to them since a sweep. Any of those may have a watch.
     recipients: HashSet<Thread>,
+    /// Whether there were any before the last search. One of those may have left its socket to a child.
+    had_recipients: bool,
     stragglers: HashMap<Thread, Straggler>,
     /// It is replaced only if it changes.
     watches: Arc<Found>,
@@ -100,6 +102,8 @@ impl Processes {
         regulars.extend(self.stragglers.keys());
         let recipients = std::mem::take(&mut self.recipients);
         regulars.extend(&recipients);
+        let may_have_heirs = self.had_recipients || !recipients.is_empty();
+        self.had_recipients = !recipients.is_empty();
         let mut cost = self.age_suspects().await;
 
         let (mut watches, mut oldest) = (Found::new(), since);
@@ -107,7 +111,9 @@ impl Processes {
         for process in &regulars | &newcomers {
             let earlier = self.stragglers.remove(&process);
             let patience = if earlier.is_some() { Duration::ZERO } else { PROCESS_PATIENCE };
-            let may_be_recipient = is_sweep || recipients.contains(&process);
+            let may_be_recipient = is_sweep
+                || recipients.contains(&process)
+                || may_have_heirs && newcomers.contains(&process);
             let mut straggler = earlier.unwrap_or_else(|| Straggler {
                 reading: tokio::spawn(read(searching.clone(), process, may_be_recipient)),
                 watches: self.watches.clone(),
