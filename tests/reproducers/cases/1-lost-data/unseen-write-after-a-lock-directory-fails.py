@@ -1,0 +1,41 @@
+"""Under a daemon in another pid namespace, the first `write` to `NAME` after the removal of a directory `NAME.lock` fails with `EINTR`, and C's streams lose its record.
+
+The program has one thread and gets no signal. The controls are a daemon that sees it, and a lock directory with another name.
+
+The removal commits the file without knowing that the last `write` has returned, so it refuses the next, if that goes on where one of 256 bytes or more ended.
+The daemon could have the kernel say when such a call has returned, or commit without holding the directory's lock.
+"""
+import subprocess
+
+RECORDS = 10
+WRITER = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int main(int count, char **arguments) {
+    FILE *table = fopen("table", "w");
+    for (int record = 0; record < atoi(arguments[2]); record++) {
+        if (mkdir(arguments[1], 0777)) return 1;
+        fprintf(table, "%999d\n", record);
+        if (fflush(table)) perror("fflush");
+        if (rmdir(arguments[1])) return 1;
+    }
+    return fclose(table);
+}
+"""
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, contained = rig.mount("a"), rig.mount("contained", prefix=rig.container())
+    writer = rig.compile(WRITER)
+
+    def records_kept(place, lock):
+        subprocess.run([writer, lock, str(RECORDS)], cwd=place, check=True)
+        return len((a / "table").read_text().split())
+
+    for control in (a, "table.lock"), (contained, "mutex"):
+        assert records_kept(*control) == RECORDS, "a control failed"
+    kept = records_kept(contained, "table.lock")
+    rig.expect(kept == RECORDS, f"{kept} of {RECORDS} records were written")
