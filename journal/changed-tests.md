@@ -231,3 +231,10 @@ One more was judged by a tester, at 7c05b019.
 | Both `Join` specimens of version 14 in `earlier.txt` were rewritten (6268b534) | **Looser.** The test says to remove nothing, and would have caught that two fields went into the middle of a join. Versions 11 to 13 are untouched, and version 14 was never released, so only earlier builds of it suffer. But they are not refused: a mount of 0c457dc2 joined a newer steward, which could not read its join after a short stall, and it lapsed. A new version would have refused it at once. |
 | `commit_after_maker_has_left` takes what happens next as a parameter (6268b534) | **Stricter**, by reading. Both old scenes are the same, step for step, and one of them must now hold. Two are new. |
 | `make-misses-a-link-that-is-made-anew` and `make-misses-a-swap-that-gave-way` take a parameter (6268b534) | **As strict.** The defaults give the old scenes and checks. Both fail on 0c457dc2, and hold at 7c05b019. |
+
+## When locks began to hand over more files
+
+| Change | Verdict |
+| --- | --- |
+| `sqlite-with-dot-file-locks-loses-commits` runs in four journal modes (b9b3613f) | **Stricter.** The controls and the check are the same, and the old scene is the first of the four, with a `pragma` that sets the default. All four fail on 0c457dc2, and hold at 63984ea0. |
+| `exclusive-sqlite-overtakes-an-unsaved-log` also runs under a daemon in another pid namespace (60b2c54f) | **Stricter.** The old scene is untouched. The new one keeps the fix for exits from hiding the loss of this one. Both fail on 0c457dc2, and hold at 63984ea0. |

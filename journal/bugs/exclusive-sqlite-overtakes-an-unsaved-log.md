@@ -11,3 +11,6 @@
 **Cost.** The end of each SQLite query with a rollback journal looks through the mount's open files, as that of each change did already.
 
 **Test.** `exclusive-sqlite-overtakes-an-unsaved-log`.
+
+**Attacked.** For 70 s, programs on three mounts, one of them unseen, mixed both locking modes and `synchronous=NORMAL` and `OFF`. They closed, exited or were killed, some amid a transaction. All 591 commits were kept, and the database was
+intact. The same load corrupted it on 0c457dc2.

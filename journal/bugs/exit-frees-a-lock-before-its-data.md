@@ -18,3 +18,6 @@ program is rewriting, as [it once did for LMDB](lmdb-close-publishes-half-a-copy
 A mapping's stores name no process, so they are missed if its descriptor was inherited, or a duplicate has been closed.
 
 **Test.** `exit-frees-a-lock-before-its-data`, and `unseen-exit-frees-a-lock-before-its-data`, which is expected to fail.
+
+**Attacked.** It held for `write` and `sendfile` through own, inherited and duplicated descriptors, with many threads, and for a kill in outages of 3 s, 12 s and over two minutes. Beside mappings, it
+[misses truncations, holes and copies](exit-frees-a-lock-before-unattributed-changes.md). With `flock`, the longest outage outlasted the exit, whose writes were then thrown away and logged as lost, and the lock was freed.

@@ -14,3 +14,6 @@ after the removal and not before, or a crash could keep the lock for good.
 that another thread is making to `NAME` at that moment. A directory of that name that is no lock commits `NAME` early.
 
 **Test.** `sqlite-with-dot-file-locks-loses-commits` and `lock-directory-hands-its-file-over`.
+
+**Attacked.** Six programs on three mounts, one of them unseen and one paused, kept all of 1,253 commits to four databases, one for each journal mode. Counters under lock directories stayed exact beside page faults, closes and renames,
+and no call stalled. Two regressions were found: [a write that fails](unseen-write-after-a-lock-directory-fails.md), and [a stranger's commit](strangers-lock-directory-commits-a-private-file.md).
