@@ -6,4 +6,8 @@
 
 **Cause.** The steward reports possible polling once it has not heard from such a mount for 1.6 s. That is less than the head must stand still before anybody polls.
 
-**Test.** `short-pause-fails-a-write-beside-a-reader`, which is expected to fail.
+**Fix.** On waking it only notes that mount. It reports it if the head has stood for those 2.6 s by the time that a swap sent after the pause has won, since polling can begin until then.
+
+**Cost.** None. A longer pause still fails such a write.
+
+**Test.** `short-pause-fails-a-write-beside-a-reader`.

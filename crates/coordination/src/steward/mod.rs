@@ -220,8 +220,9 @@ impl Steward {
             // This process was paused, so the silence of that time must not count against the other
             // mounts.
             self.renewal.woke(self.now);
-            self.report_polling();
+            self.note_possible_poller();
         }
+        self.report_polling();
         events.into_iter().try_for_each(|event| self.handle_event(event))?;
         self.advance()?;
         self.peers.flush_deferred(self.now);

@@ -5,13 +5,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tarn_format::{Epoch, Key};
+use tarn_format::{Epoch, Key, WriterId};
+use tarn_host::Moment;
 
 use super::Steward;
 use super::peer::Peer;
 use super::peers::Peers;
 use crate::message::{Message, ReportId, ToMount};
-use crate::timing::READ_LEASE;
+use crate::timing::{FLUSH, READ_LEASE};
 
 /// Enough for a lease's length of a thousand reports a second.
 const KEPT_BYTES_MAX: usize = 512 << 10;
@@ -21,11 +22,18 @@ pub(super) struct Reports {
     first: ReportId,
     kept: VecDeque<Bytes>,
     kept_bytes: usize,
+    /// A mount that may poll before the first swap after a pause, and when that pause ended.
+    poller: Option<(WriterId, Moment)>,
 }
 
 impl Reports {
     pub(super) fn new(epoch: Epoch) -> Self {
-        Self { first: ReportId { epoch, number: 0 }, kept: VecDeque::new(), kept_bytes: 0 }
+        Self {
+            first: ReportId { epoch, number: 0 },
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            poller: None,
+        }
     }
 
     /// Sends `report` to every mount that is present, ahead of its next grant.
@@ -56,11 +64,20 @@ impl Reports {
 impl Steward {
     /// After a pause: a mount with read-only keys may have given up on this steward meanwhile, and read any file
     /// by polling. It may never come back to say which.
+    pub(super) fn note_possible_poller(&mut self) {
+        let is_silent = |peer: &&Peer| !peer.may_store && self.now - peer.heard_at > READ_LEASE;
+        let silent = self.peers.iter().find(is_silent).map(|peer| peer.record.writer);
+        let poller = silent.or(self.reports.poller.map(|(writer, _)| writer));
+        self.reports.poller = poller.map(|writer| (writer, self.now));
+    }
+
+    /// Reports such a mount once the head has stood for long enough that it can have polled, unless a swap
+    /// has ended that first. Call it before taking in the outcome of a swap.
     pub(super) fn report_polling(&mut self) {
-        let may_have_polled =
-            |peer: &&Peer| !peer.may_store && self.now - peer.heard_at > READ_LEASE;
-        let poller = self.peers.iter().find(may_have_polled).map(|peer| peer.record.writer);
-        if let Some(writer) = poller {
+        let renewed_at = self.renewal.renewed_at();
+        self.reports.poller.take_if(|(_, woke_at)| renewed_at >= *woke_at);
+        let has_stood = self.now - renewed_at > READ_LEASE + FLUSH;
+        if let Some((writer, _)) = self.reports.poller.take_if(|_| has_stood) {
             let keys = vec![Key::everything()];
             let report = ToMount::Unheard { writer, keys, may_have_polled: true };
             self.reports.send(&report, &mut self.peers);
@@ -70,7 +87,7 @@ impl Steward {
 
 #[cfg(test)]
 mod tests {
-    use tarn_format::{Ino, WriterId};
+    use tarn_format::Ino;
 
     use super::*;
 

@@ -1,7 +1,6 @@
-"""A pause of the steward for under 2 s loses a write beside appends that nobody has read, if a mount with read-only keys has joined the volume. Its `close` gives EIO.
+"""A pause of the steward for under 2 s loses no write beside appends that nobody has read, even if a mount with read-only keys has joined the volume.
 
-Cause: the steward reports that such a mount may have polled once it has not heard from it for 1.6 s (`steward/reports.rs`), though polling begins only when the head has stood still for longer.
-Possible fix: report only if the head's last swap is old enough for that.
+Such a mount polls only once the head has stood still for longer.
 """
 import os
 import time
