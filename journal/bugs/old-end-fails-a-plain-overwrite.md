@@ -6,4 +6,8 @@
 
 **Cause.** The size at the `open` counts as shown. An old end is forgotten only by a read through that descriptor, and outlives truncations.
 
-**Test.** `old-end-fails-a-plain-overwrite`, which is expected to fail.
+**Fix.** [A size of 0 is no old end](moved-append-stops-a-sequential-writer.md), and a later truncation ends all old ends. Any other size at the `open` still counts, since the kernel may give it to a program without asking.
+
+**Cost.** None.
+
+**Test.** `old-end-fails-a-plain-overwrite`.

@@ -11,9 +11,9 @@ with that count. Once the count has changed, that size is an *old end* for the d
 
 **Cost.** Four bits of a file's count of edits, which now wraps after 2^20. Older values need no conversion. A program that means to overwrite a record at just that offset must first read it, or open the file again.
 
-**Limits.** A size from before the file was opened is not known, nor one from another mount. Nor is a move noticed if a multiple of 16 of them come between two looks at the file.
+**Limits.** A size from another mount is not known. Nor is a move noticed if a multiple of 16 of them come between two looks at the file.
 
 **Test.** `write-at-an-old-size-meets-a-moved-append` and `old-size-spares-only-moved-appends`.
 
-**Attacked.** The record was spared with `O_WRONLY`, `O_RDWR` and `O_SYNC`. But it is [still replaced](write-at-an-older-size-meets-a-moved-append.md) if the log grows once more before the move, or by a second write.
-And the fix [fails a plain overwrite](old-end-fails-a-plain-overwrite.md) by a program that never asked for a size.
+**Attacked.** The record was spared with `O_WRONLY`, `O_RDWR` and `O_SYNC`. But it was [still replaced](write-at-an-older-size-meets-a-moved-append.md) if the log grew once more before the move, or by a second write.
+And the fix [failed a plain overwrite](old-end-fails-a-plain-overwrite.md) by a program that never asked for a size. Both are mended.

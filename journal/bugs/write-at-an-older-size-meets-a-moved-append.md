@@ -6,4 +6,11 @@
 
 **Cause.** A file remembers only the last size that it showed, and the daemon itself looks whenever a file that is open for reading changes. And only a write that begins exactly at that size spares appends.
 
-**Test.** `write-at-an-older-size-meets-a-moved-append`, which is expected to fail.
+**Fix.** An open file remembers the last 256 sizes that it has shown since its own last commit, and a mount remembers the last size of up to 1,024 files that are not open.
+A write that begins at such a size carries it along to its own end, whether the move comes before or after that write.
+
+**Cost.** After a move, a deliberate overwrite of a record fails at more offsets, until its descriptor has read that place or the file is opened again. Each `stat` of a file that is not open takes one more lock.
+
+**Still open** if the size came from another mount or has been forgotten. The write then looks just like a deliberate overwrite, and to refuse all of those would forbid editing a log.
+
+**Test.** `write-at-an-older-size-meets-a-moved-append` and `write-from-an-old-size-runs-into-a-moved-append`. `write-at-another-mounts-size-meets-a-moved-append` is expected to fail.

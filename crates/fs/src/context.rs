@@ -79,7 +79,9 @@ impl Context {
             if !transaction.has_lapsed_since(staged.life) {
                 let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
                 let end = file.see_end(&attributes);
-                *file.shown_end.lock() = (size == end.size).then_some(end);
+                if size == end.size {
+                    file.show_end(end);
+                }
                 staged.show_in(&mut attributes, self.host.wall_clock_ns());
                 staged.note_times_shown();
                 // Another mount's commit can push staged appends over the limit. Their own commit
@@ -89,6 +91,8 @@ impl Context {
                     attributes.allocated = attributes.size;
                 }
             }
+        } else if attributes.kind == Kind::File {
+            self.open.closed_ends.note_shown(ino, &attributes);
         }
         // The kernel's pages may hold writes that have been lost, by a lapse or otherwise.
         attributes.version ^= transaction.lapses() + self.open.losses.count(ino);

@@ -4,16 +4,20 @@
 //! them. But whoever then writes at that size means to add to the file, and would replace a record that was
 //! closed before it asked. So that write fails instead (`write/survey.rs`).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tarn_format::Attributes;
+use parking_lot::Mutex;
+use tarn_format::{Attributes, Ino};
 
 use crate::lineage;
 use crate::open::{OpenFile, OpenFiles};
 use crate::staged::Staged;
 
-/// A handle remembers no more than this many.
-const OLD_ENDS_MAX: usize = 16;
+/// An open file remembers no more than this many sizes, and a handle no more than this many old ends.
+const ENDS_MAX: usize = 256;
+/// How many files that are not open have their last size remembered.
+const CLOSED_FILES: u64 = 1024;
 
 /// A size of the committed file, and its version and its count of moves at the time.
 #[derive(Clone, Copy)]
@@ -27,7 +31,14 @@ pub(crate) struct End {
 
 /// The ends that moves have overtaken since a handle was opened, where it has not read since.
 #[derive(Default)]
-pub(crate) struct OldEnds(Vec<u64>);
+pub(crate) struct OldEnds {
+    sizes: BTreeSet<u64>,
+    /// The file's version after the last of those moves. They mean nothing after a later truncation.
+    version: u64,
+}
+
+/// The ends that were last shown of files that are not open, since a program may `stat` a file and then open it.
+pub(crate) struct ClosedEnds(Mutex<Vec<Option<(Ino, End)>>>);
 
 impl End {
     pub(crate) fn of(committed: &Attributes) -> Self {
@@ -43,25 +54,60 @@ impl End {
 }
 
 impl OldEnds {
-    pub(crate) fn contains(&self, offset: u64) -> bool {
-        self.0.contains(&offset)
+    pub(crate) fn contains(&mut self, offset: u64, committed: &Attributes) -> bool {
+        self.forget_if_truncated(committed);
+        self.sizes.contains(&offset)
     }
 
     /// Notes a read of `range`, after which its program knows what it would replace there.
     pub(crate) fn note_read(&mut self, range: &Range<u64>) {
-        self.0.retain(|end| !range.contains(end));
+        self.sizes.retain(|end| !range.contains(end));
     }
 
-    /// Notes a write of `range`. One that carries on from it has not taken its offset from a size.
+    /// Notes a write of `range`. One that carries on from it has taken its offset from a size only if this one had.
     pub(crate) fn note_write(&mut self, range: &Range<u64>) {
-        self.0.retain(|end| *end != range.end);
+        match self.sizes.remove(&range.start) {
+            true => self.sizes.insert(range.end),
+            false => self.sizes.remove(&range.end),
+        };
     }
 
-    fn add(&mut self, end: u64) {
-        if self.0.len() == OLD_ENDS_MAX {
-            self.0.remove(0);
+    fn add(&mut self, ends: &[End], committed: &Attributes) {
+        self.forget_if_truncated(committed);
+        self.sizes.extend(ends.iter().map(|end| end.size));
+        self.version = committed.version;
+        while self.sizes.len() > ENDS_MAX {
+            self.sizes.pop_first();
         }
-        self.0.push(end);
+    }
+
+    fn forget_if_truncated(&mut self, committed: &Attributes) {
+        if lineage::is_truncated(self.version, committed.version) {
+            self.sizes.clear();
+        }
+    }
+}
+
+impl Default for ClosedEnds {
+    fn default() -> Self {
+        Self(Mutex::new(vec![None; CLOSED_FILES as usize]))
+    }
+}
+
+impl ClosedEnds {
+    /// An end that has been overtaken stays, since the `open` that needs it looks at the file too.
+    pub(crate) fn note_shown(&self, ino: Ino, committed: &Attributes) {
+        let (slot, end) = (&mut self.0.lock()[(ino.0 % CLOSED_FILES) as usize], End::of(committed));
+        if !slot.is_some_and(|(it, old)| it == ino && !old.is_firm && old.moves != end.moves) {
+            *slot = Some((ino, end));
+        }
+    }
+
+    /// The ends that a file has shown when it is opened with these attributes.
+    pub(crate) fn take(&self, ino: Ino, committed: &Attributes) -> Vec<End> {
+        let last = self.0.lock()[(ino.0 % CLOSED_FILES) as usize].take_if(|(it, _)| *it == ino);
+        let earlier = last.map(|(_, end)| end).filter(|end| end.version != committed.version);
+        earlier.into_iter().chain([End::of(committed)]).filter(|end| !end.is_firm).collect()
     }
 }
 
@@ -74,15 +120,43 @@ impl OpenFile {
         }
         *known
     }
+
+    /// Notes that a program may be shown `end`.
+    pub(crate) fn show_end(&self, end: End) {
+        let mut shown = self.shown_ends.lock();
+        if !end.is_firm && shown.last().is_none_or(|last| last.size != end.size) {
+            if shown.len() == ENDS_MAX {
+                shown.remove(0);
+            }
+            shown.push(end);
+        }
+    }
+
+    /// Does for the ends that no move has overtaken yet what [`OldEnds::note_write`] does for the others.
+    pub(crate) fn carry_ends(&self, written: &Range<u64>) {
+        let mut shown = self.shown_ends.lock();
+        match shown.iter_mut().find(|end| end.size == written.start) {
+            Some(end) => end.size = written.end,
+            None => shown.retain(|end| end.size != written.end),
+        }
+    }
 }
 
 impl OpenFiles {
-    /// Tells the handles of `file` if a move has overtaken the end that it last showed. The caller must not have
+    /// Tells the handles of `file` if a move has overtaken any ends that it has shown. The caller must not have
     /// locked its staged writes.
     pub(crate) fn check_end(&self, file: &OpenFile, committed: &Attributes) {
-        let overtaken = file.shown_end.lock().take_if(|end| end.moves != lineage::moves(committed));
-        if let Some(End { size, is_firm: false, .. }) = overtaken {
-            self.handles_of(file.ino).iter().for_each(|open| open.old_ends.lock().add(size));
+        let overtaken: Vec<_> = {
+            let mut shown = file.shown_ends.lock();
+            let overtaken =
+                shown.extract_if(.., |end| end.moves != lineage::moves(committed)).collect();
+            shown.retain(|end| !lineage::is_truncated(end.version, committed.version));
+            overtaken
+        };
+        if !overtaken.is_empty() {
+            for open in self.handles_of(file.ino) {
+                open.old_ends.lock().add(&overtaken, committed);
+            }
         }
     }
 }

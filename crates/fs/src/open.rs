@@ -11,7 +11,7 @@ use tarn_format::{Ino, Kind};
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
-use crate::old_ends::{End, OldEnds};
+use crate::old_ends::{ClosedEnds, End, OldEnds};
 use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
@@ -42,8 +42,8 @@ pub(crate) struct OpenFile {
     pub(crate) largest_size: AtomicU64,
     /// The committed size that it last saw.
     pub(crate) known_end: Mutex<End>,
-    /// The committed size that it last showed, unless a move has overtaken that.
-    pub(crate) shown_end: Mutex<Option<End>>,
+    /// The committed sizes that it has shown since its last commit, unless a move has overtaken them.
+    pub(crate) shown_ends: Mutex<Vec<End>>,
     /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
     /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
     pub(crate) rewriter: Mutex<Option<Handle>>,
@@ -83,6 +83,7 @@ pub(crate) struct OpenHandle {
 pub(crate) struct OpenFiles {
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
+    pub(crate) closed_ends: ClosedEnds,
 }
 
 #[derive(Default)]
@@ -188,7 +189,7 @@ impl OpenFiles {
                 written_back: Mutex::default(),
                 largest_size: AtomicU64::new(0),
                 known_end: Mutex::new(End::of(&stat.attributes)),
-                shown_end: Mutex::new(Some(End::of(&stat.attributes))),
+                shown_ends: Mutex::new(self.closed_ends.take(ino, &stat.attributes)),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),
                 nameless: Mutex::default(),

@@ -206,6 +206,7 @@ impl Writes {
         }
         if spares == Spares::MovedAppends {
             open.old_ends.lock().note_write(&edit.replaces());
+            file.carry_ends(&edit.replaces());
         }
         let removed = matches!(edit, Edit::Truncate(_) | Edit::Punch(_))
             .then(|| (edit.replaces(), file.account.lock().charge()));

@@ -165,7 +165,7 @@ impl Survey {
         spares: Spares,
     ) -> Result<Self> {
         let (ino, range) = (open.file.ino, edit.replaces());
-        let is_at_old_end = open.old_ends.lock().contains(range.start);
+        let is_at_old_end = open.old_ends.lock().contains(range.start, &committed);
         let staged = &mut *open.file.staged.lock();
         let merge = Merge::of(transaction, ino, &committed, staged)?;
         // What is beyond a staged truncation has been noted already, unless this one takes its place.

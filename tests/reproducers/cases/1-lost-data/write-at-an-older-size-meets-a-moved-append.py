@@ -1,8 +1,6 @@
-"""A program that seeks to the end of a log and writes can still replace part of a closed record, which a third mount's close has moved there meanwhile.
+"""A program that seeks to the end of a log and writes replaces no part of a closed record, which a third mount's close has moved there meanwhile.
 
-That is so if the log grew once more before that close, if the size came from `stat` before the `open`, or if only the program's second write reaches the record.
-Cause: a file remembers only the last size that anybody on the mount was shown, the daemon itself included, and only a write that begins just there spares appends.
-Possible fix: after a move, have every write through an older descriptor spare the moved appends until it has read them. That leaves the size from before the `open`.
+That holds even if the log grew once more before that close, if the size came from `stat` before the `open`, or if only the program's second write reaches the record.
 """
 import contextlib
 import os

@@ -1,9 +1,4 @@
-"""A write at offset 0 gives EIO on a healthy mount, for as long as its descriptor is open, if the file was empty at the `open` and another mount has since moved an append.
-
-The program never asked for a size. It is so even after it has emptied the file itself, and the moved record is long gone.
-Cause: the size at the `open` counts as shown, and an old end is forgotten only by a read, which a descriptor with O_WRONLY cannot make (`fs/src/old_ends.rs`).
-Possible fix: count only sizes that a program was given, and forget old ends at a truncation.
-"""
+"""A write at offset 0 succeeds if the file was empty at the `open`, though another mount has since moved an append, and whether or not its program has emptied the file again."""
 import os
 
 
