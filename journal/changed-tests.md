@@ -238,3 +238,9 @@ One more was judged by a tester, at 7c05b019.
 | --- | --- |
 | `sqlite-with-dot-file-locks-loses-commits` runs in four journal modes (b9b3613f) | **Stricter.** The controls and the check are the same, and the old scene is the first of the four, with a `pragma` that sets the default. All four fail on 0c457dc2, and hold at 63984ea0. |
 | `exclusive-sqlite-overtakes-an-unsaved-log` also runs under a daemon in another pid namespace (60b2c54f) | **Stricter.** The old scene is untouched. The new one keeps the fix for exits from hiding the loss of this one. Both fail on 0c457dc2, and hold at 63984ea0. |
+
+## When `tarn destroy` began to watch an old head
+
+| Change | Verdict |
+| --- | --- |
+| `a_mounted_volume_is_refused_until_its_head_is_long_stale` runs on a paused clock (d954f058) | **As strict.** Its ages and checks are the same, and the clock only skips the new watch of 32 s. It never bounded the time. It still passes with the old rule put back, under which `a_head_that_looks_old_is_watched_for_a_whole_lease` fails. Neither test reaches the shorter watch, which only reproducers cover. |

@@ -15,3 +15,5 @@ The only other names that copies share are those of segments. All that is read f
 **Cost.** The first resume after an upgrade has no hint. Earlier builds read the new hints, and still have the bug. Zeros that a program has read and written back stay.
 
 **Test.** `copy-reads-its-originals-hint`, and `a_hint_that_was_named_after_a_writer_is_not_trusted`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c, and `a_hint_that_was_named_after_a_writer_is_not_trusted` fails without the check. One volume and its forks were mounted in turn by this build and by ae38934, and then 71999aae, with one cache. Each ran `gc`, `fork` and `fsck --data` on the other's hints. Nothing broke, and `upgrade.py` holds from both.

@@ -15,3 +15,5 @@ Always waiting 32 s was tried first, and was too slow for `destroy-interrupted-a
 What is left takes three things at once: a head that looks a minute old, a mount that cannot renew it for those 8 s, and an address that refuses calls though that mount is alive (`destroy-misses-a-stalled-mount-behind-a-firewall`, which is expected to fail).
 
 **Test.** `destroy-after-an-outage-takes-a-mounted-volume`, and `a_head_that_looks_old_is_watched_for_a_whole_lease`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c, and the Rust test fails if an age is believed at once. The shorter watch does not check that the store takes writes, so [one outage can be enough](destroy-during-an-outage-of-writes-takes-a-mounted-volume.md). That is no regression. Mounts of ae38934 and 71999aae are refused while they live, and not once they are long dead.

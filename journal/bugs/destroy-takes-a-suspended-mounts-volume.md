@@ -12,3 +12,5 @@ That mount came back at once, and its next fsync waited for 46 s and gave `EIO`.
 **Cost.** If one mount has died and the others have left, `tarn destroy` refuses until the head is a minute old, as it does when all have died.
 
 **Test.** `destroy-takes-a-suspended-mounts-volume`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. A volume whose second mount had been killed, and whose first was then unmounted, could still be destroyed at once.

@@ -12,3 +12,5 @@ A copy that is not destroyed keeps such pins on purpose, since it may be restore
 **Cost.** Three more reads for each such pin.
 
 **Test.** `destroyed-copy-keeps-its-objects`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. A destroyed original kept what five forks needed, and gave up its data and name with the last, as this build and the last two releases destroyed them in turn. Aliases of a bucket were not tried.

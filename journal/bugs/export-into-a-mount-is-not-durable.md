@@ -11,3 +11,5 @@
 **Cost.** Two more calls.
 
 **Test.** `export-into-a-mount-is-not-durable`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. An export into a mount with `--async-close` was whole on another mount. Other FUSE filesystems were not tried.

@@ -11,3 +11,5 @@
 **Cost.** As there.
 
 **Test.** `gateways-clock-destroys-a-mounted-volume`, `gateways-clock-destroys-a-stalled-mounts-volume`, `gateways-clock-undoes-a-fork` and `gateways-clock-unpins-a-mounted-snapshot`.
+
+**Attacked.** All four cases with a gateway's clock fail on 0c457dc2 and hold at 36ff6e0c. A snapshot that ae38934 or 71999aae had mounted stayed readable when this build deleted it and destroyed its volume.

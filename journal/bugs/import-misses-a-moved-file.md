@@ -13,3 +13,5 @@ That also catches a file that was empty and has been written since. A change tha
 **Cost.** A second pass over the metadata. An import now fails for changes that it used to pass over, such as one to a file that it had already read.
 
 **Test.** `import-misses-a-moved-file`, and `an_import_fails_for_a_change_to_what_it_has_no_bytes_to_read_of`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c, and the Rust test fails without the second pass. No import failed without need: from a disk, overlayfs, a snapshot, or a tree that two mounts had just written, with deferred closes or beside `tarn gc`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `lost-hint-is-called-damage`.
+
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. With a hint that was deleted, cut short, lengthened or zeroed, `fsck --data`, `fork`, `gc`, `export` and `destroy` succeeded, and mounts of the volume and its fork read right.

@@ -12,3 +12,5 @@ In other tries both commands failed, or the second `tarn umount` failed with `th
 **Cost.** As there.
 
 **Test.** `rival-mounts-share-a-directory`, and `rivals-clear-one-dead-mount`.
+
+**Attacked.** Both cases fail on 0c457dc2 and hold at 36ff6e0c. 24 volumes were mounted and unmounted at once, three times each, without a failure. The lock's own faults are [told with it](rival-umounts-remove-the-mount-beneath.md).

@@ -1,0 +1,9 @@
+# `tarn destroy` deleted a mounted volume during an outage of writes (open)
+
+**Found by** a tester of the fixes to the operator's tools.
+
+**How it showed.** For 70 s the store answered reads and failed writes. A `tarn destroy` that began 9 s before the end deleted a volume whose mount was healthy, in 3 runs of 3, one of them on 0c457dc2. The mount's address must refuse the command's calls. A firewall does that, and so does a mount with default settings that reaches the store through a proxy on its own machine. Otherwise the volume is refused.
+
+**Cause.** If every address refuses calls, `check_gone` watches the head for 8 s without first waiting for `may_write`, as `is_abandoned` does. So one outage both makes the head old and keeps it still. The command's own write is then repeated, and races the steward's.
+
+**Test.** `destroy-during-an-outage-of-writes-takes-a-mounted-volume`, which is expected to fail.

@@ -1,0 +1,9 @@
+# `tarn quota` blamed an old build for what a rival command had done (open)
+
+**Found by** a tester of the fixes to the operator's tools.
+
+**How it showed.** One command set a volume's first limit on bytes, while another set `--inodes none`. The first failed with `its steward is a build that knows nothing of quotas`. So it does on 0c457dc2. With `--inodes 100` both succeed.
+
+**Cause.** The second command finds no limit left, and so removes the record with which the first has begun the count. `count` takes a missing record for the work of an old steward, so the loop that should begin again never does.
+
+**Test.** `rival-quota-command-is-taken-for-an-old-build`, which is expected to fail.
