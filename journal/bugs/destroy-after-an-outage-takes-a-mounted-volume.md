@@ -8,12 +8,11 @@
 `move_log` uses the same test.
 
 **Fix.** An age of a minute now only raises the suspicion (`volume/src/abandonment.rs`). The command checks that the store answers writes, and then reads the head 32 times, a second apart. Any change means that the volume is mounted.
-That is a whole lease by the command's own clock. If every member's address refuses a connection, none is merely stalled, and 8 reads do, which would show a healthy steward behind a firewall.
-Always waiting 32 s was tried first, and was too slow for `destroy-interrupted-at-every-step`. `tarn move-log` does the same, and so does whoever removes the pin of a snapshot's mount, or an unfinished fork.
+That is a whole lease by the command's own clock.
+At first 8 reads did if every member's address refused connections, but a firewall does that for a living mount too. `tarn move-log` does the same, and so does whoever removes the pin of a snapshot's mount, or an unfinished fork.
 
-**Cost.** `tarn destroy` and `tarn move-log` take 8 s longer if the volume's mounts have died, or 32 s if their machines do not answer or go by names. `tarn gc` and `tarn snapshot --delete` take 32 s for every 16 pins of dead mounts or unfinished forks.
-What is left takes three things at once: a head that looks a minute old, a mount that cannot renew it for those 8 s, and an address that refuses calls though that mount is alive (`destroy-misses-a-stalled-mount-behind-a-firewall`, which is expected to fail).
+**Cost.** `tarn destroy` and `tarn move-log` take 32 s longer if the volume's mounts have died, so `destroy-interrupted-at-every-step` runs its rounds side by side. `tarn gc` and `tarn snapshot --delete` take 32 s for every 16 pins of dead mounts or unfinished forks.
 
-**Test.** `destroy-after-an-outage-takes-a-mounted-volume`, and `a_head_that_looks_old_is_watched_for_a_whole_lease`.
+**Test.** `destroy-after-an-outage-takes-a-mounted-volume`, `destroy-misses-a-stalled-mount-behind-a-firewall`, and `a_head_that_looks_old_is_watched_for_a_whole_lease`.
 
-**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c, and the Rust test fails if an age is believed at once. The shorter watch does not check that the store takes writes, so [one outage can be enough](destroy-during-an-outage-of-writes-takes-a-mounted-volume.md). That is no regression. Mounts of ae38934 and 71999aae are refused while they live, and not once they are long dead.
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c, and the Rust test fails if an age is believed at once. The shorter watch did not check that the store takes writes, so [one outage was enough](destroy-during-an-outage-of-writes-takes-a-mounted-volume.md). That was no regression. Mounts of ae38934 and 71999aae are refused while they live, and not once they are long dead.

@@ -1,4 +1,4 @@
-# `tarn destroy` deleted a mounted volume during an outage of writes (open)
+# `tarn destroy` deleted a mounted volume during an outage of writes
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** If every address refuses calls, `check_gone` watches the head for 8 s without first waiting for `may_write`, as `is_abandoned` does. So one outage both makes the head old and keeps it still. The command's own write is then repeated, and races the steward's.
 
-**Test.** `destroy-during-an-outage-of-writes-takes-a-mounted-volume`, which is expected to fail.
+**Fix.** The shorter watch has gone. The command always waits until the store answers a write, and then [watches for a whole lease](destroy-after-an-outage-takes-a-mounted-volume.md).
+
+**Cost.** `tarn destroy` and `tarn move-log` take 32 s, and no longer 8, if the volume's mounts have crashed.
+
+**Test.** `destroy-during-an-outage-of-writes-takes-a-mounted-volume`.

@@ -1,9 +1,5 @@
-"""For 70 s the store answers reads, and fails every write. A `tarn destroy` that began near the end deletes a volume whose mount is healthy,
-if that mount's address refuses its calls. Here a firewall does that. So does a mount that reaches the store through a proxy on its own
-machine, and therefore lists a loopback address.
-
-Cause: for mounts whose addresses refuse calls, `check_gone` watches the head for 8 s without first waiting until the store takes writes.
-Fix: wait for `may_write` there too, as `is_abandoned` does.
+"""For 70 s the store answers reads, and fails every write. A `tarn destroy` that began near the end must refuse a volume whose mount is
+healthy, even if a firewall refuses its calls to that mount.
 """
 import threading
 import time

@@ -1,8 +1,5 @@
-"""A volume's only mount stalls for 20 s behind a firewall that rejects calls. Through a gateway whose clock makes the head look old,
-`tarn destroy` deletes the volume, where it should refuse.
-
-Cause: a mount whose address refuses calls is taken for dead once the head has stood for 8 s more.
-Fix: always watch the head for a whole lease, at the cost of 32 s for every crashed volume.
+"""A volume's only mount stalls for 20 s behind a firewall that rejects calls, and a gateway's clock makes the head look old.
+`tarn destroy` must refuse.
 """
 import email.utils
 import threading

@@ -4,8 +4,10 @@ succeeds only if no file's bytes are left there, and one at the right endpoint a
 import itertools
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 SECRET = os.urandom(4096)
+BATCH = 8
 TIMEOUT = 240
 
 
@@ -16,33 +18,53 @@ def run(rig):
     def left(name):
         return [path for path in (rig.home / "log" / f"{name}.d").rglob("*") if path.is_file()]
 
-    def is_interrupted(name, steps):
-        rig.url = f"s3://b/{name}"
-        rig.tarn("create", rig.url, "--log", f"s3://{name}/log", check=True)
-        (rig.mount(name) / "secret").write_bytes(SECRET)
+    def crash(name):
+        url = f"s3://b/{name}"
+        rig.tarn("create", url, "--log", f"s3://{name}/log", check=True)
+        (rig.mount(name, url=url) / "secret").write_bytes(SECRET)
         rig.kill(name)
         assert left(name)
         # A crashed volume may be destroyed once its head is a minute old.
         for path in (rig.home / "store").rglob("*"):
             os.utime(path, (0, path.stat().st_mtime - 120))
+
+    def destroy(name, **options):
+        return rig.tarn("destroy", f"s3://b/{name}", "--yes", **options)
+
+    def is_interrupted(name, steps):
         writes = itertools.count()
 
         def hook(method, path, headers, forward):
-            return forward() if method in ("GET", "HEAD") or next(writes) < steps else (403, [], b"<Error><Code>AccessDenied</Code></Error>")
+            # The probe for whether the store takes writes changes nothing, so it is no step.
+            is_allowed = method in ("GET", "HEAD") or path.endswith("/probe/permission") or next(writes) < steps
+            return forward() if is_allowed else (403, [], b"<Error><Code>AccessDenied</Code></Error>")
 
         env = rig.proxy(hook) | {"TARN_LOG_ENDPOINT_URL": rig.proxy(hook, log)["AWS_ENDPOINT_URL"]}
-        return rig.tarn("destroy", rig.url, "--yes", env=env).returncode != 0
+        return destroy(name, env=env).returncode != 0
 
-    for steps in itertools.count(1):
-        if not is_interrupted(f"right-{steps}", steps):
-            break
-        done = rig.tarn("destroy", rig.url, "--yes")
+    def rounds():
+        """Each first run watches its head for a lease, so several run side by side."""
+        for first in itertools.count(1, BATCH):
+            batch = range(first, first + BATCH)
+            volumes = {f"{endpoint}-{steps}": steps for steps in batch for endpoint in ("right", "wrong")}
+            for name in volumes:
+                crash(name)
+            with ThreadPoolExecutor(len(volumes)) as pool:
+                outcomes = dict(zip(volumes, pool.map(is_interrupted, volumes, volumes.values())))
+            for steps in batch:
+                if not outcomes[f"right-{steps}"]:
+                    return
+                yield steps
+
+    for steps in rounds():
+        done = destroy(f"right-{steps}")
         rig.expect(done.returncode == 0 and not left(f"right-{steps}"), f"after {steps} steps, a repeat does not finish: {done.stderr}")
-        is_interrupted(f"wrong-{steps}", steps)
-        if rig.tarn("destroy", rig.url, "--yes", env={"TARN_LOG_ENDPOINT_URL": main}).returncode:
-            rig.tarn("destroy", rig.url, "--yes", check=True)
+        if destroy(f"wrong-{steps}", env={"TARN_LOG_ENDPOINT_URL": main}).returncode:
+            destroy(f"wrong-{steps}", check=True)
         rig.expect(not any(SECRET in path.read_bytes() for path in left(f"wrong-{steps}")), f"after {steps} steps, a file's bytes stay in the log")
 
+    rig.url = "s3://b/lost"
+    crash("lost")
     assert is_interrupted("lost", 1)
     shutil.rmtree(rig.home / "log" / "lost.d")
     if rig.tarn("destroy", rig.url, "--yes").returncode:
