@@ -1,4 +1,4 @@
-# `tarn quota` blamed an old build for what a rival command had done (open)
+# `tarn quota` blamed an old build for what a rival command had done
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The second command finds no limit left, and so removes the record with which the first has begun the count. `count` takes a missing record for the work of an old steward, so the loop that should begin again never does.
 
-**Test.** `rival-quota-command-is-taken-for-an-old-build`, which is expected to fail.
+**Fix.** The steward is blamed only if the record is there and has not been counted. If it has gone, the command begins again.
+
+**Cost.** A second count, in that race alone.
+
+**Test.** `rival-quota-command-is-taken-for-an-old-build`.

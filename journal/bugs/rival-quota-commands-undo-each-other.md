@@ -12,4 +12,4 @@
 
 **Test.** `rival-quota-commands-undo-each-other`.
 
-**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. In 12 races for a first limit, none that had been set was lost, and the count was right. But a rival's `none` [fails the command with a false reason](rival-quota-command-is-taken-for-an-old-build.md), as it did before.
+**Attacked.** The case fails on 0c457dc2 and holds at 36ff6e0c. In 12 races for a first limit, none that had been set was lost, and the count was right. But a rival's `none` [failed the command with a false reason](rival-quota-command-is-taken-for-an-old-build.md), as it did before.

@@ -109,10 +109,13 @@ async fn count(filesystem: &Filesystem) -> Result<(), Failure> {
         tokio::time::sleep(Timing::READ_LEASE).await;
     }
     filesystem.collect_garbage().await.map_err(unfinished)?;
-    filesystem.quotas.space().await.map_err(unfinished)?.map(drop).ok_or_else(|| {
-        Failure::new("its steward is a build that knows nothing of quotas")
-            .hint("Upgrade its mounts, or wait until it is paused.")
-    })
+    let is_counted = filesystem.quotas.space().await.map_err(unfinished)?.is_some();
+    // If a rival has removed the quota, there was nothing to count, and `set` begins again.
+    if is_counted || !filesystem.quotas.is_set().await.map_err(unfinished)? {
+        return Ok(());
+    }
+    Err(Failure::new("its steward is a build that knows nothing of quotas")
+        .hint("Upgrade its mounts, or wait until it is paused."))
 }
 
 fn unfinished(_: Errno) -> Failure {

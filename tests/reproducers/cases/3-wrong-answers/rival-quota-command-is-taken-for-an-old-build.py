@@ -1,8 +1,4 @@
-"""One `tarn quota` sets a volume's first limit on bytes, while another sets `--inodes none`. The first fails, and says that the steward is
-a build that knows nothing of quotas.
-
-Cause: the second finds no limit left, and removes the record with which the first has begun the count. `count` takes that for an old steward.
-Fix: leave that record alone unless a limit is being removed, or begin again if it has gone.
+"""One `tarn quota` sets a volume's first limit on bytes, while another sets `--inodes none`. Both must succeed.
 """
 import time
 from concurrent.futures import ThreadPoolExecutor
