@@ -1,4 +1,4 @@
-# `tarn umount` removed the filesystem beneath a volume that `umount` had just removed (open)
+# `tarn umount` removed the filesystem beneath a volume that `umount` had just removed
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,10 @@
 
 **Cause.** The command finds its mount in the table of mounts, and then unmounts by path. `umount` does not share [its lock](rival-umounts-remove-the-mount-beneath.md). The race lasts as long as reading and parsing the rest of that table, so a `statx` of the mount's id just before the call would shorten it, though not end it.
 
-**Test.** `plain-umount-race-removes-the-mount-beneath`, which is expected to fail.
+**Fix.** A lazy or forced unmount names the mount by a descriptor, whose device it has checked. That would keep an idle mount busy, so that one is removed with `MNT_EXPIRE`, of which a first call only marks a mount, and a second removes it.
+Each call follows a check that the volume is still there, so the mount beneath gets at most one (`MountEntry::expire`).
+
+**Cost.** Any use of the mount in the microseconds between the two calls counts as busy, and the command tries again. If the table of mounts changes meanwhile, the gap is as long as reading it.
+Without root, `fusermount3` still goes by path, but removes only that user's FUSE mounts. A mount that somebody puts on top at that instant can still be the one that a lazy unmount removes.
+
+**Test.** `plain-umount-race-removes-the-mount-beneath`. `umount-of-a-polled-mount` keeps that cost in bounds.

@@ -1,4 +1,4 @@
-# A stopped `tarn umount` kept the daemon from obeying SIGTERM for 40 s (open)
+# A stopped `tarn umount` kept the daemon from obeying SIGTERM for 40 s
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `unmount_when_idle` keeps the lock through its 2 s of sleeps. The daemon waits 20 s for it in `Serving::until`, and 20 s more in `Attachment::drop`, before it commits anything.
 
-**Test.** `stopped-umount-holds-up-sigterm`, which is expected to fail.
+**Fix.** The command holds the lock for each try, and not between them. A stopping daemon waits for the lock once, for a second, and then goes without.
+
+**Cost.** If the daemon or a rival removes a busy mount between two tries, the command fails, and says that the volume is no longer there.
+
+**Test.** `stopped-umount-holds-up-sigterm`.

@@ -1,4 +1,4 @@
-# One sandbox's `tarn umount` held up the commands of another (open)
+# One sandbox's `tarn umount` held up the commands of another
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `byte_for` depends on the path alone, and the lock is kept while the command sleeps between its tries.
 
-**Test.** `umount-holds-up-another-namespace`, which is expected to fail.
+**Fix.** The lock's byte depends on the mount namespace too, and the lock is free between tries.
+
+**Cost.** Commands in two namespaces whose mounts propagate to each other no longer share a lock. Root's unmounts [spare the mount beneath](plain-umount-race-removes-the-mount-beneath.md) without one.
+
+**Test.** `umount-holds-up-another-namespace`.

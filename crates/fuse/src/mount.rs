@@ -57,6 +57,8 @@ pub struct Serving {
 struct Attachment {
     entry: MountEntry,
     notifier: Arc<Notifier>,
+    /// Taken when it is about to leave.
+    lock: Option<MountLock>,
 }
 
 impl Mount {
@@ -71,7 +73,7 @@ impl Mount {
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
         let notifier =
             Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
-        let attachment = Attachment { entry, notifier: Arc::new(notifier) };
+        let attachment = Attachment { entry, notifier: Arc::new(notifier), lock: None };
         connection::negotiate(&device)?;
         let sentinel = Sentinel::new(!options.is_snapshot)?;
         if let Err(error) = sentinel.post(&attachment.entry, attachment.notifier.device()) {
@@ -91,14 +93,14 @@ impl Mount {
 
     /// Where it is.
     pub fn place(&self) -> Place {
-        let Attachment { entry, notifier } = &self.attachment;
+        let Attachment { entry, notifier, .. } = &self.attachment;
         Place { entry: entry.clone(), notifier: notifier.clone() }
     }
 
     /// Starts answering. Requests that must wait become tasks of the current runtime.
     pub fn serve(self, filesystem: Arc<Filesystem>) -> io::Result<Serving> {
         let Self { device, attachment, sentinel, is_read_only } = self;
-        let Attachment { entry, notifier } = &attachment;
+        let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = OwnCalls::new(entry.clone(), devices);
         let adapter = Adapter::new(filesystem, notifier.clone(), own_calls, sentinel);
@@ -133,25 +135,32 @@ impl Serving {
     ///
     /// When this returns, no `write()` call is half-way through and no new one can start, so every
     /// file may be committed. And the kernel has no pages that would go out of date.
-    pub async fn until(self, stop: impl Future<Output = ()>) {
-        let lock = tokio::select! {
-            () = self.readers.ended() => None,
+    pub async fn until(mut self, stop: impl Future<Output = ()>) {
+        tokio::select! {
+            () = self.readers.ended() => {}
             () = stop => {
                 // Holding on makes the mount busy, which would fail a `tarn umount` that has the lock.
-                let lock = MountLock::take(&self.attachment.entry.directory);
+                self.attachment.lock();
                 self.dispatcher.adapter.cache.own_calls.hold_on();
-                Some(lock)
             }
-        };
-        drop((self.attachment, lock));
+        }
+        drop(self.attachment);
         self.dispatcher.adapter.handles.stop_writes().await;
         self.dispatcher.adapter.handles.withdraw_pages().await;
     }
 }
 
+impl Attachment {
+    fn lock(&mut self) {
+        if self.lock.is_none() && self.notifier.is_connected() {
+            self.lock = Some(MountLock::take_if_prompt(&self.entry.directory));
+        }
+    }
+}
+
 impl Drop for Attachment {
     fn drop(&mut self) {
-        let _lock = self.notifier.is_connected().then(|| MountLock::take(&self.entry.directory));
+        self.lock();
         // Our mount may have been detached already, and another may be in its place. Once our
         // connection has ended, that other mount can even have our device number.
         let detached = match MountEntry::at(&self.entry.directory) {

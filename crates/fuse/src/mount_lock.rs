@@ -3,7 +3,7 @@
 //! The kernel mounts and unmounts by path. So what a process has found on a directory is what it acts on
 //! only if no rival acts in between.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
@@ -15,6 +15,7 @@ use rustix::process::geteuid;
 
 /// A holder takes a few seconds at most, unless it has been paused.
 const TRIES: u32 = 4000;
+const BRIEF_TRIES: u32 = 200;
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A POSIX lock on one byte of a file that no other user can open, and so none can hold up.
@@ -29,9 +30,19 @@ impl MountLock {
     /// Waits for the lock on `directory`, a path from [`resolve`](crate::resolve). A user who has no
     /// runtime directory to write in goes without.
     pub fn take(directory: &Path) -> io::Result<Self> {
+        Self::take_within(directory, TRIES)
+    }
+
+    /// The same for a daemon that is stopping, and has changes to save. It soon goes without.
+    pub(crate) fn take_if_prompt(directory: &Path) -> Self {
+        Self::take_within(directory, BRIEF_TRIES).unwrap_or(Self { _file: None })
+    }
+
+    fn take_within(directory: &Path, tries: u32) -> io::Result<Self> {
         let Ok(file) = open() else { return Ok(Self { _file: None }) };
-        for _ in 0..TRIES {
-            match try_lock(&file, byte_for(directory)) {
+        let byte = byte_for(directory);
+        for _ in 0..tries {
+            match try_lock(&file, byte) {
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EACCES)) => {
                     thread::sleep(RETRY_INTERVAL);
                 }
@@ -51,10 +62,12 @@ fn open() -> io::Result<File> {
     File::options().write(true).custom_flags(flags).mode(0o600).open(path)
 }
 
-/// From the FNV-1a hash of the path, on which all builds agree.
+/// From the FNV-1a hash of the mount namespace and the path, on which all builds agree.
 fn byte_for(directory: &Path) -> libc::off_t {
     let mix = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
-    (directory.as_os_str().as_bytes().iter().fold(0xcbf2_9ce4_8422_2325, mix) >> 2) as libc::off_t
+    let namespace = fs::read_link("/proc/self/ns/mnt").unwrap_or_default();
+    let bytes = namespace.as_os_str().as_bytes().iter().chain(directory.as_os_str().as_bytes());
+    (bytes.fold(0xcbf2_9ce4_8422_2325, mix) >> 2) as libc::off_t
 }
 
 fn try_lock(file: &File, byte: libc::off_t) -> io::Result<()> {

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags, openat, statx};
+use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, UnmountFlags, fsconfig_create, fsmount, fsopen,
 };
@@ -83,17 +85,18 @@ impl MountEntry {
         Ok(Self::find(&fs::read("/proc/self/mountinfo")?, directory))
     }
 
-    /// Takes the mount out of the tree, as root or else through `fusermount3`. That goes by path, so
-    /// the caller must have held the directory's [`MountLock`](crate::MountLock) since it found this.
+    /// Takes the mount out of the tree, and fails if it is no longer the uppermost on its directory.
+    ///
+    /// Without root this takes `fusermount3`, which goes by path alone. And a new mount can be just like
+    /// one that has gone. So the caller holds the directory's [`MountLock`](crate::MountLock).
     pub fn unmount(&self, how: Unmount) -> io::Result<()> {
-        let (flags, helper_flags) = match how {
-            Unmount::IfIdle => (UnmountFlags::empty(), "-u"),
-            Unmount::Detach => (UnmountFlags::DETACH, "-uz"),
-            Unmount::Abort => (UnmountFlags::DETACH | UnmountFlags::FORCE, "-uz"),
+        let (outcome, helper_flags) = match how {
+            Unmount::IfIdle => (self.expire(), "-u"),
+            Unmount::Detach => (self.detach(UnmountFlags::empty()), "-uz"),
+            Unmount::Abort => (self.detach(UnmountFlags::FORCE), "-uz"),
         };
-        match rustix::mount::unmount(&self.directory, flags) {
-            Err(rustix::io::Errno::PERM) => {}
-            outcome => return Ok(outcome?),
+        if outcome.as_ref().err().and_then(Errno::from_io_error) != Some(Errno::PERM) {
+            return outcome;
         }
         if how == Unmount::Abort {
             // `fusermount3` cannot abort a connection, but the mount's owner may write to its abort
@@ -105,9 +108,44 @@ impl MountEntry {
             helper.env("LC_ALL", "C").arg(helper_flags).arg("--").arg(&self.directory).output()?;
         match String::from_utf8_lossy(&output.stderr).trim() {
             _ if output.status.success() => Ok(()),
-            complaint if complaint.ends_with("busy") => Err(rustix::io::Errno::BUSY.into()),
+            complaint if complaint.ends_with("busy") => Err(Errno::BUSY.into()),
             complaint => Err(io::Error::other(complaint)),
         }
+    }
+
+    /// Names the mount by a descriptor, which cannot lead to the one beneath.
+    fn detach(&self, flags: UnmountFlags) -> io::Result<()> {
+        let root =
+            rustix::fs::open(&self.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let found =
+            statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        if format!("{}:{}", found.stx_dev_major, found.stx_dev_minor) != self.device {
+            return Err(displaced());
+        }
+        let link = format!("/proc/self/fd/{}", root.as_raw_fd());
+        Ok(rustix::mount::unmount(link, flags | UnmountFlags::DETACH)?)
+    }
+
+    /// Removes the mount if it is idle. A descriptor would keep it busy, so this must go by path.
+    ///
+    /// With `MNT_EXPIRE`, one call only marks an idle mount, and the next removes it. Each call follows
+    /// a check that this mount is there, so the one beneath gets at most one, whatever a rival does.
+    /// Any use of a mount clears its mark, which is why only the table is asked.
+    fn expire(&self) -> io::Result<()> {
+        let table = File::open("/proc/self/mountinfo")?;
+        for is_marked in [false, true] {
+            if !is_marked || has_changed(&table)? {
+                let uppermost = Self::find(&fs::read("/proc/self/mountinfo")?, &self.directory);
+                if uppermost.as_ref() != Some(self) {
+                    return Err(displaced());
+                }
+            }
+            match rustix::mount::unmount(&self.directory, UnmountFlags::EXPIRE) {
+                Err(Errno::AGAIN) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+        Err(Errno::BUSY.into())
     }
 
     /// Whether this only shows, in a second place, all or part of the mount that its daemon made.
@@ -209,6 +247,15 @@ impl MountEntry {
 pub fn mount_points() -> io::Result<Vec<PathBuf>> {
     let table = fs::read("/proc/self/mountinfo")?;
     Ok(rows(&table).filter_map(|fields| Some(unescape(fields.get(4)?).into())).collect())
+}
+
+fn displaced() -> io::Error {
+    io::Error::other("the volume is no longer the mount there")
+}
+
+/// Whether anything has been mounted or unmounted since `table` was opened.
+fn has_changed(table: &File) -> io::Result<bool> {
+    Ok(poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default()))? > 0)
 }
 
 /// The fields of each mount, the latest first.

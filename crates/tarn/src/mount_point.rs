@@ -67,16 +67,15 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
 }
 
 /// The kernel can keep a mount busy for a moment after a program with several threads has exited.
-pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
+///
+/// The directory's lock is `held` for each try, and is free for others in between.
+pub(crate) fn unmount_when_idle(entry: &MountEntry, mut held: MountLock) -> Result<(), Failure> {
     for _ in 0..=BUSY_RETRIES {
-        // Other programs, such as `umount`, take no lock.
-        if MountEntry::at(&entry.directory)?.as_ref() != Some(entry) {
-            let directory = entry.directory.display();
-            return Err(Failure::new(format!("the volume is no longer the mount at {directory}")));
-        }
         match entry.unmount(Unmount::IfIdle) {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
-                thread::sleep(BUSY_RETRY_INTERVAL)
+                drop(held);
+                thread::sleep(BUSY_RETRY_INTERVAL);
+                held = lock(&entry.directory)?;
             }
             outcome => return outcome.map_err(|error| Failure::at(&entry.directory, error)),
         }
@@ -91,12 +90,12 @@ pub(crate) fn unmount_when_idle(entry: &MountEntry) -> Result<(), Failure> {
 /// directory that was named.
 pub(crate) fn vacate(place: &Place, unmounted: &str) -> Result<(), Failure> {
     let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
-    let _lock = lock(&entry.directory)?;
+    let held = lock(&entry.directory)?;
     // Its number may have gone to another mount during that wait.
     let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
     let own = entry.directory.to_string_lossy();
     let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {
-        unmount_when_idle(entry)
+        unmount_when_idle(entry, held)
     } else {
         Err(Failure::new(format!("the volume is still mounted at {own}")))
     };

@@ -1,8 +1,5 @@
-"""A volume is mounted over a tmpfs. `tarn umount` is waiting for it to be idle, when `umount -l` removes it. The command can then remove
-the tmpfs, with its files, and succeed. Many other mounts make that likely, since their table takes long to read.
-
-Cause: the command finds its mount in that table, and then unmounts by path. Only `tarn` commands of one user, with one writable /run, share its lock.
-Fix: none is known, since the kernel unmounts only by path, and a descriptor would keep the mount busy. A last `statx` would shorten the race.
+"""A volume is mounted over a tmpfs. `tarn umount` is waiting for it to be idle, when `umount -l` removes it. The tmpfs must stay, with its
+files. Many other mounts widen the race, since their table takes long to read.
 """
 import ctypes
 import os

@@ -1,8 +1,5 @@
-"""A `tarn umount` is stopped, as by Ctrl-Z, while it waits for a busy mount. The daemon then does nothing about SIGTERM for 40 s. Whoever kills
-it after 10 s, as Docker does, loses what was written to files that are still open.
-
-Cause: the daemon waits 20 s for the directory's lock in `Serving::until`, and 20 s more in `Attachment::drop`, and only then commits.
-Fix: hold the lock for each try at a busy mount, and not between them. And let a stopping daemon wait only once, and briefly.
+"""A `tarn umount` is stopped, as by Ctrl-Z, while it waits for a busy mount. The daemon must still obey SIGTERM within the 10 s that Docker
+gives it, and save what was written to files that are still open.
 """
 import os
 import signal

@@ -1,8 +1,5 @@
-"""Two sandboxes share /run, and each has its own mount namespace, with its own volume on the same path. While `tarn umount` waits for the
-one's busy mount, the other can neither mount nor unmount. If the first is frozen just then, the other's commands fail after 20 s.
-
-Cause: the byte of the lock depends on the path alone.
-Fix: mix in the mount namespace, or hold the lock for each try at a busy mount, and not between them.
+"""Two sandboxes share /run, and each has its own mount namespace, with its own volume on the same path. A `tarn umount` is frozen while it
+waits for the one's busy mount. The other must still be able to unmount.
 """
 import signal
 import subprocess
