@@ -57,7 +57,7 @@ These came after 71999aae.
 - **`truncate`** [waits for the other mounts' kernels](bugs/truncate-outruns-other-mounts-mappings.md). A close waits for up to 0.3 s for [those of writers that their daemon cannot see](bugs/unseen-write-after-growth-fails.md).
 - **Scattered stores to a mapping** can be [uploaded again](bugs/scattered-stores-outnumber-a-commit.md), and their commit can [hold other mounts up](bugs/other-mounts-commits-starve-scattered-stores.md) for about a second.
 - **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms, and does so for [40 ms after its second try](bugs/two-unseen-roots-lose-races.md).
-- **An `open` or `chdir` of a moved directory that is open already** can [wait for its busy parents](bugs/busy-parent-leaves-a-lock-behind.md), for 0.1 to 30 s, and can give `ESTALE` where its lock could have had two holders.
+- **An `open` or `chdir` of a moved directory that is open already** can [wait for its busy parents](bugs/busy-parent-leaves-a-lock-behind.md), for 0.1 to 30 s, and a program that has been left behind there [cannot lock it](bugs/left-behind-program-cannot-open-its-directory.md) meanwhile.
 - **Small additions.** [`unlink` and `rename`](bugs/link-fails-beside-an-unlink.md) look at their name once more, and [a directory's move](bugs/moved-directory-shows-a-made-up-name.md) takes one more lookup.
   [A removed file that is still held](bugs/thousands-of-nameless-files-count-twice.md) costs a message to each mount. A read-only mount with no steward makes a GET every 0.6 s while it is in use.
 - **Memory.** The [sentinel](bugs/stale-pages-after-daemon-ends.md) takes 1.1 MB and not 0.1. Under attack, a daemon can have [about 1,600 more threads](bugs/stalled-callers-take-the-threads.md).

@@ -14,7 +14,7 @@ An open of another node holds no lock, and so can wait. Unless the first is clos
 A `chdir` that can be seen does the same. A stand-in does not become the main node while another is open.
 
 **Cost.** Such a call waits for as long as the parents are busy, up to 15 s for each of its two tries. It fails with `ESTALE` if the second meets another node too. That takes two such moves, or a path that starts inside the wrong node:
-a program that has been left behind cannot open `.` while another has the directory open (`left-behind-program-cannot-open-its-directory`). The daemon cannot know whether either will lock it.
+a program that had been left behind could not open `.` while another had the directory open, [until that was mended](left-behind-program-cannot-open-its-directory.md).
 A filesystem that was mounted below the second node is detached. No format or protocol changed.
 
 **What is left.** A watch, or a working directory, does not show as a descriptor does, so those can still be left behind (`busy-parent-leaves-a-watch-behind`). Turning back every call that uses a stand-in would keep them.
@@ -27,4 +27,4 @@ A node in [a layer of overlayfs](overlay-goes-through-a-moved-directory.md) must
 Now and then all calls there stalled for 2 or 4 s, as they did before. The promise check held with `aimed` (seeds 108 and 360472) and `rough` (742331), each of which had broken 49.
 
 **Attacked again.** With random moves, exchanges and inversions of eight locked directories, and with lockers and tree walkers beside saves and syncs in both parents, also in a container. No lock had two holders, where the earlier build had 16 to 24 in 29 moves, and no open by name failed.
-But the cost is common under that load: over half of the programs that entered the directory got `ESTALE` from a listing, one in fifteen with saves alone, and none with idle parents. And a directory that is moved out of the daemon's reach [cannot be opened](open-directory-moved-out-of-reach-cannot-be-opened.md). Both are new with this fix.
+But the cost is common under that load: over half of the programs that entered the directory got `ESTALE` from a listing, one in fifteen with saves alone, and none with idle parents. And a directory that is moved out of the daemon's reach [cannot be opened](open-directory-moved-out-of-reach-cannot-be-opened.md). Both came with this fix, and [guards have since taken the place of those errors](left-behind-program-cannot-open-its-directory.md).

@@ -6,4 +6,11 @@
 
 **Cause.** `reinstate` (`fuse/src/namespace/rivals.rs`) gives up on a place that it cannot reach, but the open is turned back all the same, and meets the same rival again.
 
+**Fix.** An open is turned back only if the other node has taken the name. [Otherwise it goes ahead](left-behind-program-cannot-open-its-directory.md).
+
+**Cost.** Each such open takes some tenths of a second, in which the daemon tries to get there.
+
+**What is left.** The daemon cannot guard a node that it cannot open, nor more than 64 for one user. It then tries the lock of the first node, and refuses the open only while that is held (`locked-directory-moved-out-of-reach-cannot-be-opened`).
+Two programs that both open the directory before either locks it can both get the lock (`directory-moved-out-of-reach-has-two-holders`). The try can make a `flock -n` in the same microseconds fail.
+
 **Test.** `open-directory-moved-out-of-reach-cannot-be-opened`. It holds if nobody keeps the directory open. The daemon is root, without its two capabilities to search any directory.

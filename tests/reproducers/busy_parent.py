@@ -5,10 +5,10 @@ import threading
 import time
 
 
-def prepare(rig):
-    """Returns two mounts that have `old/work/inner` and `new`."""
+def prepare(rig, prefix=tuple):
+    """Returns two mounts that have `old/work/inner` and `new`. `prefix()` is for the second."""
     rig.start(latency="5")
-    there, here = rig.mount("there"), rig.mount("here")
+    there, here = rig.mount("there"), rig.mount("here", prefix=prefix())
     (here / "old/work/inner").mkdir(parents=True)
     (here / "new").mkdir()
     return there, here
@@ -35,3 +35,4 @@ def moved(rig, there, here):
     for thread in threads:
         thread.join()
     rig.control(latency_ms="5")
+    os.close(old)

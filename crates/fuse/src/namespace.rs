@@ -3,6 +3,7 @@
 
 mod changes;
 mod contests;
+mod guards;
 mod moves;
 mod parents;
 mod rivals;
@@ -16,6 +17,7 @@ use tarn_fs::{Errno, Filesystem, Result, Stat};
 pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
 use self::moves::Moves;
+use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
@@ -50,6 +52,7 @@ pub(crate) struct Namespace {
     pub(crate) cached_names: CachedNames,
     moves: Moves,
     contests: Contests,
+    restarts: Restarts,
 }
 
 impl Namespace {
@@ -65,6 +68,7 @@ impl Namespace {
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
             contests: Contests::new(),
+            restarts: Restarts::default(),
         }
     }
 

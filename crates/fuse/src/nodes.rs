@@ -36,7 +36,7 @@ pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::open_directories::Claim;
-use self::open_directories::OpenDirectory;
+use self::open_directories::OpenNode;
 pub(crate) use self::open_files::Access;
 use self::open_files::Open;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -51,7 +51,8 @@ pub(crate) struct Nodes {
     nodes: Sharded<NodeId, Node>,
     /// Lock this before changing a directory's dentry or removing its node.
     directories: Mutex<Directories>,
-    open_directories: Sharded<Ino, OpenDirectory>,
+    /// In the order in which they were opened.
+    open_directories: Sharded<Ino, Vec<OpenNode>>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
     /// Spares the other mounts the search for a layer of overlayfs above each directory.

@@ -10,6 +10,7 @@
 //! caller has open.
 
 mod attempt;
+mod directory_lock;
 mod target;
 
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
@@ -24,6 +25,7 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
 
 use self::attempt::attempt;
+pub(crate) use self::directory_lock::Guard;
 pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;

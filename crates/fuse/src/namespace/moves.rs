@@ -363,7 +363,7 @@ impl Namespace {
     }
 
     /// A name that is too long for a real one, and new, so that the kernel has nothing there.
-    fn make_up_name(&self, parent: NodeId) -> Vec<u8> {
+    pub(super) fn make_up_name(&self, parent: NodeId) -> Vec<u8> {
         let is_longest = parent == LIMBO && self.moves.may_use_longest_name.load(SeqCst);
         let digits = if is_longest { LONGEST_NAME_BYTES - 1 } else { NAME_BYTES };
         format!("-{:0digits$}", self.moves.names_made.fetch_add(1, SeqCst)).into()

@@ -73,10 +73,9 @@ impl Namespace {
         let takes_lock = call.is_some_and(|call| {
             call.changes_names() || call.checks_under_lock() || call.number == libc::SYS_bind
         });
-        // It could not open the directory from inside. If the stand-in has no name, a restart would not avoid it.
+        // It could not lock the directory from inside.
         if call.is_some_and(|call| call.is_made && call.number == libc::SYS_chdir)
             && self.nodes.is_stand_in(directory)
-            && self.nodes.dentry_of(directory).is_some()
         {
             self.give_way_to_rival(caller, directory).await?;
         }

@@ -3,10 +3,13 @@
 //! A lookup holds the new parent's lock, so it cannot wait long for a move, and may show a stand-in. But the
 //! `open` or `chdir` that follows holds no lock. It waits until the open node has been moved, and is then turned
 //! back with ESTALE, so that the kernel walks its path again. If that path does not pass the directory's name,
-//! or the node cannot be moved, the call fails.
+//! or the node cannot be moved, the call goes ahead, and its node is guarded (`guards.rs`).
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use tarn_format::Ino;
 use tarn_fs::{Errno, Result};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +25,24 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const CLOSE_PATIENCE: Duration = Duration::from_millis(100);
 /// Both of a call's tries, with their lookups, must fit its deadline.
 const MOVE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a call that has been turned back is expected to take to come again.
+const RESTART_TIME: Duration = Duration::from_secs(2);
+
+/// When a call was last turned back from each directory. Nothing in a request shows that it is a call's second try.
+#[derive(Default)]
+pub(super) struct Restarts(Mutex<HashMap<Ino, Instant>>);
+
+impl Restarts {
+    fn note(&self, directory: Ino) {
+        let mut restarts = self.0.lock();
+        restarts.retain(|_, at| at.elapsed() < RESTART_TIME);
+        restarts.insert(directory, Instant::now());
+    }
+
+    fn is_due(&self, directory: Ino) -> bool {
+        self.0.lock().get(&directory).is_some_and(|at| at.elapsed() < RESTART_TIME)
+    }
+}
 
 impl Namespace {
     /// Call this for each OPENDIR, and keep what it returns for as long as the handle.
@@ -34,27 +55,33 @@ impl Namespace {
         if self.own_calls.node_of(caller).is_some() || self.nodes.is_dead(directory) {
             return Ok(None);
         }
-        loop {
-            if let Some(claim) = self.nodes.claim(directory) {
-                if self.nodes.is_stand_in(directory) {
-                    self.nodes.promote(directory);
-                }
-                return Ok(Some(claim));
-            }
-            if self.nodes.is_shared_with_layer(directory) {
-                return Ok(None);
-            }
+        if self.nodes.rival_of(directory).is_some() {
             Box::pin(self.give_way_to_rival(caller, directory)).await?;
         }
+        let (claim, place) = self.nodes.claim(directory);
+        match place {
+            None if self.nodes.is_stand_in(directory) => self.nodes.promote(directory),
+            None => {}
+            Some(_) if self.nodes.is_shared_with_layer(directory) => return Ok(None),
+            Some(place) => Box::pin(self.guard(caller, directory, &place)).await?,
+        }
+        Ok(Some(claim))
     }
 
-    /// Returns once `directory` has no rival, or fails once the rival has its name. `caller` must hold no lock.
+    /// Fails once a rival has taken the path of `directory`. So a call that starts again and still comes to
+    /// `directory` does not fail twice. `caller` must hold no lock.
     pub(super) async fn give_way_to_rival(
         &'static self,
         caller: Thread,
         directory: NodeId,
     ) -> Result<()> {
-        let Some(rival) = self.nodes.rival_of(directory) else { return Ok(()) };
+        let rival = self.nodes.rival_of(directory).filter(|_| self.nodes.has_path(directory));
+        let Some(rival) = rival else { return Ok(()) };
+        let ino = self.nodes.ino(directory);
+        // The node to which a call was sent may have been closed since, and have got a rival in its turn.
+        if self.restarts.is_due(ino) && !self.nodes.is_stand_in(directory) {
+            return Ok(());
+        }
         let closing = async {
             while self.nodes.rival_of(directory) == Some(rival) {
                 sleep(LOOK_INTERVAL).await;
@@ -68,9 +95,14 @@ impl Namespace {
         };
         tokio::select! {
             biased;
-            () = closing => Ok(()),
-            moved = moving => moved.and(Err(Errno(libc::ESTALE))),
+            () = closing => {}
+            moved = moving => moved?,
         }
+        if self.nodes.has_path(directory) {
+            return Ok(());
+        }
+        self.restarts.note(ino);
+        Err(Errno(libc::ESTALE))
     }
 
     /// Makes `node` its directory's main one, and has it moved to its true name, if that can be reached.

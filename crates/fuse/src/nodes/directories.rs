@@ -20,6 +20,7 @@ use tarn_fs::{RenameMode, Stat};
 
 use super::{Node, Nodes, ReplyMark};
 use crate::dentry::{Dentry, NodeId};
+use crate::own_calls::NAME_BYTES;
 
 /// A directory's second and later nodes are numbered from here. No inode has so high a number,
 /// since that would take two billion mounts.
@@ -141,6 +142,18 @@ impl Nodes {
             successors(self.dentry_of(directory), |child| self.dentry_of(child.directory));
         // Dentries that are out of date can make a loop.
         dentries.take(directories.by_dentry.len()).collect()
+    }
+
+    /// Whether a program's path from the root can lead to `directory`.
+    pub(crate) fn has_path(&self, directory: NodeId) -> bool {
+        let dentries = self.dentries_of(directory);
+        dentries.last().is_some_and(|top| top.directory == NodeId::ROOT)
+            && dentries.iter().all(|dentry| dentry.name.len() < NAME_BYTES)
+    }
+
+    /// The nearest of `directory` and its ancestors that has no name. That is usually the root.
+    pub(crate) fn top_of(&self, directory: NodeId) -> NodeId {
+        self.dentries_of(directory).last().map_or(directory, |top| top.directory)
     }
 
     /// Runs `action` on the node by which the kernel is to know the directory `ino` at `dentry`.

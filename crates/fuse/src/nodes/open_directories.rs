@@ -1,37 +1,45 @@
-//! The one node by which each directory is open.
+//! The nodes by which each directory is open, and the one of them by which it can be locked.
 //!
 //! The kernel keeps a directory's locks with its node, and tells us of none. But a lock needs an open
-//! descriptor. So it cannot have two holders if no directory is open by two nodes at once.
+//! descriptor. So the node that was opened first is left to the programs. The daemon itself holds the lock of
+//! any other, as a *guard*, until those before it have been closed.
+
+use std::sync::Arc;
 
 use dashmap::mapref::entry::Entry;
 use tarn_format::Ino;
+use tokio::sync::OnceCell;
 
 use super::Nodes;
 use crate::dentry::NodeId;
+use crate::own_calls::Guard;
 
-/// A directory's open node, and how many handles that has.
-pub(super) struct OpenDirectory {
+/// A node by which a directory is open.
+pub(super) struct OpenNode {
     node: NodeId,
     handles: usize,
+    /// The first node has none.
+    guard: Option<Arc<OnceCell<Guard>>>,
 }
 
-/// Keeps a directory from being opened by any other node, until it is dropped.
+/// Counts as a handle on a directory's node, until it is dropped.
 pub(crate) struct Claim(&'static Nodes, Ino, NodeId);
 
 impl Nodes {
-    /// Counts a handle on `directory`, unless it is open by another node.
-    pub(crate) fn claim(&'static self, directory: NodeId) -> Option<Claim> {
+    /// Counts a handle on `directory`. If it has a rival, this also gives the place for its guard.
+    pub(crate) fn claim(&'static self, directory: NodeId) -> (Claim, Option<Arc<OnceCell<Guard>>>) {
         let ino = self.ino(directory);
-        let first = OpenDirectory { node: directory, handles: 0 };
-        let mut open = self.open_directories.entry(ino).or_insert(first);
-        if open.node != directory {
-            return None;
-        }
-        open.handles += 1;
-        Some(Claim(self, ino, directory))
+        let mut open = self.open_directories.entry(ino).or_default();
+        let index = open.iter().position(|it| it.node == directory).unwrap_or_else(|| {
+            let guard = (!open.is_empty()).then(Arc::default);
+            open.push(OpenNode { node: directory, handles: 0, guard });
+            open.len() - 1
+        });
+        open[index].handles += 1;
+        (Claim(self, ino, directory), open[index].guard.clone())
     }
 
-    /// The other node by which `directory` is open. One in a layer of overlayfs does not count, since it must
+    /// The other node by which `directory` may be locked. One in a layer of overlayfs does not count, since it must
     /// stay where it is.
     pub(crate) fn rival_of(&self, directory: NodeId) -> Option<NodeId> {
         let open = self.open_node(self.ino(directory)).filter(|open| *open != directory)?;
@@ -49,25 +57,30 @@ impl Nodes {
     }
 
     fn open_node(&self, ino: Ino) -> Option<NodeId> {
-        self.open_directories.get(&ino).map(|open| open.node)
+        Some(self.open_directories.get(&ino)?.first()?.node)
     }
 
     /// Ends the claims of a node that the kernel takes for removed, and so can never have a name again.
     pub(super) fn void_claims(&self, directory: NodeId) {
-        self.open_directories.remove_if(&self.ino(directory), |_, open| open.node == directory);
+        self.end_claims(self.ino(directory), directory, usize::MAX);
+    }
+
+    fn end_claims(&self, ino: Ino, node: NodeId, count: usize) {
+        let Entry::Occupied(mut open) = self.open_directories.entry(ino) else { return };
+        if let Some(own) = open.get_mut().iter_mut().find(|it| it.node == node) {
+            own.handles = own.handles.saturating_sub(count);
+        }
+        open.get_mut().retain(|it| it.handles > 0);
+        match open.get_mut().first_mut() {
+            Some(first) => first.guard = None,
+            None => _ = open.remove(),
+        }
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
         let Self(nodes, ino, node) = *self;
-        if let Entry::Occupied(mut open) = nodes.open_directories.entry(ino)
-            && open.get().node == node
-        {
-            open.get_mut().handles -= 1;
-            if open.get().handles == 0 {
-                open.remove();
-            }
-        }
+        nodes.end_claims(ino, node, 1);
     }
 }

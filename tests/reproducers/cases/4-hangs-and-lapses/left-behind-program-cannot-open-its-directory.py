@@ -1,8 +1,4 @@
-"""A program that has been left behind in a moved directory gets ESTALE from opening `.`, for as long as another has it open by its new name.
-
-Cause: the two know it by different nodes, each with its own locks, and a path that starts inside one never leads to the other.
-The error takes the place of a second holder: see journal/bugs/busy-parent-leaves-a-lock-behind.md.
-"""
+"""A program that has been left behind in a moved directory must be able to list it while another has it open by its new name."""
 import os
 
 import busy_parent

@@ -1,9 +1,4 @@
-"""A directory gives ESTALE to every open by its true name, while one program keeps it open and another mount has moved it below one that the daemon may not search.
-
-Nothing is busy, and nobody takes a lock. It needs a daemon without root's right to search every directory.
-Cause: the open node cannot be moved there, but the new one is turned back all the same (`give_way_to_rival` in crates/fuse/src/namespace/rivals.rs).
-Fix: let the open through if the place is out of reach, or have the caller's own lookup move the node.
-"""
+"""A directory must open by its true name, while one program keeps it open and another mount has moved it below one that the daemon may not search."""
 import os
 import time
 

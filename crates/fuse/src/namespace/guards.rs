@@ -1,0 +1,94 @@
+//! Guarding a node that is opened beside its rival (`nodes/open_directories.rs`).
+//!
+//! Such a node has usually lost its name. A daemon that may neither open it by number nor see its caller
+//! lends it a made-up one, for as long as it takes to open it.
+
+use std::time::Duration;
+
+use tarn_fs::{Errno, Result};
+use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
+
+use super::Namespace;
+use super::moves::{Obstacle, Outcome, Route};
+use crate::dentry::{Dentry, NodeId};
+use crate::own_calls::Guard;
+use crate::threads::Thread;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// A try fails if a move, or another open, takes a name away meanwhile.
+const TRIES_MAX: usize = 32;
+/// How long a try may wait for the parents' locks.
+const LENDING_PATIENCE: Duration = Duration::from_secs(8);
+/// Positions that are out of date can make a loop.
+const LOANS_MAX: usize = 16;
+
+impl Namespace {
+    /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails while the rival is locked.
+    pub(super) async fn guard(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        place: &OnceCell<Guard>,
+    ) -> Result<()> {
+        // A name that has been lent must be taken back whoever is waiting.
+        let guard = async || {
+            tokio::spawn(self.make_guard(caller, directory)).await.ok().flatten().ok_or(())
+        };
+        if place.get_or_try_init(guard).await.is_err()
+            && let Some(rival) = self.nodes.rival_of(directory)
+            && self.own_calls.is_locked(self.cache.target(rival), caller).await
+        {
+            return Err(Errno(libc::ESTALE));
+        }
+        Ok(())
+    }
+
+    async fn make_guard(&'static self, caller: Thread, directory: NodeId) -> Option<Guard> {
+        let try_guard = || self.own_calls.guard(self.cache.target(directory), caller);
+        let mut guard = try_guard().await;
+        for _ in 0..TRIES_MAX {
+            if guard.is_some() || self.nodes.rival_of(directory).is_none() {
+                break;
+            }
+            let mut loans = Vec::new();
+            let lent =
+                timeout(LENDING_PATIENCE, self.lend_names(caller, directory, &mut loans)).await;
+            if lent == Ok(Ok(())) {
+                guard = try_guard().await;
+            }
+            for (node, dentry) in loans.into_iter().rev() {
+                self.nodes.displace(node, &dentry);
+                let _ = self.show(caller, &dentry).await;
+            }
+            match (&guard, lent) {
+                (None, Ok(_)) => sleep(RETRY_INTERVAL).await,
+                _ => break,
+            }
+        }
+        guard
+    }
+
+    /// Gives a name to each node on the way to `directory` that has none, in the parent that it has.
+    async fn lend_names(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        loans: &mut Vec<(NodeId, Dentry)>,
+    ) -> Outcome {
+        let (mut nameless, mut node) = (Vec::new(), self.nodes.top_of(directory));
+        while node != NodeId::ROOT && nameless.len() < LOANS_MAX {
+            let since = Some(self.nodes.standing(node));
+            let parent = self.nodes.position(node).ok_or(Obstacle::Overtaken)?.parent;
+            nameless.push((node, parent, since));
+            node = self.nodes.top_of(parent);
+        }
+        for (node, parent, since) in nameless.into_iter().rev() {
+            let name = self.make_up_name(parent);
+            loans.push((node, Dentry { directory: parent, name: name.clone() }));
+            let route = Route { parent, arrival: Some(name.clone()), goal: Some(name), since };
+            self.bring(caller, node, route).await?;
+        }
+        Ok(())
+    }
+}
