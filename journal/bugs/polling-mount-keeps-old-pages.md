@@ -15,15 +15,13 @@ An inode's number tells who made it, so newer files do not wait. A snapshot's pa
 **Its cost.** For 1.65 s after every resume, a close, fsync, unlock or truncation that changes an older file in place waits, as do the closes behind it. Mounting is no slower. The steward has one more message.
 A polling mount that is in use, or has a mapping, looks every 0.6 s and not every second. Its faults wait while it is cut off.
 
-**What is left.** A mount also polls while its steward is silent. A successor that waited for it would hold the others up for 2.75 s after a crash, where 2.5 s is promised, so it does not. Nor does a steward that wakes.
+**What is left.** A mount also polls while its steward is silent. A successor that waited for it would hold the others up for 2.75 s after a crash, where 2.5 s is promised, so it does not. A steward that wakes [now does](stale-pages-beside-a-silent-steward.md).
 The pages are then old for at most 1.6 s. A look that takes over half a second gives a longer term than anybody waits, since each page would otherwise go before the next had come.
 
 **Tried.** Every look was given the usual term, and a fault waited for a look that left some of it. `stale-pages-after-a-slow-look` then held. But with reads of the head that took 0.7 s, a touch of one
 mapped page waited for up to 8 s, and at 1 s none came within 10 s. A program that hangs on a working store is worse, so that was undone. A longer term only moves the limit, and every resume would wait for it.
 
-**Not tried.** A steward that wakes could wait out that term as one that resumes does. That would hold closes up for 1.65 s more after each of its stalls, and do nothing for a successor.
-
-**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. `stale-pages-beside-a-silent-steward` and `stale-pages-after-a-slow-look` are expected to fail.
+**Test.** `polling-mount-keeps-old-pages`, `stale-pages-without-a-steward` and `cut-off-polling-mount-keeps-its-pages`. `stale-pages-beside-a-successor` and `stale-pages-after-a-slow-look` are expected to fail.
 
 **Attacked.** A steward that left 0.2 s after resuming did not cut the wait short. Mounting, listings and the logs that stay open were no slower. While one close waited, so did those of new files, on both mounts, and a read of its file on its own.
 The wait cannot be confined to some volumes, since any may get such a reader without a trace, and whatever that reader maps needs a term. Nor has any of it provably passed: the last look can begin just before the swap lands.

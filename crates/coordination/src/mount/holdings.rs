@@ -122,6 +122,13 @@ impl Holdings {
         self.private.insert(ino.0..ino.0 + 1);
     }
 
+    /// Notes that a mount which polls, and so takes no leases, may have seen any file before `first`.
+    pub(super) fn note_polled_before(&mut self, first: Ino) {
+        if first.0 > 0 {
+            self.private.remove(0..first.0);
+        }
+    }
+
     pub(super) fn is_unshared(&self, ino: Ino) -> bool {
         self.unshared.contains(&ino.0)
     }

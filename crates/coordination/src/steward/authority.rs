@@ -59,6 +59,7 @@ impl Steward {
             Swap::Refused(why) => return Err(End::Refused(why)),
         };
         let stood_aside = self.recovery.is_some() && self.quorum_check.is_in_doubt();
+        self.allow_for_polling();
         self.renewal.won(self.now, current, sent, stood_aside);
         self.with_chores(|chores, context| chores.publish_committed_index(context));
         self.peers.writers().into_iter().for_each(|writer| self.answer_heartbeat(writer));

@@ -125,6 +125,8 @@ struct Steward {
     commit_tempo: u32,
     actions: Actions,
     wakes_at: Moment,
+    /// When the last pause ended that was long enough for a mount to give up on this steward.
+    stalled_until: Moment,
 
     renewal: Renewal,
     quorum_check: QuorumCheck,
@@ -174,6 +176,7 @@ impl Steward {
             commit_tempo,
             actions: Actions::default(),
             wakes_at: now,
+            stalled_until: Moment::default(),
             quorum_check: QuorumCheck::default(),
             succession: claim.succession,
             recovery: Some(Recovery::new(now, claim)),
@@ -221,6 +224,10 @@ impl Steward {
             // mounts.
             self.renewal.woke(self.now);
             self.report_polling();
+        }
+        // The pause may have begun with the longest nap of `next_check`.
+        if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
+            self.stalled_until = self.now;
         }
         events.into_iter().try_for_each(|event| self.handle_event(event))?;
         self.advance()?;

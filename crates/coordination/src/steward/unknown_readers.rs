@@ -1,14 +1,16 @@
-//! Waiting out the read-only mounts of a volume that was paused.
+//! Waiting out the read-only mounts of a volume that was paused, or whose steward was.
 //!
 //! They cannot record that they exist, so nobody can alert them. Their kernels keep pages for the term of a read
-//! lease from their last look at the paused head (`mount/polling.rs`). By its end each has joined, or has taken those
+//! lease from their last look at the old head (`mount/polling.rs`). By its end each has joined, or has taken those
 //! pages away. Until then, no change to a file that they could have open counts as announced.
 
 use tarn_format::Ino;
 use tarn_host::Moment;
 
+use super::Steward;
 use crate::election::Claim;
-use crate::timing::{DRIFT, READ_LEASE};
+use crate::message::ToMount;
+use crate::timing::{DRIFT, FLUSH, READ_LEASE};
 
 pub(super) struct UnknownReaders {
     /// The files before this one may be open on such a mount.
@@ -19,7 +21,11 @@ pub(super) struct UnknownReaders {
 impl UnknownReaders {
     /// `now` is after the paused head was replaced.
     pub(super) fn new(now: Moment, claim: Claim) -> Self {
-        Self { first_new_file: claim.first_new_file, until: now + READ_LEASE + DRIFT }
+        Self::of_files_before(claim.first_new_file, now)
+    }
+
+    fn of_files_before(first_new_file: Option<Ino>, now: Moment) -> Self {
+        Self { first_new_file, until: now + READ_LEASE + DRIFT }
     }
 
     /// The first file that they cannot have pages of, unless they have none at all.
@@ -34,5 +40,23 @@ impl UnknownReaders {
     /// Returns whether the wait has just ended.
     pub(super) fn advance(&mut self, now: Moment) -> bool {
         self.first_new_file.take_if(|_| now >= self.until).is_some()
+    }
+}
+
+impl Steward {
+    /// Begins the wait, if the head that has just been replaced stood through a stall of this steward's for so long
+    /// that a read-only mount may have taken to polling. Call it before the swap gives any read lease.
+    ///
+    /// Another writer that is at work has been held up by the stall already, and is not made to wait again.
+    pub(super) fn allow_for_polling(&mut self) {
+        let stood_since = self.renewal.renewed_at();
+        if self.stalled_until > stood_since
+            && self.now - stood_since > READ_LEASE + FLUSH - DRIFT
+            && !self.peers.rivals(self.succession).any(|peer| peer.is_in_use())
+        {
+            let first_new_file = Some(Ino::new(self.next_writer, 0));
+            self.unknown_readers = UnknownReaders::of_files_before(first_new_file, self.now);
+            self.peers.broadcast(&ToMount::UnknownReaders { first_new_file });
+        }
     }
 }

@@ -1,7 +1,4 @@
-"""A read-only mount that polls because its steward is silent shows a file's old bytes after that steward has woken, rewritten it and closed it.
-
-The steward has never heard of it, and only one that resumes a paused volume waits for such mounts (journal/bugs/polling-mount-keeps-old-pages.md).
-"""
+"""A read-only mount that polls because its steward is silent shows no old bytes after that steward has woken, rewritten the file and closed it."""
 
 
 def run(rig):

@@ -1,0 +1,20 @@
+# A read-only mount kept old pages after a silent steward woke
+
+**Found by** the work on [mounts that poll](polling-mount-keeps-old-pages.md).
+
+**How it showed.** A read-only mount began to poll while the steward was paused, and mapped a file. The steward woke, rewrote the file and closed it. The mapping showed the old bytes for up to 1.6 s more.
+
+**Cause.** The steward had never heard of that mount, and only one that resumed a paused volume waited for such mounts.
+
+**Fix.** A mount polls only once the steward has been silent for 1.1 s and the head has stood for 2.6 s. So when a swap replaces such a head after such a stall, the steward begins the same wait (`allow_for_polling`).
+That was not enough alone. The file was private to its writer, which therefore announced nothing. Word of the wait now ends the privacy of every file, since a mount that polls takes no leases.
+
+**Cost.** For 1.65 s after such a stall, a close, fsync, unlock or truncation that changes an existing file in place waits, as do the closes behind it. No message is new.
+
+**What is left.** The pages can still be old for 1.6 s in these cases.
+
+- The steward is replaced, or wakes beside another writer that is at work. That writer has been held up already, and a second wait would take it past the 2.5 s that are promised.
+- The steward was cut off, and not paused. It cannot tell that from an outage, after each of which every close would then wait.
+- The close was under way when the steward stalled, and its batch lands afterwards.
+
+**Test.** `stale-pages-beside-a-silent-steward`. `stale-pages-beside-a-successor` is expected to fail.
