@@ -238,3 +238,9 @@ One more was judged by a tester, at 7c05b019.
 | --- | --- |
 | `sqlite-with-dot-file-locks-loses-commits` runs in four journal modes (b9b3613f) | **Stricter.** The controls and the check are the same, and the old scene is the first of the four, with a `pragma` that sets the default. All four fail on 0c457dc2, and hold at 63984ea0. |
 | `exclusive-sqlite-overtakes-an-unsaved-log` also runs under a daemon in another pid namespace (60b2c54f) | **Stricter.** The old scene is untouched. The new one keeps the fix for exits from hiding the loss of this one. Both fail on 0c457dc2, and hold at 63984ea0. |
+
+The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who did not write it.
+
+| Change | Verdict |
+| --- | --- |
+| A `sendfile` that ends short at a page's boundary is followed by another there, and its count is not judged as a size if that one fails | **As strict, but for one history that no client can tell from a lawful one.** A kernel with an old size returns nothing to the second call without asking the daemon, so the count is judged as before. So it is if the program is killed in that call. Foreign bytes and zeros are judged as before, and the failure needs its own excuse, which is an added demand. What now passes is an old size that is a whole number of pages, if the size is raised between the two calls and the second then fails excusably. The self-test has no history for the new branch. |

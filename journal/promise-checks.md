@@ -230,7 +230,7 @@ The long faults were `cut:shared:50:both`, `outage:50`, `cut:steward:50:store`, 
 
 **The check's mistake.** It took a short `sendfile` for the end of the file. Both times the count ended at a page's boundary, on a mount that had just lapsed or died. In `load` the call before had shown the new size, and the next gave `EIO`.
 Now a call that ends short at such a boundary is followed by one at that offset. If that fails, the count is not taken for a size, and the failure needs its own excuse. If it returns anything, or nothing, the first count is judged as before.
-The last two runs, at least, had that change, and with it `--self-test` (seed 553121) catches all 67 histories. Nobody else has reviewed it.
+The last two runs, at least, had that change, and with it `--self-test` (seed 553121) catches all 67 histories. It has [been reviewed](changed-tests.md).
 
 **`relay` and `aside/`** are new, for the promises that the profiles leave out.
 
@@ -247,7 +247,7 @@ The last two runs, at least, had that change, and with it `--self-test` (seed 55
 | Root | Reproducer |
 | --- | --- |
 | 99 and 101 | `removal-of-a-renamed-file-frees-no-quota`, found here. |
-| 48 and 50 | **None yet.** Under a daemon in a container, root's `rename` gave `ESTALE` though no other call was in that tree. Each call that we could trace moved another user's directory to a new parent, which is sent back to the kernel once. Each came within 10 s of another mount's cut, death or SIGTERM, and none in 116,000 calls with no fault. Aimed attempts, with stalls and without, all held. |
+| 48 and 50 | [Since traced](bugs/unseen-root-is-sent-back-twice-after-a-stall.md). Under a daemon in a container, root's `rename` gave `ESTALE` though no other call was in that tree. Each call that we could trace moved another user's directory to a new parent, which is sent back to the kernel once. Each came within 10 s of another mount's cut, death or SIGTERM, and none in 116,000 calls with no fault. Aimed attempts, with stalls and without, all held. |
 
 `relay` exercises 15, 39, 40 (links, and chosen times), 41 (but not set-id bits), 49, 50, 82, 83 (wall clocks ten minutes out), 99, 109 and 120. It allows the cache a fifth more than its size.
 The scripts try 10, 33, 35, 55, 62, 63, 78, 84, 86 to 89, 91, 93, 94, 96 to 102, 106 to 109, 111 to 113, 116, 119 and 121. Most get one try of one clause: 107 only git, 116 only damaged objects, and 121 thirty crashes and not 128 mounts.

@@ -10,7 +10,7 @@ and the kernel is told to discard that reply.
 
 **Cost.** One more look at the name in each `unlink` and `rename`, under the lease that the kernel's own lookup has just taken.
 
-**What is left** is the time between our reply and its caller's next run (`link-fails-as-an-unlink-returns`). Three processes that did nothing but link and unlink one file, on an overloaded machine,
+**What was left** is the time between our reply and its caller's next run ([since mended](link-fails-as-an-unlink-returns.md)). Three processes that did nothing but link and unlink one file, on an overloaded machine,
 failed in 0.4% of their links. The code before all these fixes failed in 1.6%. If one of them made a lock file, the figures were 0.2% and 0.6%, and 7% without this fix.
 To keep the higher count for longer would make the kernel miss the removal of the last name, and raise no `DELETE_SELF`.
 

@@ -1,10 +1,15 @@
-# `ftruncate` and `fallocate` waited beyond their deadline (open)
+# `ftruncate` and `fallocate` waited beyond their deadline
 
 **Found by** a tester of the promises, in a run of `flags`.
 
 **How it showed.** On a mount that was cut off for 50 s, an `ftruncate` took 50.5 s and an `fallocate` 46.4 s. In a longer cut the former takes 80 s. An outage does the same, and no mapping or second program is needed.
 
 **Cause.** Before either call the kernel asks for the file's `security.capability`. That GETXATTR fails after 40 s, which the kernel ignores. The call's own request comes from the same thread,
-so `requests/queues.rs` takes it for a new call, with a fresh deadline. The daemon's metrics show 40 s in `xattr` and then 6.4 s in `write`.
+so `requests/queues.rs` took it for a new call, with a fresh deadline. The daemon's metrics show 40 s in `xattr` and then 6.4 s in `write`.
 
-**Test.** `truncation-outwaits-deadline`, which is expected to fail. It holds if the cut lasts 20 s.
+**Fix.** A change of a file that follows its thread's failed GETXATTR of that name shares the deadline (`goes_on`). `fchown` and `copy_file_range` had the same fault.
+The rule covers `write` too, for which the kernel asks only until it has learnt that there are no capabilities. An `open` with `O_TRUNC` fails at its first request.
+
+**Cost.** A program that asks for that attribute itself, times out, and changes the file within half a second, does not get a second 40 s.
+
+**Test.** `truncation-outwaits-deadline`, which now makes all six calls.

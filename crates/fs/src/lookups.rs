@@ -63,8 +63,8 @@ struct Table {
     /// For the same reason, those whose last request has had to start again.
     restarting: BTreeSet<Walker>,
     passages: Passages,
-    /// The last links that each caller has followed since it last wrote.
-    followed: BTreeMap<CallerId, VecDeque<Ino>>,
+    /// The last links that each caller has followed since it last wrote, and by which names.
+    followed: BTreeMap<CallerId, VecDeque<(Ino, Key)>>,
     noted_at: Moment,
 }
 
@@ -124,7 +124,7 @@ impl Lookups {
         &self,
         context: &Context,
         caller: CallerId,
-        link: Ino,
+        (link, name): (Ino, Key),
     ) -> Result<()> {
         let noted = context.inspect(|transaction| {
             transaction.note_use(link, Use::Follow);
@@ -134,7 +134,7 @@ impl Lookups {
         let mut table = self.table.lock();
         let links = table.followed.entry(caller).or_default();
         links.truncate(LINKS_MAX - 1);
-        links.push_front(link);
+        links.push_front((link, name));
         Ok(())
     }
 
@@ -204,10 +204,13 @@ impl Lookups {
                     Ok(transaction.get(key)?)
                 })?;
             }
-            for &passed in above.iter().chain(&links) {
+            let by_any_name = above.iter().map(|directory| (*directory, None));
+            for (passed, used) in
+                by_any_name.chain(links.iter().map(|(link, name)| (*link, Some(name))))
+            {
                 let is_back = |writer| transaction.is_live(writer);
                 let names = self.table.lock().passages.in_doubt(passed, walker, is_back);
-                for name in names {
+                for name in names.into_iter().filter(|name| used.is_none_or(|used| used == name)) {
                     if transaction.get::<Entry>(&name)?.is_none_or(|it| it.ino != passed) {
                         lost.push((passed, name));
                     }

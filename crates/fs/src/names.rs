@@ -97,16 +97,18 @@ impl Names {
         self.lookups.confirm(&self.context, caller, (file, found_at)).await
     }
 
-    /// Notes that the path which `caller` is walking may lead through `link`, which it has just looked up.
+    /// Notes that the path which `caller` is walking may lead through `link`, which it has just found at `name` in `parent`.
     /// `may_write` tells whether its call may lead to a write, and is awaited only if that matters.
     pub async fn note_followed(
         &self,
         caller: CallerId,
         link: Ino,
+        (parent, name): (Ino, &[u8]),
         may_write: impl Future<Output = bool>,
     ) -> Result<()> {
         if self.lookups.is_active() && may_write.await {
-            Box::pin(self.lookups.note_followed(&self.context, caller, link)).await?;
+            let found = (link, inode::entry_key(parent, name)?);
+            Box::pin(self.lookups.note_followed(&self.context, caller, found)).await?;
         }
         Ok(())
     }

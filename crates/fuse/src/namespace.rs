@@ -108,8 +108,10 @@ impl Namespace {
             // The kernel keeps a link's target, so this is all that shows that the link is followed.
             let may_write =
                 async { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
+            let (link, found_at) =
+                (entry.stat.ino, (self.nodes.ino(dentry.directory), &*dentry.name));
             let noted =
-                self.filesystem.names.note_followed(thread.into(), entry.stat.ino, may_write);
+                self.filesystem.names.note_followed(thread.into(), link, found_at, may_write);
             noted.await.inspect_err(|_| self.nodes.forget(entry.node, 1))?;
         }
         if entry.stat.attributes.kind != Kind::Directory {
@@ -209,6 +211,9 @@ impl Namespace {
         self.cache.keep_stamp(thread, node, &stat);
         // No `stat` shows this count.
         stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
+        if self.nodes.may_overtake_unlink(thread, &stat) {
+            self.notifier.void_replies(node);
+        }
         Entry { node, stat }
     }
 

@@ -91,6 +91,9 @@ struct Node {
     charge: Option<Arc<dyn Any + Send + Sync>>,
     /// Its count of links when an [`Unlinking`] began, or else zero.
     links_before_unlink: u32,
+    /// The count of links in the newest attributes that were told, less any that the kernel takes off by itself.
+    links_told: u32,
+    returning: Option<Box<unlinked::Returning>>,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.

@@ -94,7 +94,7 @@ impl InodeAttributes {
             self.namespace.confirm_parent(thread, node, &stat).await?;
         }
         self.namespace.cached_names.confirm(thread, node).await?;
-        if self.nodes.is_ahead_of_unlink(&stat) {
+        if self.nodes.is_ahead_of_unlink(&stat) || self.nodes.may_overtake_unlink(thread, &stat) {
             self.notifier.void_replies(node);
         }
         Ok(stat)

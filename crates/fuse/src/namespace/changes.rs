@@ -1,7 +1,9 @@
 //! Making, moving and removing names.
 
+use futures::FutureExt;
+use futures::future::try_join_all;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{NewNode, RenameMode, Result, Stat};
+use tarn_fs::{Errno, NewNode, Permissions, Place, RenameMode, Result, Stat};
 
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
@@ -77,10 +79,11 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.confirm_paths(check, [&dentry]).await?;
+        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
-        let _unlinking = self.begin_unlinking(&dentry).await;
+        let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
+        self.note_unlinked(check.caller.thread, &mut unlinking);
         self.sightings.note_removed(&dentry);
         self.store_change_of(lock_file).await;
         Ok(())
@@ -95,7 +98,7 @@ impl Namespace {
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
-        self.confirm_paths(check, [&dentry]).await?;
+        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
             .names
@@ -119,7 +122,8 @@ impl Namespace {
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
-        self.confirm_paths(check, [from, to]).await?;
+        self.confirm_paths_to_move(check, [from, to], |[from, to]| check.rename(from, to, mode))
+            .await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
@@ -134,7 +138,7 @@ impl Namespace {
                 & at_target.is_none_or(|ino| self.cached_names.may_move(to, ino))
         };
         let lock_file = self.own_lock_file(thread, from).await;
-        let _unlinking = match mode {
+        let mut unlinking = match mode {
             RenameMode::Replace => self.begin_unlinking(to).await,
             _ => None,
         };
@@ -145,6 +149,7 @@ impl Namespace {
                 None => self.cached_names.await_receipts([from, to]).await?,
             }
         };
+        self.note_unlinked(thread, &mut unlinking);
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
@@ -163,6 +168,15 @@ impl Namespace {
     /// Notes that the file at `dentry`, if there is one, is about to lose that name.
     async fn begin_unlinking(&self, dentry: &Dentry) -> Option<Unlinking<'_>> {
         self.nodes.begin_unlinking(&Box::pin(self.find(dentry)).await.ok()?)
+    }
+
+    /// Notes that it has lost it. If another mount has taken the file already, the count is not ours to foresee.
+    fn note_unlinked(&self, thread: Thread, unlinking: &mut Option<Unlinking<'_>>) {
+        if let Some(unlinking) = unlinking
+            && let Some(Ok(stat)) = self.filesystem.inodes.stat(unlinking.ino()).now_or_never()
+        {
+            unlinking.note_done(thread, &stat);
+        }
     }
 
     /// Deals with the directory that the kernel has at a name which a call has removed or replaced.
@@ -224,6 +238,28 @@ impl Namespace {
             .names
             .confirm_paths(check.caller.thread.into(), &directories, &dentries[0].name)
             .await
+    }
+
+    /// The same for a call that moves or removes what is there, which its `permissions` may send back too.
+    ///
+    /// The kernel starts a call again only once. So they are tried now, and [`Check::end`] settles their doubts.
+    async fn confirm_paths_to_move<const N: usize>(
+        &self,
+        check: &Check,
+        dentries: [&Dentry; N],
+        permissions: impl FnOnce(&[Place<'_>; N]) -> Result<()>,
+    ) -> Result<()> {
+        let confirmed = self.confirm_paths(check, dentries).await;
+        if confirmed == Err(Errno(libc::ESTALE)) {
+            let places = try_join_all(dentries.map(|dentry| self.place(dentry))).await;
+            let _ = places.ok().and_then(|it| it.try_into().ok()).map(|it| permissions(&it));
+        }
+        confirmed
+    }
+
+    async fn place<'a>(&self, dentry: &'a Dentry) -> Result<Place<'a>> {
+        let directory = self.filesystem.inodes.stat(self.nodes.ino(dentry.directory)).await?;
+        Ok(Place { directory, name: &dentry.name, occupant: self.find(dentry).await.ok() })
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its

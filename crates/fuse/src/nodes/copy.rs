@@ -130,8 +130,11 @@ impl KernelCopy {
         told.into_iter().for_each(|reply| (reply.change, reply.size) = (Some(self.changes), size));
     }
 
-    pub(super) fn note_change_time(&mut self, time: Time) {
+    /// Returns whether it is later than any before.
+    pub(super) fn note_change_time(&mut self, time: Time) -> bool {
+        let is_later = time > self.latest_change_time;
         self.latest_change_time = self.latest_change_time.max(time);
+        is_later
     }
 
     /// Notes that the reply which holds `unsent` shows `attributes` for `node`, and so may have a stamp.

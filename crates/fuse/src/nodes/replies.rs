@@ -150,7 +150,7 @@ impl Nodes {
         if node.copy.protection().is_some_and(|told| told != Protection::from(&stat.attributes)) {
             node.reprotected = node.last_told;
         }
-        node.copy.note_change_time(stat.attributes.changed);
+        node.note_change(&stat.attributes);
         node.copy.tell((&stat.attributes).into())
     }
 }

@@ -18,7 +18,7 @@ use zerocopy::IntoBytes;
 
 use super::Request;
 use super::intake::Intake;
-use super::queues::Queues;
+use super::queues::{Queues, give_way_to};
 use super::replies::Reply;
 use super::request::Heading;
 use crate::adapter::Adapter;
@@ -184,12 +184,17 @@ impl Dispatcher {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),
         });
-        if let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+        let waiters = self.queues.waiters_ahead_of(heading);
+        if waiters.is_empty()
+            && let Poll::Ready(outcome) =
+                work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
             return outcome.map(|value| Some(value.into()));
         }
         let call = matches!(operation, Open | Create | Remove | Rename | SetAttr | Xattr)
             .then(|| filesystem.locks.begin_call());
         self.runtime.spawn(async move {
+            give_way_to(waiters).await;
             let outcome = work.await.map(T::into);
             drop((stopwatch, call));
             // SQLite's reads time out with ENOLCK.

@@ -9,14 +9,18 @@
 //!
 //! A call with a path asks for a directory's attributes before it waits for any lock. So a thread that asks for
 //! some, and has sent nothing since the outage began, is only just beginning its call.
+//!
+//! The kernel's locks are not fair: a thread that is running takes one ahead of a waiter that has been woken for it.
+//! So a thread whose time has run out begins its next call only once those waiters have run.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use fuse_abi::linux::fuse_opcode::*;
 use parking_lot::Mutex;
 use tarn_fs::{Began, Timing};
+use tokio::time::sleep;
 
 use super::request::Heading;
 use crate::nodes::Nodes;
@@ -28,11 +32,14 @@ const SUCCESSION: Duration = Duration::from_millis(500);
 const HEAD_START: Duration = Duration::from_secs(5);
 /// How long a thread may wait for its second try at a page. One that has been killed never makes it.
 const SECOND_TRY_MAX: Duration = Duration::from_secs(5);
+/// The longest that a thread gives way to others that get no processor.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 const SLOTS: usize = 4096;
 
 pub(super) struct Queues {
-    /// When each thread last sent a request, in seconds. Threads whose ids share a slot count as one.
-    last_heard: Box<[AtomicU32]>,
+    /// Each thread's id, above the time of its last request in seconds. Threads that share a slot count as one.
+    last_heard: Box<[AtomicU64]>,
     failures: Mutex<Failures>,
     /// Whether any failure is fresh. It spares every other request the lock.
     has_failures: AtomicBool,
@@ -64,7 +71,7 @@ impl Failures {
 impl Default for Queues {
     fn default() -> Self {
         let (failures, has_failures) = Default::default();
-        Self { last_heard: (0..SLOTS).map(|_| AtomicU32::new(0)).collect(), failures, has_failures }
+        Self { last_heard: (0..SLOTS).map(|_| AtomicU64::new(0)).collect(), failures, has_failures }
     }
 }
 
@@ -91,7 +98,8 @@ impl Queues {
     /// When the call that has sent `request` began, given its `arrival`.
     pub(super) fn start_of(&self, request: Heading, arrival: Began, nodes: &Nodes) -> Began {
         let slot = &self.last_heard[request.thread.0 as usize % SLOTS];
-        let last_heard = slot.swap(arrival.moment().0.as_secs() as u32, Ordering::Relaxed);
+        let heard = u64::from(request.thread.0) << 32 | arrival.moment().0.as_secs();
+        let last_heard = slot.swap(heard, Ordering::Relaxed) as u32;
         if !self.has_failures.load(Ordering::Relaxed) {
             return arrival;
         }
@@ -127,6 +135,34 @@ impl Queues {
         let age = || (request.kind != Ok(FUSE_FLUSH)).then(|| request.thread.age())?;
         since_failure.or_else(age).map_or(Began::LONG_AGO, |age| arrival.queued_for(age))
     }
+
+    /// The threads that may have just been woken for a directory's lock, if `request` begins the next call of the
+    /// thread whose time ran out under that lock.
+    pub(super) fn waiters_ahead_of(&self, request: Heading) -> Vec<Thread> {
+        if !self.has_failures.load(Ordering::Relaxed) || request.kind != Ok(FUSE_GETATTR) {
+            return Vec::new();
+        }
+        let failures = self.failures.lock();
+        let may_have_held = |it: Heading| it.changes_names() || is_on_path(it);
+        if !failures.fresh.iter().any(|(_, it)| it.thread == request.thread && may_have_held(*it)) {
+            return Vec::new();
+        }
+        let since = failures.first_arrival.saturating_sub(HEAD_START).as_secs() as u32;
+        let heard = self.last_heard.iter().map(|slot| slot.load(Ordering::Relaxed));
+        let threads = heard.filter(|it| *it as u32 >= since).map(|it| Thread((it >> 32) as u32));
+        threads.filter(|it| it.is_visible() && *it != request.thread).collect()
+    }
+}
+
+/// Waits until none of `waiters` is still in line for a processor.
+pub(super) async fn give_way_to(waiters: Vec<Thread>) {
+    let end = Instant::now() + GIVING_WAY_MAX;
+    let mut woken =
+        Vec::from_iter(waiters.iter().filter_map(|it| Some((it, it.time_if_runnable()?))));
+    while !woken.is_empty() && Instant::now() < end {
+        sleep(LOOK_INTERVAL).await;
+        woken.retain(|(thread, used)| thread.time_if_runnable() == Some(*used));
+    }
 }
 
 /// Whether it is the kernel's second try within one call, and not its program's next call.
@@ -140,11 +176,18 @@ fn fill_same_page(a: Heading, b: Heading) -> bool {
     a.fills_pages && b.fills_pages && (a.node, a.read_from) == (b.node, b.read_from)
 }
 
-/// Whether it is the lookup with which a create goes on, though its check of permissions has failed. A new
-/// call would have had to pass such a check first.
+/// Whether it is the request with which a call goes on, since the kernel has ignored the failure of the last.
 fn goes_on(request: Heading, failed: Heading) -> bool {
     (request.thread, request.node) == (failed.thread, failed.node)
-        && (request.kind, failed.kind) == (Ok(FUSE_LOOKUP), Ok(FUSE_GETATTR))
+        && match request.kind {
+            // A create outlives its check of permissions. A new call would have had to pass such a check first.
+            Ok(FUSE_LOOKUP) => failed.kind == Ok(FUSE_GETATTR),
+            // A file whose capabilities cannot be read is taken to have none to remove.
+            Ok(FUSE_SETATTR | FUSE_WRITE | FUSE_FALLOCATE | FUSE_COPY_FILE_RANGE) => {
+                failed.seeks_capabilities
+            }
+            _ => false,
+        }
 }
 
 fn may_have_awaited(request: Heading, failed: Heading) -> bool {

@@ -3,9 +3,10 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuse_abi::linux::{
-    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
+    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_getxattr_in, fuse_in_header, fuse_opcode,
+    fuse_read_in, fuse_write_in,
 };
-use tarn_fs::{Errno, Result};
+use tarn_fs::{CAPABILITIES, Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::caller::Caller;
@@ -38,8 +39,19 @@ pub(super) struct Heading {
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
+    /// It asks for a file's capabilities, as the kernel does before it changes the file.
+    pub(super) seeks_capabilities: bool,
     /// A hash of the name, if it is a LOOKUP.
     pub(super) looked_up: Option<u64>,
+}
+
+impl Heading {
+    /// Whether it makes, moves or removes a name, and so holds a directory's lock exclusively.
+    pub(super) fn changes_names(self) -> bool {
+        use fuse_opcode::*;
+        matches!(self.kind, Ok(FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK))
+            || matches!(self.kind, Ok(FUSE_UNLINK | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2))
+    }
 }
 
 impl<'a> Request<'a> {
@@ -108,6 +120,9 @@ impl<'a> Request<'a> {
         let linked = self.peek(fuse_opcode::FUSE_LINK).map(NodeId);
         let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
             .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
+        let seeks_capabilities = kind == Ok(fuse_opcode::FUSE_GETXATTR)
+            && fuse_getxattr_in::read_from_prefix(self.arguments)
+                .is_ok_and(|(_, name)| name.strip_suffix(b"\0") == Some(CAPABILITIES));
         let is_part_of_call = self.is_part_of_call();
         Heading {
             id,
@@ -118,6 +133,7 @@ impl<'a> Request<'a> {
             linked,
             is_part_of_call,
             fills_pages,
+            seeks_capabilities,
             looked_up,
         }
     }

@@ -1,7 +1,6 @@
-"""`link` can give ENOENT for a file that exists, if it comes in the microseconds in which the removal of its only other name returns on the same mount.
+"""`link` finds a file that exists, even in the microseconds in which the removal of another of its names returns on the same mount.
 
-Cause: the daemon has replied, and cannot tell whether the kernel has taken one link off yet. If it has not, it takes that off the count in the next lookup's reply.
-Possible fix: none without a proof that a caller which keeps running has taken the reply.
+The kernel takes one link off as that call returns, so it must not take the lower count from a reply first.
 """
 import os
 import time

@@ -1,8 +1,6 @@
-"""In an outage, on a busy machine, a rename waits for well over 40 s if it is queued behind a program that keeps swapping directories or links.
+"""In an outage, on a busy machine, a rename that is queued behind a program which keeps swapping directories waits for no more than 40 s.
 
-Cause: a swap holds the kernel's rename lock while it waits for the store, and returns success after 40 s. That thread's next swap takes the lock
-before the queued caller has been scheduled, and has a fresh deadline, since no call is older than its thread's last failure (`requests/queues.rs`).
-Possible fix: once one swap's wait for the store has run out, let no other wait for it until the store has answered.
+A swap holds the kernel's rename lock while it waits for the store. That thread's next swap must not take the lock before the queued caller has run.
 """
 import contextlib
 import ctypes

@@ -1,7 +1,6 @@
-"""In an outage, or on a mount that is cut off, `ftruncate` waits for up to 80 s, and `fallocate` for 46 s.
+"""On a mount that is cut off, a call that changes a file through a descriptor waits for no more than 40 s.
 
-Cause: the kernel first asks for `security.capability`, and ignores the error that it gets after 40 s. The call's own request then has a fresh deadline.
-Possible fix: have a thread's next request on that inode share the deadline of such a GETXATTR (`requests/queues.rs`).
+The kernel first asks for `security.capability`, and ignores the error that it gets after 40 s. The call's own request must share that deadline.
 """
 import subprocess
 import sys
@@ -13,19 +12,21 @@ file = os.open(sys.argv[1], os.O_RDWR)
 print(flush=True), sys.stdin.readline()
 began = time.monotonic()
 try:
-    os.ftruncate(file, 100) if sys.argv[2] == "ftruncate" else os.posix_fallocate(file, 0, 9000)
+    eval(sys.argv[2])
 except OSError:
     pass
 print(time.monotonic() - began)
 """
+CALLS = dict(ftruncate="os.ftruncate(file, 100)", fallocate="os.posix_fallocate(file, 0, 9000)", fchown="os.fchown(file, 1, 1)",
+             write="os.pwrite(file, b'y', 0)", copy="os.copy_file_range(file, file, 100, 0, 4096)", reopen="os.open(f'/proc/self/fd/{file}', os.O_WRONLY | os.O_TRUNC)")
 
 
 def run(rig):
     rig.start(latency="5")
     _, a, callers = rig.mount("steward"), rig.mount("a"), {}
-    for call in "ftruncate", "fallocate":
+    for call in CALLS:
         (a / call).write_bytes(b"x" * 5000)
-        callers[call] = subprocess.Popen([sys.executable, "-c", CALLER, a / call, call], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        callers[call] = subprocess.Popen([sys.executable, "-c", CALLER, a / call, CALLS[call]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         callers[call].stdout.readline()
     rig.cut("a")
     time.sleep(3)  # for its read lease to end

@@ -1,0 +1,19 @@
+# Under a daemon in a container, root's move gave `ESTALE` after another mount's stall
+
+**Found by** a tester of the promises, with `tests/promises/relay`.
+
+**How it showed.** Root moved another user's directory, with no call racing it, within seconds of another mount's fault. Its calls on others' names in a sticky directory failed in the same way.
+
+**Cause.** Such a call is always sent back to the kernel once, to have its permissions checked (`permissions/referrals.rs`). After a stall, a call is also sent back if its path may have led through
+a name that has since been lost (`fs/src/lookups.rs`). The kernel starts a call again only once, and there were two ways to need both:
+
+1. A directory above had been renamed. The first try was sent back for its path, before its permissions were looked at, and the second for those.
+2. Any program had looked at a renamed link between the two tries. All unseen callers count as one, and a link was doubted for every name that it had lost, whichever it had been found by.
+
+**Fix.** A move or removal that is sent back for its path has its permissions tried too, so that one restart serves both. A link is doubted only for the name by which it was followed.
+
+**Cost.** A few more reads in a call that is being sent back anyway.
+
+**What is left** takes a true race: the stalled mount comes back, or takes the path away, in the middle of the call. `ESTALE` is then the safe answer, as [for any call that must be checked twice](../../docs/semantics.md#other-differences-from-a-local-filesystem).
+
+**Test.** `unseen-root-is-sent-back-twice-after-a-stall` and `unseen-root-is-sent-back-for-anothers-link`.
