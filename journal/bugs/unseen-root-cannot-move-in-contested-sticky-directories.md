@@ -13,4 +13,4 @@ of their attributes waits about 300 ms. No format or protocol changed.
 
 **Test.** `unseen-root-cannot-move-in-contested-sticky-directories`.
 
-**Attacked.** With the file's owner contested too, [the move still fails](unseen-root-cannot-move-a-contested-file-in-sticky-directories.md), though less often than before.
+**Attacked.** With the file's owner contested too, [the move still failed](unseen-root-cannot-move-a-contested-file-in-sticky-directories.md), though less often than before.

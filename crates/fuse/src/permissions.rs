@@ -19,7 +19,7 @@ mod referrals;
 mod reservations;
 mod right;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
@@ -60,7 +60,8 @@ struct Doubts {
     nodes: Vec<NodeId>,
     /// Those that must not change meanwhile, each with whether the call itself changes it.
     kept: BTreeMap<NodeId, bool>,
-    referrals: Vec<Referral>,
+    /// The names over whose inodes the caller needs a right that we cannot see.
+    occupants: HashMap<Dentry, Ino>,
 }
 
 impl Checks {
@@ -102,13 +103,20 @@ impl Check {
                 for (node, to_change) in doubts.kept {
                     self.reserve(node, to_change).await;
                 }
+                for ino in doubts.occupants.values() {
+                    reservations.end(((*ino).into(), self.caller.user));
+                    self.reserve((*ino).into(), !cache.nodes.is_directory((*ino).into())).await;
+                }
             }
             for node in doubts.nodes {
                 cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
                 // This is rare, and would make every request's future several times as large.
                 Box::pin(cache.catch_up(node, Some(self.caller.thread))).await?;
             }
-            for referral in doubts.referrals {
+            for (dentry, ino) in doubts.occupants.into_iter().filter(|_| is_sent_back) {
+                // It may have changed before it was kept.
+                let Ok(stat) = Box::pin(cache.filesystem.inodes.stat(ino)).await else { continue };
+                let referral = Referral { dentry, ino, protection: (&stat.attributes).into() };
                 Box::pin(referrals.make(referral, self.locked)).await;
             }
         }
@@ -170,6 +178,7 @@ impl Check {
     /// Fails unless the caller has `right` over what is at `place`, which the request does not name.
     fn require_at(&self, right: Right, place: &Place<'_>) -> Result<()> {
         let Some(Stat { ino, attributes }) = &place.occupant else { return Ok(()) };
+        self.checks.reservations.note_call(((*ino).into(), self.caller.user));
         if right.is_held_by(self.caller, attributes) {
             return Ok(());
         }
@@ -178,6 +187,7 @@ impl Check {
         }
         let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
         let dentry = Dentry { directory, name: place.name.to_vec() };
+        self.doubts.lock().occupants.insert(dentry.clone(), *ino);
         let is_guarded = |it: Protection| it.mode & STICKY != 0 && it.uid != self.caller.user;
         if matches!(right, Right::Evict)
             && self.all_checked(place.directory.ino, is_guarded)
@@ -194,9 +204,6 @@ impl Check {
         let mut doubts = self.doubts.lock();
         doubts.nodes.push(directory);
         doubts.kept.entry(directory).or_insert(false);
-        if !doubts.referrals.contains(&referral) {
-            doubts.referrals.push(referral);
-        }
         Err(Errno(libc::ESTALE))
     }
 

@@ -1,9 +1,4 @@
-"""Under a daemon in a container, root can get ESTALE from moving a file between sticky directories, while another mount keeps changing the owners of all three.
-
-Nothing is changed by such a call, and it can be made again.
-Cause, by reading: the directories are kept for its second try, but the file is not (`Check::require_at` in crates/fuse/src/permissions.rs).
-Fix: keep the file too.
-"""
+"""Under a daemon in a container, root must be able to move a file between sticky directories, while another mount keeps changing the owners of all three."""
 import os
 import subprocess
 import sys
