@@ -15,9 +15,9 @@ written through it, each until it closes the handle. If an outage fails those co
 
 **Still open.** A daemon in another pid namespace cannot tell an exit from a `close`. To commit at every close of a locked file would publish half of whatever else a living
 program is rewriting, as [it once did for LMDB](lmdb-close-publishes-half-a-copy.md). To keep the lock until those files are closed would keep it for as long as the program has a log open.
-A mapping's stores name no process, so they are missed if its descriptor was inherited, or a duplicate has been closed.
+A mapping's stores name no process, so [some are missed](exit-frees-a-lock-before-unattributed-changes.md).
 
 **Test.** `exit-frees-a-lock-before-its-data`, and `unseen-exit-frees-a-lock-before-its-data`, which is expected to fail.
 
 **Attacked.** It held for `write` and `sendfile` through own, inherited and duplicated descriptors, with many threads, and for a kill in outages of 3 s, 12 s and over two minutes. Beside mappings, it
-[misses truncations, holes and copies](exit-frees-a-lock-before-unattributed-changes.md). With `flock`, the longest outage outlasted the exit, whose writes were then thrown away and logged as lost, and the lock was freed.
+[missed truncations, holes and copies](exit-frees-a-lock-before-unattributed-changes.md). With `flock`, the longest outage outlasted the exit, whose writes were then thrown away and logged as lost, and the lock was freed.

@@ -136,6 +136,12 @@ impl Commits {
         self.context.open.has_staged(ino)
     }
 
+    /// The same, unless a lapse has lost those writes, so that no commit of them can succeed.
+    pub fn may_yet_commit(&self, ino: Ino) -> bool {
+        let life = self.context.open.file(ino).map(|file| file.staged.lock().life);
+        self.is_unsaved(ino) && life.is_some_and(|life| self.context.mount.check_life(life).is_ok())
+    }
+
     /// Commits the file's staged writes if that gives appends their place, be they this mount's or
     /// another's. The caller sees to it that no `write()` call is half-way through.
     pub async fn anchor_appends(&self, handle: Handle) -> Result<()> {

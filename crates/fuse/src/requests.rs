@@ -131,7 +131,7 @@ impl Dispatcher {
                 let (dentry, check) =
                     (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
                 self.answer(id, Operation::Remove, async move {
-                    let hand_over = adapter.locks.hand_over_guarded_file(&dentry);
+                    let hand_over = adapter.locks.hand_over_guarded_database(caller, &dentry);
                     let removal =
                         adapter.namespace.remove_directory(&check, dentry.clone(), hand_over);
                     check.end(removal.await).await
@@ -237,7 +237,7 @@ impl Dispatcher {
                 let fuse_flush_in { fh, lock_owner, .. } = request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 self.answer_for_open_file(id, Operation::Close, async move {
-                    let close = || adapter.handles.close(Handle(fh), thread, lock_owner);
+                    let close = || adapter.handles.close(Handle(fh), caller, lock_owner);
                     match adapter.is_for_writing(Handle(fh)) {
                         true => self.after_releases(file, close).await,
                         false => close().await,

@@ -159,6 +159,7 @@ impl InodeAttributes {
             changes.cleared_mode = SET_USER | SET_GROUP;
         }
         if let Some(handle) = handle.filter(|_| is_truncation) {
+            self.files.get(handle)?.holders.lock().note_change(thread);
             let lost = self.set_id.drop_known_bits(check.caller, ino, drops_privileges).await?;
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tarn_format::{FileLock, Ino, LockFamily};
@@ -13,6 +14,7 @@ use super::lock_owners::{EVERYTHING, LockOwners, Owner, name_of, stretch_of};
 use super::lock_waits::LockWaits;
 use super::open_files::{OpenFile, OpenFiles};
 use super::sqlite::Sqlite;
+use crate::caller::{Caller, WRITE};
 use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 use crate::namespace::LOCK_FILE_SUFFIX;
@@ -117,13 +119,17 @@ impl Locks {
         &'static self,
         file: &Arc<OpenFile>,
         owner: u64,
-        thread: Thread,
+        caller: Caller,
     ) -> Result<()> {
+        let thread = caller.thread;
         if self.filesystem.locks.holds_lock(file.ino, owner)
             && thread.is_exiting()
             && let Some(leader) = thread.leader()
         {
-            let held = self.files.held_by(owner, leader);
+            let held = self.files.select(|other| {
+                other.holders.lock().include(owner, leader)
+                    || self.may_have_stored(other, caller, leader)
+            });
             file.left_open.lock().extend(held);
         }
         file.lock_owners.lock().remove(&(owner, false));
@@ -131,6 +137,15 @@ impl Locks {
         self.unlock_stretch(file, owner, LockFamily::Range, EVERYTHING, proof).await?;
         let owners: Vec<_> = file.lock_owners.lock().keys().map(|(owner, _)| *owner).collect();
         self.filesystem.locks.prepare_for_release(file.ino, &owners).await
+    }
+
+    /// Whether the exiting process of `caller` may have stored to a mapping of `file`. Its exit has written those
+    /// pages back by now. A rewrite is left to its own holders, since it must not be published half done.
+    fn may_have_stored(&self, file: &OpenFile, caller: Caller, leader: Thread) -> bool {
+        file.access.reads
+            && self.cache.nodes.has_been_stored_to(file.ino)
+            && !self.filesystem.writes.is_file_emptied(file.ino)
+            && file.holders.lock().may_be_mapped_by(caller, leader)
     }
 
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore
@@ -152,23 +167,41 @@ impl Locks {
         join_all(unfinished).await;
     }
 
-    /// Commits the file `NAME`, with its journal, if `directory` is `NAME.lock` and is about to be removed. That is how
-    /// SQLite's `unix-dotfile` locks are given up, among others. Returns the file if there was anything to commit.
-    pub(crate) async fn hand_over_guarded_file(&self, directory: &Dentry) -> Result<Option<Ino>> {
+    /// Commits the SQLite database `NAME`, with its journal, if `caller` is about to remove `directory` and that is
+    /// `NAME.lock`. That is how `unix-dotfile` locks are given up. Returns the file if there was anything to commit.
+    ///
+    /// The caller holds a directory's lock, so the commit may fail the next `write` with EINTR. SQLite tries again, but
+    /// not every program does.
+    pub(crate) async fn hand_over_guarded_database(
+        &self,
+        caller: Caller,
+        directory: &Dentry,
+    ) -> Result<Option<Ino>> {
         let Filesystem { names, commits, .. } = self.filesystem;
         let Some(name) = directory.name.strip_suffix(LOCK_FILE_SUFFIX) else { return Ok(None) };
-        let ino = match names.lookup(self.cache.nodes.ino(directory.directory), name).await {
-            Ok(found) => found.ino,
+        let found = match names.lookup(self.cache.nodes.ino(directory.directory), name).await {
+            Ok(found) => found,
             Err(errno @ Errno(libc::EIO)) => return Err(errno),
             Err(_) => return Ok(None),
         };
-        let Some(guarded) = self.files.find(|file| file.ino == ino) else { return Ok(None) };
+        let (ino, may_write) = (found.ino, caller.may_access(&found.attributes, WRITE));
+        let database = self.files.writers().into_iter().find(|file| {
+            file.ino == ino
+                && file.has_read_header.load(Ordering::Relaxed)
+                && (may_write || file.holders.lock().user == caller.user)
+        });
+        let Some(database) = database else { return Ok(None) };
         self.cache.write_back(ino).await?;
         let mut unsaved = self.sqlite.unsaved_journals(ino).await?;
-        unsaved.extend(commits.is_unsaved(ino).then_some(guarded));
+        unsaved.extend(commits.is_unsaved(ino).then_some(database));
         for file in &unsaved {
-            self.files.committing(file, Proof::InDirectory, commits.commit_inode(file.ino)).await?;
-            commits.await_alerts(file.ino).await;
+            let commit = commits.commit_inode(file.ino);
+            match self.files.committing(file, Proof::InDirectory, commit).await {
+                // Writes that are still staged could be committed over the next holder's.
+                Err(errno) if commits.may_yet_commit(file.ino) => return Err(errno),
+                // Lost ones are reported by the file. SQLite ignores a failed removal, and would leave its lock behind.
+                _ => commits.await_alerts(file.ino).await,
+            }
         }
         Ok((!unsaved.is_empty()).then_some(ino))
     }

@@ -15,7 +15,6 @@ use super::lock_owners::{Owner, OwnerName};
 use crate::bypass::Bypass;
 use crate::nodes::{Access, Sending};
 use crate::own_calls::OwnCalls;
-use crate::threads::Thread;
 use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
@@ -29,6 +28,8 @@ pub(super) struct OpenFile {
     pub(super) holders: Mutex<Holders>,
     /// The process, by its name as an owner of locks, that first read the file's start through this handle.
     pub(super) first_reader: OnceLock<u64>,
+    /// Whether that read was of the length of a SQLite database's header, and the file of a database's size.
+    pub(super) has_read_header: AtomicBool,
     /// Whether SQLite seems to have read or locked the file through this handle.
     pub(super) is_database: AtomicBool,
     /// Whether it has taken its lock, which no other program does by chance.
@@ -100,11 +101,10 @@ impl OpenFiles {
         read.map(|(handle, file)| (*handle, file.clone())).collect()
     }
 
-    /// The handles whose [`Holders`] include a process.
-    pub(super) fn held_by(&self, owner: u64, leader: Thread) -> Vec<Handle> {
+    /// The handles for which `is_wanted` holds. It may take its time.
+    pub(super) fn select(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> Vec<Handle> {
         let files = self.files.lock().clone();
-        let held = files.into_iter().filter(|(_, file)| file.holders.lock().include(owner, leader));
-        held.map(|(handle, _)| handle).collect()
+        files.into_iter().filter(|(_, file)| is_wanted(file)).map(|(handle, _)| handle).collect()
     }
 
     /// One of the handles through which `ino` could be mapped for writing.

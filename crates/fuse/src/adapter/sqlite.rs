@@ -64,10 +64,10 @@ impl Sqlite {
     /// and some connections take none. `tar` and `rsync` do the same to a file of just that length.
     pub(super) fn note_first_read(&self, file: &OpenFile, length: u32, open_flags: i32) {
         if length == HEADER_BYTES
-            && open_flags & libc::O_NOFOLLOW != 0
             && self.nodes.copy(file.ino, |copy| copy.least_size()).is_multiple_of(PAGE_BYTES_MIN)
         {
-            file.is_database.store(true, Ordering::Relaxed);
+            file.has_read_header.store(true, Ordering::Relaxed);
+            file.is_database.fetch_or(open_flags & libc::O_NOFOLLOW != 0, Ordering::Relaxed);
         }
     }
 

@@ -80,6 +80,7 @@ impl Writes {
         let writer = (!write.is_from_mapping).then_some(write.caller.thread);
         self.nodes.note_writer(file.ino, writer, self.filesystem.writes.is_emptied(handle));
         if write.is_from_mapping {
+            self.nodes.note_stores(file.ino);
             let Write { offset, data, .. } = write;
             let length = data.len() as u32;
             let write_back = Box::pin(self.write_back((handle, &file), offset, data));
@@ -220,6 +221,7 @@ impl Writes {
         // Holding the turn keeps a commit from falling between the punching and the growing.
         let file = self.files.get(handle)?;
         let _holding = self.notifier.holding(file.ino);
+        file.holders.lock().note_change(caller.thread);
         let turn = file.write_calls.while_locked().await;
         let (mut hole, mut grown) = (None, Ok(()));
         if mode & zeroing != 0 {

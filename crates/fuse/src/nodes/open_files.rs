@@ -22,6 +22,7 @@ pub(super) struct Open {
     /// Whether a descriptor that could be mapped for writing has been closed. A mapping outlives that.
     may_outlive_close: bool,
     has_appended: bool,
+    has_been_stored_to: bool,
     /// Whether it has been written, or opened for writing, by a call that could not be inspected.
     has_unseen_writer: bool,
     /// Whether such a call was without `O_APPEND`, so that only the kernel's size tells where its writes belong.
@@ -165,6 +166,15 @@ impl Nodes {
 
     pub(crate) fn is_open_to_read(&self, ino: Ino) -> bool {
         self.with(ino, |node| node.open.as_deref().is_some_and(Open::reads))
+    }
+
+    pub(crate) fn note_stores(&self, ino: Ino) {
+        self.with(ino, |node| node.open.as_mut().map(|open| open.has_been_stored_to = true));
+    }
+
+    /// Whether a mapping's pages have been written back since the file was last not open.
+    pub(crate) fn has_been_stored_to(&self, ino: Ino) -> bool {
+        self.with(ino, |node| node.open.as_ref().is_some_and(|open| open.has_been_stored_to))
     }
 
     pub(crate) fn note_appended(&self, ino: Ino) {

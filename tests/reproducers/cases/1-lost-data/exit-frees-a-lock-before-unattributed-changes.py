@@ -1,10 +1,6 @@
-"""A program that exits with an `fcntl` lock file held frees it before its stores to a mapping, truncations, holes and `copy_file_range` calls are committed.
+"""A program that exits with an `fcntl` lock file held keeps it until its stores to a mapping, truncations, holes and `copy_file_range` calls are committed.
 
-That is so if it inherited the file's descriptor, or has closed it or a duplicate. The next holder, on another mount, reads the old bytes.
-The control is `flock`. A descriptor that the program opened and left alone is safe too.
-
-Only an open or a `write` makes a process one of a handle's holders, and any close ends that. The other calls name their thread, and could count as a `write` does.
-Stores name nobody, but an exit has written them back by then, so the daemon could wait for the commits that it has announced.
+That is so even if it inherited the file's descriptor, or has closed it or a duplicate. The control is `flock`.
 """
 import fcntl
 import os

@@ -1,9 +1,6 @@
-"""Under a daemon in another pid namespace, the first `write` to `NAME` after the removal of a directory `NAME.lock` fails with `EINTR`, and C's streams lose its record.
+"""Under a daemon in another pid namespace, a `write` to `NAME` after the removal of a directory `NAME.lock` succeeds, so C's streams keep every record.
 
 The program has one thread and gets no signal. The controls are a daemon that sees it, and a lock directory with another name.
-
-The removal commits the file without knowing that the last `write` has returned, so it refuses the next, if that goes on where one of 256 bytes or more ended.
-The daemon could have the kernel say when such a call has returned, or commit without holding the directory's lock.
 """
 import subprocess
 

@@ -1,8 +1,6 @@
-"""In a sticky directory, any user can publish half a rewrite of another user's private file, or cut its writes short, by making and removing `NAME.lock`.
+"""In a sticky directory, a user who makes and removes `NAME.lock` neither publishes half a rewrite of another user's private file, nor cuts its writes short.
 
-The control is a directory with another name. A removal that fails with `ENOTEMPTY` publishes the half too.
-
-The removal commits `NAME` whoever asks, and before it is known to succeed. The daemon could require that the caller may write to the file, and that the directory is empty.
+Nor does a removal that fails with `ENOTEMPTY`. The control is a directory with another name.
 """
 import contextlib
 import os

@@ -9,7 +9,7 @@ use tarn_fs::{Handle, Result};
 use super::Handles;
 use crate::adapter::ioctls::batch_tag;
 use crate::adapter::open_files::OpenFile;
-use crate::threads::Thread;
+use crate::caller::Caller;
 use crate::write_calls::Proof;
 
 impl Handles {
@@ -17,10 +17,10 @@ impl Handles {
     pub(crate) async fn close(
         &'static self,
         handle: Handle,
-        thread: Thread,
+        caller: Caller,
         lock_owner: u64,
     ) -> Result<()> {
-        let file = self.files.get(handle)?;
+        let (file, thread) = (self.files.get(handle)?, caller.thread);
         let proof = Proof::Thread(thread);
         self.nodes.note_close(file.ino, file.access);
         file.holders.lock().note_close(lock_owner, thread);
@@ -36,7 +36,7 @@ impl Handles {
             false => Ok(()),
         };
         file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
-        let unlocked = self.locks.unlock_at_close(&file, lock_owner, thread).await;
+        let unlocked = self.locks.unlock_at_close(&file, lock_owner, caller).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {
             self.filesystem.handles.settle_later(handle)?;

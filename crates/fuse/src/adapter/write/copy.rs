@@ -24,6 +24,7 @@ impl Writes {
         if file.is_synchronous || self.nodes.may_be_mapped(file.ino) {
             return Err(Errno(libc::EOPNOTSUPP));
         }
+        file.holders.lock().note_change(caller.thread);
         let drops_privileges = !caller.has_everywhere(CapabilitySet::FSETID);
         let mut copied = 0;
         // All the pieces come from one commit, as those of a `read` do.
