@@ -11,3 +11,5 @@
 **Cost.** After another mount's truncation, such a commit fails for any append in its way that cannot move, even one that came before the write.
 
 **Test.** `blind-write-replaces-appends-after-a-truncation`.
+
+**Attacked.** The case fails on 0c457dc2 and holds now. A reading of the change found nothing more to try.

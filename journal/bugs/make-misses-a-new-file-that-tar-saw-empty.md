@@ -13,3 +13,5 @@
 **Still open** if the writer's mount has. `tar` and `git status` both do no more than `stat` the file, and the one needs the time to move where the other needs it to stay.
 
 **Test.** `make-misses-a-new-file-that-tar-saw-empty`, and `make-misses-a-new-file-that-its-writer-looked-at`, which is expected to fail.
+
+**Attacked.** `make` built again for new and old files that were opened in four modes, or had `futimens`, `fchmod`, or `fstat` and another write before the close. Twelve rebases went through beside a loop of `git status` and `ls -l` on another mount.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `make-misses-a-rewrite-that-was-touched`.
+
+**Attacked.** `make` also built again if the writer itself touched the file, whether that was new or old.

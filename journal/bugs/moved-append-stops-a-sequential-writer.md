@@ -11,3 +11,5 @@
 **Cost.** Such a writer replaces the appends in its way, as on a local disk.
 
 **Test.** `moved-append-stops-a-sequential-writer`.
+
+**Attacked.** The case fails on 7c05b019 and holds now. So does an overwrite of a whole log, a byte at a time, after a move.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `outage-leaves-a-log-uncommitted`.
+
+**Attacked.** A line was committed after an outage of 98 s too, which spans two attempts.

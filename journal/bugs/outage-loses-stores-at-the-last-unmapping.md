@@ -11,3 +11,5 @@
 **Cost.** The stores stay in memory for that long.
 
 **Test.** `outage-loses-stores-at-the-last-unmapping`.
+
+**Attacked.** The stores to nine files survived an outage of 98 s, in which other calls on them kept their 40 s. They survived a `tarn umount` during the outage, and the next holder of the mapping's `flock` saw them. After a cut, they did not replace another mount's later rewrite.

@@ -11,3 +11,5 @@
 **Cost.** After a rejoin, as before it, nobody on that mount can read the file until the lock is given up.
 
 **Test.** `rejoined-program-reads-under-a-lost-lock`.
+
+**Attacked.** Under a lost `fcntl` lock, `cat`, `cp`, a direct read and a new mapping were all refused, and another file could be read. All worked again once the holder had been killed.

@@ -13,3 +13,5 @@ write on the same mount. So a test that runs `df` on every mount hides this.
 **Cost.** Under a quota, a mount wakes that often for as long as it holds a removed file.
 
 **Test.** `removal-of-a-renamed-file-frees-no-quota`.
+
+**Attacked.** The room came back after a move of the directory, a second link, or a rename over the file. A new file at the old name, and a bind mount on it, were left alone. A file that was open or held with `O_PATH` counted and stayed readable until its close. Holding 500 in that way took 3% of a core.

@@ -14,3 +14,5 @@ A write that begins at such a size carries it along to its own end, whether the 
 **Still open** if the size came from another mount or has been forgotten. The write then looks just like a deliberate overwrite, and to refuse all of those would forbid editing a log.
 
 **Test.** `write-at-an-older-size-meets-a-moved-append` and `write-from-an-old-size-runs-into-a-moved-append`. `write-at-another-mounts-size-meets-a-moved-append` is expected to fail.
+
+**Attacked.** The write is refused if the size came from `stat`, a listing or a descriptor that has been closed, and an overwrite from the start goes through. A size is forgotten at [the mount's own commit](own-commit-forgets-an-old-size.md), and once a reader has opened and closed the file after the move. One is [wrongly kept across a truncation](size-from-before-a-truncation-fails-a-write.md).

@@ -1,0 +1,9 @@
+# A mount's own commit makes it forget an old size (open)
+
+**Found by** a tester of how files are written and read, in an attack on [the fix for writes at an older size](write-at-an-older-size-meets-a-moved-append.md). It is not a regression.
+
+**How it showed.** A program sought the end of a log, and another on its mount appended a line. A third mount's close then moved the records, and the program's write landed in one that had been closed before it asked, with no error.
+
+**Cause.** A commit clears `shown_ends`, since those sizes allowed for what it moves itself. They did not allow for what another mount's later commit moves.
+
+**Test.** `own-commit-forgets-an-old-size`, which is expected to fail.

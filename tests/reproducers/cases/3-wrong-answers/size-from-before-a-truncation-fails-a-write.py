@@ -1,0 +1,32 @@
+"""An overwrite through a new descriptor gives EIO on a healthy mount, if its offset is a size that a `stat` showed before a move of appends, though the file has been emptied and refilled since.
+
+The control leaves the `stat` out.
+Cause: `check_end` (`fs/src/old_ends.rs`) hands overtaken sizes to the handles with the file's present version, so they look newer than the truncation.
+Possible fix: drop the sizes that predate a truncation, if the move does too.
+"""
+import os
+
+START, RECORD = b"start\n", b"a long record\n"
+
+
+def run(rig):
+    rig.start(latency="5")
+    mounts = [rig.mount(name) for name in "abc"]
+    for name in "control", "looked-at":
+        a, b, c = (mount / name for mount in mounts)
+        a.write_bytes(START)
+        job = os.open(a, os.O_WRONLY)
+        os.pwrite(job, b"early\n", len(START))
+        with open(b, "ab") as log:
+            log.write(RECORD)
+        if name == "looked-at":
+            c.stat()
+        os.close(job)
+        b.write_bytes(b"")
+        with open(b, "ab") as log:
+            log.write(3 * RECORD)
+        try:
+            with open(c, "r+b", 0) as log:
+                os.pwrite(log.fileno(), b"XX", len(START + RECORD))
+        except OSError as error:
+            rig.expect(False, f"{name}: the write gave: {error.strerror}")

@@ -1,0 +1,31 @@
+"""A pause of the steward for under 2 s still loses a write beside appends that nobody has read, if the volume was idle and has a mount with read-only keys. Its `close` gives EIO.
+
+Cause: the steward reports possible polling once the head is 2.6 s old (`steward/reports.rs`), but on an idle volume it is up to 6 s old before any pause.
+Possible fix: renew the head briskly while such a mount has joined. A mount that was in use during the pause could indeed have polled.
+"""
+import os
+import time
+
+START, EARLIER, RECORD = b"start\n", b"earlier", b"record\n"
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    rig.mount("c", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
+    (a / "log").write_bytes(START)
+    job = os.open(a / "log", os.O_WRONLY)
+    os.pwrite(job, EARLIER, len(START))
+    with open(b / "log", "ab") as log:
+        log.write(RECORD)
+    time.sleep(6)
+    # The other writer is paused too, so that it does not take over.
+    rig.pause("a"), rig.pause("b")
+    time.sleep(1.7)
+    rig.resume("a"), rig.resume("b")
+    try:
+        os.close(job)
+    except OSError as error:
+        rig.expect(False, f"the close gave: {error.strerror}")
+    log = (b / "log").read_bytes()
+    rig.expect(log == START + EARLIER + RECORD, f"the log is {log}")
