@@ -250,3 +250,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `a_mounted_volume_is_refused_until_its_head_is_long_stale` runs on a paused clock (d954f058) | **As strict.** Its ages and checks are the same, and the clock only skips the new watch of 32 s. It never bounded the time. It still passes with the old rule put back, under which `a_head_that_looks_old_is_watched_for_a_whole_lease` fails. Neither test reaches the shorter watch, which only reproducers cover. |
+
+## When the protocol got version 15
+
+| Change | Verdict |
+| --- | --- |
+| `earlier.txt` has version 14's specimens back, and a set for version 15 (d0be5735) | **As strict.** Without the lines of version 15, the file is byte for byte as it was at 0c457dc2. The test is unchanged, and demands a specimen of every kind of message. Mounts of 0c457dc2 and of 940dda65 refuse each other at once, either way round, and name both versions. So do read-only mounts and `tarn gc`. A steward that is paused cannot refuse: the other version takes over, and the first lapses. |

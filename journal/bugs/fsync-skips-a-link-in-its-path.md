@@ -11,3 +11,5 @@
 **Cost.** An `fsync` of an unchanged file waits for one PUT if its mount has just made or seen any link.
 
 **Test.** `fsync-skips-a-link-in-its-path`. With a renamed directory in place of the link, the path is saved.
+
+**Attacked.** With a new link to an older one, a hard link to a link, and a directory's fsync, each as the maker died and the syncing mount stalled. All hold.

@@ -14,3 +14,5 @@ The list is still dropped if it would have over 50,000 directories.
 **Test.** `large-removal-lapses-stalled-mount`. Also `a_shrunk_list_never_says_that_a_removed_name_was_spared`.
 
 **Still open.** A create in one of those directories still lapses its mount (`large-removal-in-its-directory-lapses-stalled-mount`).
+
+**Attacked.** By reading alone, besides its case. A directory that is no longer listed falls back on its tallies, and no way was found to have a removed name taken for spared.

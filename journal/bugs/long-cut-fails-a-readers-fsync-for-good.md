@@ -12,3 +12,5 @@ but every fsync through that descriptor gave `EIO`, and its log said that a chan
 **Cost.** Up to 8 KB more in a newcomer's welcome, and in its later joins.
 
 **Test.** `long-cut-fails-a-readers-fsync-for-good`. It holds with a cut of 20 s.
+
+**Attacked.** By reading alone, besides its case. The longer list also goes into a newcomer's testimony, where it is true of the departed writers too. Nothing was found.

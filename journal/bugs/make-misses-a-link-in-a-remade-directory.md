@@ -11,3 +11,5 @@
 **Cost.** The first link after `rm -r x; mkdir x` waits for one PUT.
 
 **Test.** `make-misses-a-link-in-a-remade-directory`. With no stall, the output is right.
+
+**Attacked.** With three levels of new directories, one that was moved aside, one that had been a link, a hard link and a rename. All hold, and failed before. `cp -p` and `tar` hold too.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `make-misses-a-save-after-its-builder-unmounts`.
+
+**Attacked.** A read on a mount that then leaves also stops a redo from moving an append. A mount that is paused, cut off or killed [still reports nothing](resumed-commit-moves-an-append-whose-reader-stalled.md).

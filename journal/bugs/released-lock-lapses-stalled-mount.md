@@ -13,3 +13,5 @@ a lock does not say what it protects.
 **Cost.** None.
 
 **Test.** `released-lock-lapses-stalled-mount`. `change-under-a-released-lock-is-not-redone-over-a-rival` shows that a true conflict is still refused.
+
+**Attacked.** With a change under a second taking of the lock, under another range of it and under a stored lock, and with a lock that is taken again and kept. Each still lapses the mount. A change under another file's lock does not.

@@ -13,3 +13,5 @@ Ignoring the times only if the carried change was really made again would not do
 To rule that out, every inode would need a count of its changes, and so a new format.
 
 **Test.** `resumed-change-overwrites-a-synced-mode-or-time`. Without the other mount's earlier change, the stalled mount lapses and the synced values stay.
+
+**Attacked.** With sixty lost changes of one directory's times, mode and extended attributes, dated afresh after a pause, a cut and two stalls. The strides caused no false conflict, and no time went back.

@@ -11,3 +11,5 @@
 **Cost.** One more lease in such a redo.
 
 **Test.** `resumed-touch-hides-an-unstored-change`. With no stall, the times move forward.
+
+**Attacked.** With twenty lost touches between creates, and with a second stall after the redo. The lease on the names caused no conflict, and no time went back.

@@ -11,3 +11,5 @@
 **Cost.** A time that was chosen for the root can be dated afresh, if another mount's earlier change of its names arrives only during the stall.
 
 **Test.** `resumed-touch-hides-the-roots-changes`. With no stall, the times move forward.
+
+**Attacked.** With many lost touches, a cut, two stalls and a mount that had just begun. All hold. Its cost takes only a short cut, and [other directories pay it too](resumed-touch-loses-its-chosen-time.md).

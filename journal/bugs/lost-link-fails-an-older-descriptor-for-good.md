@@ -1,0 +1,9 @@
+# A lost link fails every fsync of a file that had long been open
+
+**Found by** a tester of stalls, attacking [an earlier fix](two-stalls-fsync-skips-a-rename-above.md).
+
+**How it showed.** A mount had a database open. It looked at an unrelated link that another had just made, and a program read the database. The link's maker died while this mount stalled. The old descriptor's next fsync waited 30 s and gave `EIO`, and so did the one after.
+
+**Cause.** `last_openings` (`mount/in_use.rs`) is kept for the inode, and outlasts the descriptor that set it. The doubt then falls on descriptors that were opened before the link existed, and is never dismissed. This came with that fix, which meant to spare them.
+
+**Test.** `lost-link-fails-an-older-descriptor-for-good`. If nobody opens the file again in that moment, it holds.

@@ -1,0 +1,9 @@
+# A redone commit moves an append whose reader has stalled too
+
+**Found by** a tester of stalls, attacking [an earlier fix](resumed-commit-moves-a-read-append.md).
+
+**How it showed.** A mount stalled in a close that put another's record behind its own write. A third read the record where it was, and was then paused, cut off or killed. The close succeeded, and the record had moved.
+
+**Cause.** A read is reported to an absent writer only when its mount writes, leaves or gives back the lease (`mount/uses.rs`). A mount that loses its leases reports nothing, and reads count as unknown only after a change of steward.
+
+**Test.** `resumed-commit-moves-an-append-whose-reader-stalled`. If the reader does not stall, the close fails and the record stays.
