@@ -3,6 +3,7 @@
 
 mod changes;
 mod contests;
+mod guards;
 mod moves;
 mod parents;
 mod rivals;
@@ -16,6 +17,7 @@ use tarn_fs::{Errno, Filesystem, Result, Stat};
 pub(crate) use self::changes::LOCK_FILE_SUFFIX;
 use self::contests::Contests;
 use self::moves::Moves;
+use self::rivals::Restarts;
 use crate::cached_names::CachedNames;
 use crate::dentry::{Dentry, NodeId};
 use crate::kernel_cache::KernelCache;
@@ -50,6 +52,7 @@ pub(crate) struct Namespace {
     pub(crate) cached_names: CachedNames,
     moves: Moves,
     contests: Contests,
+    restarts: Restarts,
 }
 
 impl Namespace {
@@ -65,6 +68,7 @@ impl Namespace {
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
             contests: Contests::new(),
+            restarts: Restarts::default(),
         }
     }
 
@@ -108,8 +112,10 @@ impl Namespace {
             // The kernel keeps a link's target, so this is all that shows that the link is followed.
             let may_write =
                 async { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
+            let (link, found_at) =
+                (entry.stat.ino, (self.nodes.ino(dentry.directory), &*dentry.name));
             let noted =
-                self.filesystem.names.note_followed(thread.into(), entry.stat.ino, may_write);
+                self.filesystem.names.note_followed(thread.into(), link, found_at, may_write);
             noted.await.inspect_err(|_| self.nodes.forget(entry.node, 1))?;
         }
         if entry.stat.attributes.kind != Kind::Directory {
@@ -209,6 +215,9 @@ impl Namespace {
         self.cache.keep_stamp(thread, node, &stat);
         // No `stat` shows this count.
         stat.attributes.links += u32::from(self.nodes.is_ahead_of_unlink(&stat));
+        if self.nodes.may_overtake_unlink(thread, &stat) {
+            self.notifier.void_replies(node);
+        }
         Entry { node, stat }
     }
 

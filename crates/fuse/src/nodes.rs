@@ -36,7 +36,7 @@ pub(crate) use self::directories::{LIMBO, Position, Standing};
 pub(crate) use self::family::{CachedName, Family};
 pub(crate) use self::former::Protection;
 pub(crate) use self::open_directories::Claim;
-use self::open_directories::OpenDirectory;
+use self::open_directories::OpenNode;
 pub(crate) use self::open_files::Access;
 use self::open_files::Open;
 pub(crate) use self::receipts::{NAME_LIFE, Receipts};
@@ -51,7 +51,8 @@ pub(crate) struct Nodes {
     nodes: Sharded<NodeId, Node>,
     /// Lock this before changing a directory's dentry or removing its node.
     directories: Mutex<Directories>,
-    open_directories: Sharded<Ino, OpenDirectory>,
+    /// In the order in which they were opened.
+    open_directories: Sharded<Ino, Vec<OpenNode>>,
     /// Rises with every reply that carries attributes.
     clock: AtomicU64,
     /// Spares the other mounts the search for a layer of overlayfs above each directory.
@@ -91,6 +92,9 @@ struct Node {
     charge: Option<Arc<dyn Any + Send + Sync>>,
     /// Its count of links when an [`Unlinking`] began, or else zero.
     links_before_unlink: u32,
+    /// The count of links in the newest attributes that were told, less any that the kernel takes off by itself.
+    links_told: u32,
+    returning: Option<Box<unlinked::Returning>>,
     last_told: ReplyMark,
     version_told: Option<u64>,
     /// When a reply last showed another mode or owner than the one before it.
