@@ -256,3 +256,10 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `earlier.txt` has version 14's specimens back, and a set for version 15 (d0be5735) | **As strict.** Without the lines of version 15, the file is byte for byte as it was at 0c457dc2. The test is unchanged, and demands a specimen of every kind of message. Mounts of 0c457dc2 and of 940dda65 refuse each other at once, either way round, and name both versions. So do read-only mounts and `tarn gc`. A steward that is paused cannot refuse: the other version takes over, and the first lapses. |
+
+## When calls began to wait for the commit of a release
+
+| Change | Verdict |
+| --- | --- |
+| `io-uring-direct-close-saves-nothing` was split (3ff37ce0) | **Stricter, together.** The program is the same, byte for byte. The check of a crash stays, with its control, and still fails. The check of freshness moved to `io-uring-direct-close-is-overtaken`, which fails on 0c457dc2 and must now hold. Only its control with an ordinary descriptor has gone, which a case that holds does not need. |
+| `earlier.txt` has two specimens of `LateCommit` (3ff37ce0) | **Stricter.** They were first filed under version 14, whose earlier builds could not read them, and are now under 15. No line of 0c457dc2 has been removed or changed. |

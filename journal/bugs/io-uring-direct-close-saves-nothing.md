@@ -17,3 +17,5 @@ and to commit at each of those would publish every rewrite half done.
 **Cost.** As for an unmapping, for each commit of a file that io_uring has opened for writing.
 
 **Test.** `io-uring-direct-close-is-overtaken` holds. `io-uring-direct-close-saves-nothing` and `unseen-direct-close-is-overtaken` are expected to fail.
+
+**Attacked.** `io-uring-direct-close-is-overtaken` fails on 0c457dc2, and holds now. Its waits are [those of an unmapping](last-unmapping-commits-late.md), which were attacked in its place.

@@ -11,3 +11,5 @@
 **Cost.** One more `ioctl`. The daemon cannot tell whose writes they were, so another program's loss on the same mount fails the batch too.
 
 **Test.** `unseen-batch-skips-mapped-stores`.
+
+**Attacked.** The case fails on 0c457dc2, and holds now. [Any user can fail another's batch](unseen-batch-fails-for-a-strangers-loss.md), which is a regression.

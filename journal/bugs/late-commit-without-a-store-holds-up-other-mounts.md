@@ -1,0 +1,9 @@
+# A late commit that cannot reach the store holds up other mounts (open)
+
+**Found by** a tester of stores to mappings and commits at a release.
+
+**How it showed.** One mount was cut off from the store alone, and a closed file was unmapped there. A healthy mount's `stat` of it waited for up to 35 s, where 2.5 s is promised. Before [the fix for late commits](last-unmapping-commits-late.md), it gave the old size at once.
+
+**Cause.** The releasing mount still answers its peers, so it is not suspended, and its answer waits for the upload.
+
+**Test.** `late-commit-without-a-store-holds-up-other-mounts`, which is expected to fail.

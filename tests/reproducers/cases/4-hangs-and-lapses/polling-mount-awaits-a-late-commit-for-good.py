@@ -1,0 +1,28 @@
+"""A mount with read-only keys can no longer `stat` or open a file that was stored to after its close, once the steward is gone.
+
+Each call waits for 40 s and gives EIO, until a steward welcomes that mount again. The control's stores are committed first.
+
+Only a steward withdraws an announcement of a late commit, and a mount that polls has nobody to ask. It could forget them when it begins to poll.
+"""
+import os
+import time
+
+from late_mappings import SIZE, store
+
+
+def run(rig):
+    rig.start()
+    a, reader = rig.mount("a"), rig.mount("reader", "--read-only", env={"AWS_ACCESS_KEY_ID": "reader"})
+    for name in "control", "mapped":
+        (a / name).write_bytes(b"o" * SIZE)
+    store(a / "control")()
+    (a / "stamp").write_text("done")
+    store(a / "mapped")
+    os.stat(reader / "mapped")
+    rig.kill("a")
+    time.sleep(3)
+    os.stat(reader / "control")
+    try:
+        os.stat(reader / "mapped")
+    except OSError as error:
+        rig.expect(False, f"the file cannot be used: {error.strerror}")
