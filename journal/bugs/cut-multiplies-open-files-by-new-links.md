@@ -6,4 +6,8 @@
 
 **Cause.** `Registry::doubt` (`mount/in_use.rs`) gives each open inode its own copy of every followed path's key and value, with the mount's state locked. This came with that fix.
 
+**Fix.** A suspension keeps one list of the paths that it drops, which all the open inodes share. The list goes once its doubts are dismissed, or those inodes are closed.
+
+**Cost.** None.
+
 **Test.** `cut-multiplies-open-files-by-new-links`. If the files are opened before the links are made, it holds.

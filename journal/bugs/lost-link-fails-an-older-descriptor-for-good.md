@@ -6,4 +6,8 @@
 
 **Cause.** `last_openings` (`mount/in_use.rs`) is kept for the inode, and outlasts the descriptor that set it. The doubt then falls on descriptors that were opened before the link existed, and is never dismissed. This came with that fix, which meant to spare them.
 
+**Fix.** Each opening has a number. A doubt about a path concerns only the openings that came after its batch, unless an unsaved change has named the inode (`DroppedPaths` in `mount/doubts.rs`).
+
+**Cost.** None.
+
 **Test.** `lost-link-fails-an-older-descriptor-for-good`. If nobody opens the file again in that moment, it holds.

@@ -6,4 +6,8 @@
 
 **Cause.** A read is reported to an absent writer only when its mount writes, leaves or gives back the lease (`mount/uses.rs`). A mount that loses its leases reports nothing, and reads count as unknown only after a change of steward.
 
+**Fix.** The steward already tells every mount which keys a suspended one held (`ToMount::Unheard`). A mount that resumes now takes those inodes to have been read (`Redo::note_unheard`), and all inodes if it has missed such reports.
+
+**Cost.** A mount that only held the file's lease, as after a `stat`, counts as a reader if it is suspended. A commit that moves appends then lapses its mount, and other saves are dated afresh.
+
 **Test.** `resumed-commit-moves-an-append-whose-reader-stalled`. If the reader does not stall, the close fails and the record stays.

@@ -12,4 +12,4 @@
 
 **Test.** `resumed-touch-hides-the-roots-changes`. With no stall, the times move forward.
 
-**Attacked.** With many lost touches, a cut, two stalls and a mount that had just begun. All hold. Its cost takes only a short cut, and [other directories pay it too](resumed-touch-loses-its-chosen-time.md).
+**Attacked.** With many lost touches, a cut, two stalls and a mount that had just begun. All hold. Its cost took only a short cut, and other directories paid it too. That is [fixed](resumed-touch-loses-its-chosen-time.md).

@@ -6,4 +6,9 @@
 
 **Cause.** `Redo::suspend` notes the tallies that the view has, which lack a change that its maker has yet to store. That arrives during the stall, and `bring_up_to_date` takes it for a later one. This came with [the first fix](resumed-touch-hides-a-directorys-changes.md), and the second brought it to the root.
 
+**Fix.** Setting a directory's modification time takes a shared lease on its names, as `stat` does. That brings every earlier change of them, so the tallies that are noted at a suspension lack none. The lease is no premise.
+Comparing the tallies' times with the lost change's would have relied on the mounts' clocks.
+
+**Cost.** Such a call recalls other mounts' leases on names in that directory. If the earlier change is lost too, or made again, the directory is still dated afresh.
+
 **Test.** `resumed-touch-loses-its-chosen-time`. Without the earlier name, or with that name synced, the time stays.

@@ -131,6 +131,8 @@ impl Inodes {
             if old.kind == Kind::Directory && modified.is_some() {
                 // Starts a new generation of tallies, or the old ones would override the time.
                 new.version = self.context.host.random();
+                // This brings other mounts' earlier changes of names, which a redo would otherwise take for later ones.
+                transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             }
             inode::store(transaction, ino, &new);
             if (new.uid, new.gid) != (old.uid, old.gid) {

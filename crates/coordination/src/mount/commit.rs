@@ -97,7 +97,7 @@ impl Mount {
         let doubts_raised = || self.shared.in_use.with_doubts(|doubts| doubts.raised);
         loop {
             let before = doubts_raised();
-            if self.shared.in_use.is_in_doubt(open.ino) {
+            if self.shared.in_use.is_in_doubt(open) {
                 let check = self.transact(|transaction| {
                     match transaction
                         .is_as_shown(open)

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tarn_format::{Ino, KeyRange};
 
-use super::doubts::{Doubts, Opening, Subject};
+use super::doubts::{Doubts, Opening};
 use super::holdings::Holdings;
 use super::outbox::Outbox;
 use super::shown::{Guards, Heard};
@@ -47,8 +47,6 @@ struct Inodes {
     open: BTreeMap<Ino, usize>,
     /// How many times an inode has been opened.
     openings: u64,
-    /// For each that is open, how many times one had been before it last was.
-    last_openings: BTreeMap<Ino, u64>,
     doubts: Doubts,
     heard: Heard,
     /// Orphans that this mount has agreed to let go, and so must not open after all.
@@ -58,9 +56,7 @@ struct Inodes {
 /// Keeps an inode from being reclaimed until it is dropped.
 #[derive(Debug)]
 pub struct InUse {
-    ino: Ino,
-    /// How many doubts had been raised when it was opened.
-    since: u64,
+    opening: Opening,
     inodes: Arc<Mutex<Inodes>>,
 }
 
@@ -82,10 +78,9 @@ impl Registry {
             return None;
         }
         *inodes.open.entry(ino).or_default() += 1;
-        let earlier = inodes.openings;
-        inodes.last_openings.insert(ino, earlier);
+        let opening = Opening { ino, since: inodes.doubts.raised, number: inodes.openings };
         inodes.openings += 1;
-        Some(InUse { ino, since: inodes.doubts.raised, inodes: self.inodes.clone() })
+        Some(InUse { opening, inodes: self.inodes.clone() })
     }
 
     pub(super) fn openings(&self) -> u64 {
@@ -121,20 +116,17 @@ impl Registry {
 
     /// Notes that the open inodes may lose the changes that `outbox` carries and has shown, as it is given up.
     pub(super) fn doubt(&self, outbox: &Outbox, view: &View) {
-        let Inodes { open, last_openings, doubts, .. } = &mut *self.inodes.lock();
+        let Inodes { open, doubts, .. } = &mut *self.inodes.lock();
         let shown = outbox.carried().filter(|(key, batch)| {
             open.contains_key(&key.ino()) && outbox.may_have_shown(key.ino(), *batch)
         });
-        doubts.raise(Subject::Inode, shown.map(|(key, batch)| (key.ino(), key, batch)), view);
-
-        // A file does not know its path. Any may be on a new one that has been opened or named since.
-        let (paths, named) = (Vec::from_iter(outbox.followed_paths()), outbox.redo.named());
-        let reached = last_openings.iter().flat_map(|(ino, opening)| {
-            let is_named = named.contains(ino);
-            let earlier = paths.iter().filter(move |path| is_named || path.openings <= *opening);
-            earlier.map(|path| (*ino, &path.name, path.batch))
-        });
-        doubts.raise(Subject::Path, reached, view);
+        doubts.raise(shown, view);
+        doubts.raise_about_paths(
+            outbox.followed_paths(),
+            open.keys().copied(),
+            &outbox.redo.named(),
+            view,
+        );
     }
 
     pub(super) fn open_among(&self, inodes: impl Iterator<Item = Ino>) -> Vec<Ino> {
@@ -146,8 +138,8 @@ impl Registry {
         action(&mut self.inodes.lock().doubts)
     }
 
-    pub(super) fn is_in_doubt(&self, ino: Ino) -> bool {
-        self.with_doubts(|doubts| !doubts.about(ino, 0).is_empty())
+    pub(super) fn is_in_doubt(&self, open: Opening) -> bool {
+        self.with_doubts(|doubts| doubts.concern(open))
     }
 
     pub(super) fn note_shown(&self, news: Shown) {
@@ -213,18 +205,18 @@ impl Registry {
 impl InUse {
     /// When this began, as far as other mounts' lost changes go.
     pub fn opening(&self) -> Opening {
-        Opening { ino: self.ino, since: self.since }
+        self.opening
     }
 }
 
 impl Drop for InUse {
     fn drop(&mut self) {
         let mut inodes = self.inodes.lock();
-        count_down(&mut inodes.open, self.ino);
-        if !inodes.open.contains_key(&self.ino) {
-            inodes.last_openings.remove(&self.ino);
-            inodes.doubts.forget(self.ino);
-            inodes.heard.forget(self.ino);
+        let ino = self.opening.ino;
+        count_down(&mut inodes.open, ino);
+        if !inodes.open.contains_key(&ino) {
+            inodes.doubts.forget(ino);
+            inodes.heard.forget(ino);
         }
     }
 }

@@ -21,8 +21,10 @@ use tarn_format::{
 use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
 use super::record::Record;
+use super::shown::is_among;
 use super::view::View;
 use crate::lease::Lease;
+use crate::message::Use;
 
 /// One writer's transactions that are not durable.
 #[derive(Default)]
@@ -94,11 +96,9 @@ impl Redo {
         let extended = record.changes.keys().filter(|key| is_xattr(key) && !fresh.contains(key));
         let extended =
             extended.filter_map(|key| Some(Premise::Value(key.clone(), view.get(key).ok()?)));
-        // A redo leases the names of a directory that it dates, and does not rely on them.
-        let dated = match self.pending.front() {
-            Some(Step::Repeat(change)) => change.touched_directories().map(names_of).collect(),
-            _ => Vec::new(),
-        };
+        // Whoever dates a directory leases its names, and does not rely on them.
+        let dated = touched_directories(&record, |key| view.get(key).ok()?);
+        let dated: Vec<_> = dated.map(names_of).collect();
         let premises = leases
             .iter()
             .filter(|lease| !fresh.contains(&lease.range.start) && !dated.contains(&lease.range))
@@ -159,6 +159,15 @@ impl Redo {
     /// Whether all the steps are taken, and the steward has yet to be told.
     pub(super) fn is_unreported(&self) -> bool {
         self.resumed_after.is_some() && !self.is_pending()
+    }
+
+    /// Takes the inodes whose attributes are among `keys`, which are in order, to have been read during the absence.
+    /// A mount that held them has lost its leases without reporting its reads.
+    pub(super) fn note_unheard(&mut self, keys: &[KeyRange]) {
+        if self.resumed_after.is_some() {
+            let inodes = self.keys().map(Key::ino).filter(|ino| is_among(*ino, keys));
+            self.meanwhile.note_uses(inodes.map(|ino| (ino, Use::Read)).collect());
+        }
     }
 
     pub(super) fn end_absence(&mut self) {
@@ -258,14 +267,7 @@ impl Change {
 
     /// The directories whose times this sets, which hides all their tallies so far.
     fn touched_directories(&self) -> impl Iterator<Item = Ino> {
-        let changes = self.record.changes.iter();
-        changes.filter(|(key, _)| key.part() == Some(Part::Attributes)).filter_map(
-            |(key, value)| {
-                let new = Attributes::decode(value.as_ref()?).ok()?;
-                let old = Attributes::decode(self.found(key)?).ok()?;
-                (new.kind == Kind::Directory && new.version != old.version).then(|| key.ino())
-            },
-        )
+        touched_directories(&self.record, |key| self.found(key).cloned())
     }
 
     /// Whether this gives `entry` a new name.
@@ -283,6 +285,20 @@ impl Change {
         let is_lock = key.part() == Some(Part::Locks) && self.record.changes.len() == 1;
         is_lock.then_some((key.ino(), before, after))
     }
+}
+
+/// The directories whose times `record` sets, given what it `found` under each key.
+fn touched_directories(
+    record: &Record,
+    found: impl Fn(&Key) -> Option<Bytes>,
+) -> impl Iterator<Item = Ino> {
+    let changes = record.changes.iter().filter(|(key, _)| key.part() == Some(Part::Attributes));
+    changes.filter_map(move |(key, value)| {
+        let new =
+            Attributes::decode(value.as_ref()?).ok().filter(|it| it.kind == Kind::Directory)?;
+        let old = Attributes::decode(&found(key)?).ok()?;
+        (new.version != old.version).then(|| key.ino())
+    })
 }
 
 fn is_xattr(key: &Key) -> bool {

@@ -1,8 +1,4 @@
-"""An append that a read has shown moves, if one mount stalls in the middle of a close, and the mount that reads then stalls or dies.
-
-A read is reported to an absent writer only when its mount writes, leaves or gives back the lease (`mount/uses.rs`). One that loses its leases says nothing, and the redo
-takes the file for unread. Reads could count as unknown once any other mount has been suspended during the absence.
-"""
+"""An append that a read has shown must not move under a close that succeeds, even if the closing mount stalls, and the mount that reads then stalls too."""
 import contextlib
 import os
 import threading

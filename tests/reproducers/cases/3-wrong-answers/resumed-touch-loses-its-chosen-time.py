@@ -1,8 +1,4 @@
-"""A time that a program has chosen for a directory becomes the present after a short cut, if another mount had made a name there just before it was chosen.
-
-`Redo::suspend` notes the tallies without that change, which is not yet stored, and the redo takes it for a later one. For a directory other than the root,
-something must also be written further down. The redo could count only tallies that are later than the change which it repeats.
-"""
+"""A time that a program has chosen for a directory must outlast a short cut, though another mount had made a name there just before, and had yet to store it."""
 import os
 import threading
 

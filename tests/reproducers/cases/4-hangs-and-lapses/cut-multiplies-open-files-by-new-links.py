@@ -1,7 +1,4 @@
-"""A cut of a few seconds takes a daemon over 1 GiB, if it has just seen 4,000 new symbolic links and then opened 4,000 files.
-
-`Registry::doubt` (`mount/in_use.rs`) copies each unsaved link's key and value for each open file, with the mount's state locked. The files could share one list.
-"""
+"""A cut of a few seconds must not take a daemon over 1 GiB, though it has just seen 4,000 new symbolic links and then opened 4,000 files."""
 import os
 import resource
 import threading

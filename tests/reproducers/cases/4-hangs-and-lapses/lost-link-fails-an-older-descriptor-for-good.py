@@ -1,7 +1,6 @@
-"""Every fsync through a descriptor that has long been open fails, once an unrelated symbolic link is lost, if anybody on its mount had just read the file.
+"""An fsync through a descriptor that was open before an unrelated symbolic link was made must succeed when that link is lost, even if another program has just read the file.
 
-The link's maker dies while this mount stalls. Paths are doubted by the inode's last opening (`last_openings` in `mount/in_use.rs`), even one that has been closed again,
-and the doubt falls on all its descriptors. It could spare those that were opened before the link was known.
+The link's maker dies while this mount stalls.
 """
 import os
 import signal
