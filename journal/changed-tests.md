@@ -263,3 +263,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | --- | --- |
 | `io-uring-direct-close-saves-nothing` was split (3ff37ce0) | **Stricter, together.** The program is the same, byte for byte. The check of a crash stays, with its control, and still fails. The check of freshness moved to `io-uring-direct-close-is-overtaken`, which fails on 0c457dc2 and must now hold. Only its control with an ordinary descriptor has gone, which a case that holds does not need. |
 | `earlier.txt` has two specimens of `LateCommit` (3ff37ce0) | **Stricter.** They were first filed under version 14, whose earlier builds could not read them, and are now under 15. No line of 0c457dc2 has been removed or changed. |
+
+## When a change of a file began to share the deadline of the look at its capabilities
+
+| Change | Verdict |
+| --- | --- |
+| `truncation-outwaits-deadline` makes six calls, and not two (2f8b5652) | **Stricter.** The two old calls, the cut and the limit are the same. Four calls fail on 0c457dc2, and all hold at a92076ba. `write` and `reopen` hold on 0c457dc2 too, so nothing tests the rule for WRITE, as a write with `O_SYNC` would. `copy` has one file at both ends, which hides `copy-between-files-outwaits-deadline`. |

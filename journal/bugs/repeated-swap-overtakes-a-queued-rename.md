@@ -16,3 +16,5 @@ To let the second swap skip its wait for the store would have been simpler, but 
 **What is left.** A daemon that cannot see its callers has nobody to give way to (`unseen-swap-overtakes-a-queued-rename`, which is expected to fail). A waiter that gets no processor for 2 s is overtaken as before.
 
 **Test.** `repeated-swap-overtakes-a-queued-rename`.
+
+**Attacked.** The case fails on 0c457dc2, and holds at a92076ba. If each swap is made by a new thread or process, the rename [is still overtaken](scripts-swap-overtakes-a-queued-rename.md).
