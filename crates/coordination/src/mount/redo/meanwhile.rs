@@ -5,9 +5,9 @@
 //! directory below which something has been written, or move appends that have been read. And new bytes are dated afresh if the old ones
 //! have been read, so that whatever was built from those is older.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tarn_format::{Attributes, Ino, Key, Kind, Part, Time, Value};
+use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Time, Value};
 
 use super::Change;
 use super::times::postpone;
@@ -23,6 +23,10 @@ pub(in crate::mount) struct Meanwhile {
     remade: BTreeSet<Ino>,
     /// The names under which others have read what is no longer there.
     stale_names: BTreeSet<Key>,
+    /// The first directory that has been taken from each name.
+    vacated: BTreeMap<Key, Ino>,
+    /// For each directory that has been put under such a name, that first one.
+    predecessors: BTreeMap<Ino, Ino>,
     /// The inodes whose times may differ from those that the later changes found.
     redated: BTreeSet<Ino>,
 }
@@ -109,6 +113,15 @@ impl Meanwhile {
             self.stale_names.insert(name.clone());
             self.uses.extend(successor.map(|file| (file, Use::Read)));
         }
+        let directory =
+            |entry: Option<Entry>| Some(entry.filter(|it| it.kind == Kind::Directory)?.ino);
+        for (name, old, new) in change.names() {
+            let name = self.as_others_know(name);
+            if let Some(old) = directory(old) {
+                self.vacated.entry(name.clone()).or_insert(old);
+            }
+            self.predecessors.extend(directory(new).zip(self.vacated.get(&name).copied()));
+        }
         let keys = change.record.changes.keys();
         let inodes = keys.filter(|key| key.part() == Some(Part::Attributes));
         self.remade.extend(inodes.filter(|key| change.found(key).is_none()).map(Key::ino));
@@ -136,9 +149,19 @@ impl Meanwhile {
         let stale = change.names().filter(|(name, old, _)| {
             // That a name is absent is learnt by listing its directory.
             let seen = old.map_or(name.ino(), |entry| entry.ino);
-            self.stale_names.contains(name) || self.may_have_been_read(seen)
+            self.stale_names.contains(name)
+                || self.stale_names.contains(&self.as_others_know(name))
+                || self.may_have_been_read(seen)
         });
         stale.map(|(name, _, new)| (name, new.filter(|it| it.kind == Kind::File).map(|it| it.ino)))
+    }
+
+    /// The name to which the path of `name` led on other mounts. That differs if its directory has been made anew.
+    fn as_others_know(&self, name: &Key) -> Key {
+        match (self.predecessors.get(&name.ino()), name.part()) {
+            (Some(directory), Some(part)) => Key::new(*directory, part),
+            _ => name.clone(),
+        }
     }
 
     fn may_have_been_read(&self, ino: Ino) -> bool {
