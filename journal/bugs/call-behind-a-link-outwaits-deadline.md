@@ -10,4 +10,6 @@
 
 **Cost.** A call on such a file [can fail early](timeout-fails-a-call-that-has-just-begun.md), as one on its directory could already.
 
-**Test.** `call-behind-a-link-outwaits-deadline` and `call-behind-a-rename-outwaits-deadline`.
+**Test.** `call-behind-a-link-outwaits-deadline`, `call-behind-a-rename-outwaits-deadline` and `call-behind-an-unlink-outwaits-deadline`.
+
+**Attacked.** A call keeps its deadline behind an `unlink` that waits for the store, or for a lease. Behind an `rmdir` [it does not](call-behind-an-rmdir-outwaits-deadline.md).

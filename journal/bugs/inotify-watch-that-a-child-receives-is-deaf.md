@@ -11,3 +11,5 @@
 **Cost.** Meanwhile the descriptors of each new process are listed twice.
 
 **Test.** `inotify-watch-that-a-child-receives-is-deaf`.
+
+**Attacked.** The test fails at 7c05b019 and holds with the fix. The change was read, and no other scene was tried.

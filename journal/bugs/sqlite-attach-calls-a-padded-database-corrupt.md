@@ -1,0 +1,9 @@
+# `ATTACH` called a padded database corrupt
+
+**Found by** a tester of [the fix for `tar`](tar-is-taken-for-sqlite.md), which brought back this part of [an older bug](sqlite-attach-calls-an-unread-database-corrupt.md).
+
+**How it showed.** With the mount's keys refused, `ATTACH` gave `SQLITE_CORRUPT` for a database with a newline after its last page. SQLite uses such a file without complaint, though it does not make one.
+
+**Cause.** A first read counts as SQLite's only if the file's size is a multiple of 512.
+
+**Test.** `sqlite-attach-calls-a-padded-database-corrupt`, which is expected to fail.

@@ -1,0 +1,10 @@
+# A steward that woke held a writer up twice
+
+**Found by** a tester of [the fix for a silent steward](stale-pages-beside-a-silent-steward.md), which caused it.
+
+**How it showed.** The steward of an idle volume was paused for about 2 s. A rewrite that another mount began meanwhile took 2.6 to 2.9 s, where 2.5 s is promised. It took 1.2 s before the fix.
+With random timing and a store that took 1 ms or less, that happened in 4 of 86 such stalls.
+
+**Cause.** The wait for unknown readers is left out if another writer's last heartbeat says that it is in use. A writer that gave up its link while idle cannot say so until it has joined again, and the swap can land first.
+
+**Test.** `waking-steward-holds-up-a-writer-twice`, which is expected to fail. It holds if the rewrite begins before the writer has dialled again.
