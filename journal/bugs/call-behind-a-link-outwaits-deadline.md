@@ -12,4 +12,4 @@
 
 **Test.** `call-behind-a-link-outwaits-deadline`, `call-behind-a-rename-outwaits-deadline` and `call-behind-an-unlink-outwaits-deadline`.
 
-**Attacked.** A call keeps its deadline behind an `unlink` that waits for the store, or for a lease. Behind an `rmdir` [it does not](call-behind-an-rmdir-outwaits-deadline.md).
+**Attacked.** A call keeps its deadline behind an `unlink` that waits for the store, or for a lease. Behind an `rmdir` [it did not](call-behind-an-rmdir-outwaits-deadline.md), which has been fixed.

@@ -6,4 +6,12 @@
 
 **Cause.** `rmdir` holds the lock of the directory that it removes, but `files_locked_by` leaves it out.
 
-**Test.** `call-behind-an-rmdir-outwaits-deadline`, which is expected to fail. It holds if another directory is removed, and with a file in the directory's place.
+So it did a directory that a rename moves or replaces, a rename's new parent, and the target of `copy_file_range`.
+
+**Tried.** Treating it as an `unlink` changed nothing, since a thread's trail of lookups records no directories.
+
+**Fix.** A failure is noted against all of those. The request names the new parent and the copy's target, and the others are what the kernel has under its names.
+
+**Cost.** A call on such an inode [can fail early](timeout-fails-a-call-that-has-just-begun.md), as one on its parent could already.
+
+**Test.** `call-behind-an-rmdir-outwaits-deadline`, `call-on-a-renames-target-outwaits-deadline` and `call-behind-a-copy-outwaits-deadline`. `call-on-a-replaced-directory-outwaits-deadline` held before the directories of a rename were noted, so it only guards.

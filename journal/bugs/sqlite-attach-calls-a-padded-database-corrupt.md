@@ -6,4 +6,8 @@
 
 **Cause.** A first read counts as SQLite's only if the file's size is a multiple of 512.
 
-**Test.** `sqlite-attach-calls-a-padded-database-corrupt`, which is expected to fail.
+**Fix.** The file need only be empty, or at least 512 bytes long. `tar` and `rsync` read just 100 bytes only of a file of that size.
+
+**Cost.** Another program whose first read is of 100 bytes is taken for SQLite at more sizes of file, as it was before the fix for `tar`.
+
+**Test.** `sqlite-attach-calls-a-padded-database-corrupt`.

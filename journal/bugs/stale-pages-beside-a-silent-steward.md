@@ -21,4 +21,4 @@ That was not enough alone. The file was private to its writer, which therefore a
 
 **Attacked.** No old page was seen by a reader that had joined before the stall, nor after a write, close or truncation through a descriptor that was already open, whether the call was queued in the stall or came just after it.
 3,000 new seeds of the simulator passed, a third of them with a fast log. In stalls of 0.9 to 2.6 s, another mount's rewrite took 1.7 s if it began just as the steward woke, and usually under 1.8 s otherwise.
-But a writer that had dialled again while idle [can be held up twice](waking-steward-holds-up-a-writer-twice.md), for 2.9 s in all.
+But a writer that had dialled again while idle [could be held up twice](waking-steward-holds-up-a-writer-twice.md), for 2.9 s in all, which has been fixed.

@@ -12,4 +12,4 @@
 
 **Test.** `tar-is-taken-for-sqlite`, and `unlock-after-a-header-read-hides-stores` for the unlock.
 
-**Attacked.** Both `tar` and `ATTACH` got the right error for a file that another mount had rewritten to a new size, whether or not it was open meanwhile. A database with stray bytes at its end [is called corrupt again](sqlite-attach-calls-a-padded-database-corrupt.md).
+**Attacked.** Both `tar` and `ATTACH` got the right error for a file that another mount had rewritten to a new size, whether or not it was open meanwhile. A database with stray bytes at its end [was called corrupt again](sqlite-attach-calls-a-padded-database-corrupt.md), so any size from 512 up now counts.

@@ -7,4 +7,8 @@ With random timing and a store that took 1 ms or less, that happened in 4 of 86 
 
 **Cause.** The wait for unknown readers is left out if another writer's last heartbeat says that it is in use. A writer that gave up its link while idle cannot say so until it has joined again, and the swap can land first.
 
-**Test.** `waking-steward-holds-up-a-writer-twice`, which is expected to fail. It holds if the rewrite begins before the writer has dialled again.
+**Fix.** The wait ends as soon as a writer joins again and says that it is in use (`spare_a_busy_writer`). Leaving it out for every broken link would have brought old pages back beside idle writers too.
+
+**Cost.** Beside such a writer, a read-only mount that polls can show old pages for 1.6 s, [as beside any that is at work](stale-pages-beside-a-silent-steward.md).
+
+**Test.** `waking-steward-holds-up-a-writer-twice`, and `stale-pages-beside-an-idle-writer` for the wait that must remain.

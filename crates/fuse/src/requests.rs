@@ -18,6 +18,7 @@ use tarn_fs::{Errno, Handle, NewNode, Result};
 use self::arguments::*;
 pub(crate) use self::dispatcher::Dispatcher;
 use self::replies::{Page, Reply};
+use self::request::Heading;
 pub(crate) use self::request::{REQUEST_BYTES_MAX, Request, WRITE_BYTES_MAX};
 use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
@@ -130,7 +131,8 @@ impl Dispatcher {
             FUSE_RMDIR => {
                 let (dentry, check) =
                     (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
-                self.answer(id, Operation::Remove, async move {
+                let directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
+                self.answer(Heading { directories, ..id }, Operation::Remove, async move {
                     let hand_over = adapter.locks.hand_over_guarded_database(caller, &dentry);
                     let removal =
                         adapter.namespace.remove_directory(&check, dentry.clone(), hand_over);
@@ -144,7 +146,8 @@ impl Dispatcher {
                     (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
                 let (mode, check) =
                     (rename_mode(flags)?, adapter.checks.begin(caller, [node, directory]));
-                self.answer(id, Operation::Rename, async move {
+                let directories = [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
+                self.answer(Heading { directories, ..id }, Operation::Rename, async move {
                     let renamed = adapter.namespace.rename(&check, &from, &to, mode).await;
                     for dentry in [&from, &to].into_iter().filter(|_| renamed.is_ok()) {
                         adapter.checks.referrals.note_shown(dentry, None);
@@ -351,7 +354,7 @@ impl Dispatcher {
 
     fn make(
         &'static self,
-        id: request::Heading,
+        id: Heading,
         caller: Caller,
         dentry: Dentry,
         new: NewNode,

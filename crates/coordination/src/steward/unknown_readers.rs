@@ -4,7 +4,7 @@
 //! lease from their last look at the old head (`mount/polling.rs`). By its end each has joined, or has taken those
 //! pages away. Until then, no change to a file that they could have open counts as announced.
 
-use tarn_format::Ino;
+use tarn_format::{Ino, WriterId};
 use tarn_host::Moment;
 
 use super::Steward;
@@ -16,6 +16,8 @@ pub(super) struct UnknownReaders {
     /// The files before this one may be open on such a mount.
     first_new_file: Option<Ino>,
     until: Moment,
+    /// Whether it was the steward that was paused, which may have held other writers up.
+    follows_stall: bool,
 }
 
 impl UnknownReaders {
@@ -25,7 +27,7 @@ impl UnknownReaders {
     }
 
     fn of_files_before(first_new_file: Option<Ino>, now: Moment) -> Self {
-        Self { first_new_file, until: now + READ_LEASE + DRIFT }
+        Self { first_new_file, until: now + READ_LEASE + DRIFT, follows_stall: false }
     }
 
     /// The first file that they cannot have pages of, unless they have none at all.
@@ -56,7 +58,18 @@ impl Steward {
         {
             let first_new_file = Some(Ino::new(self.next_writer, 0));
             self.unknown_readers = UnknownReaders::of_files_before(first_new_file, self.now);
+            self.unknown_readers.follows_stall = true;
             self.peers.broadcast(&ToMount::UnknownReaders { first_new_file });
+        }
+    }
+
+    /// Ends such a wait if `writer`, which has just joined again, is at work. It could not say so without a link.
+    pub(super) fn spare_a_busy_writer(&mut self, writer: WriterId) {
+        let mut rivals = self.peers.rivals(self.succession);
+        if self.unknown_readers.follows_stall
+            && rivals.any(|peer| peer.record.writer == writer && peer.is_in_use())
+        {
+            self.unknown_readers.until = self.now;
         }
     }
 }

@@ -26,7 +26,7 @@ const RESERVED_BYTE: u64 = 0x4000_0001;
 const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
 /// A connection begins by reading this much of its database.
 const HEADER_BYTES: u32 = 100;
-/// A database's size is a multiple of this.
+/// A database is empty, or at least this long.
 const PAGE_BYTES_MIN: u64 = 512;
 
 /// Treats the locks on a database's shared memory specially.
@@ -63,9 +63,8 @@ impl Sqlite {
     /// Notes that `file` is a database, if it is opened and first read as SQLite does it. That comes before any lock,
     /// and some connections take none. `tar` and `rsync` do the same to a file of just that length.
     pub(super) fn note_first_read(&self, file: &OpenFile, length: u32, open_flags: i32) {
-        if length == HEADER_BYTES
-            && self.nodes.copy(file.ino, |copy| copy.least_size()).is_multiple_of(PAGE_BYTES_MIN)
-        {
+        let size = || self.nodes.copy(file.ino, |copy| copy.least_size());
+        if length == HEADER_BYTES && !(1..PAGE_BYTES_MIN).contains(&size()) {
             file.has_read_header.store(true, Ordering::Relaxed);
             file.is_database.fetch_or(open_flags & libc::O_NOFOLLOW != 0, Ordering::Relaxed);
         }

@@ -214,17 +214,16 @@ impl Dispatcher {
         Ok(None)
     }
 
-    /// The files whose locks the call holds, though its request names only their directory.
+    /// The inodes whose locks the call holds, besides the one that its request is addressed to.
     fn files_locked_by(&self, request: Heading) -> Vec<NodeId> {
-        let found = |count| {
-            let found = self.adapter.namespace.sightings.last_found_by(request.thread);
-            found.into_iter().take(count).flatten().map(NodeId::from).collect()
+        let looked_up = match request.kind {
+            Ok(fuse_opcode::FUSE_UNLINK) => 1,
+            Ok(fuse_opcode::FUSE_RENAME | fuse_opcode::FUSE_RENAME2) => 2,
+            _ => 0,
         };
-        match request.kind {
-            Ok(fuse_opcode::FUSE_UNLINK) => found(1),
-            Ok(fuse_opcode::FUSE_RENAME | fuse_opcode::FUSE_RENAME2) => found(2),
-            _ => Vec::from_iter(request.linked),
-        }
+        let found = self.adapter.namespace.sightings.last_found_by(request.thread);
+        let found = found.into_iter().take(looked_up).flatten().map(NodeId::from);
+        found.chain(request.second_node).chain(request.directories.into_iter().flatten()).collect()
     }
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a

@@ -3,8 +3,8 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuse_abi::linux::{
-    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_getxattr_in, fuse_in_header, fuse_opcode,
-    fuse_read_in, fuse_write_in,
+    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_copy_file_range_in, fuse_getxattr_in,
+    fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
 };
 use tarn_fs::{CAPABILITIES, Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
@@ -34,8 +34,10 @@ pub(super) struct Heading {
     pub(super) thread: Thread,
     /// The offset, if it is a READ.
     pub(super) read_from: Option<u64>,
-    /// The file, if it is a LINK.
-    pub(super) linked: Option<NodeId>,
+    /// The other inode that it names, and whose lock its call holds: a link's file, a rename's new directory or a copy's target.
+    pub(super) second_node: Option<NodeId>,
+    /// The directories that it moves, replaces or removes. These are known only once its names have been decoded.
+    pub(super) directories: [Option<NodeId>; 2],
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
@@ -117,7 +119,7 @@ impl<'a> Request<'a> {
         let read = self.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
         let read_from = read.as_ref().map(|read| read.offset);
         let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
-        let linked = self.peek(fuse_opcode::FUSE_LINK).map(NodeId);
+        let second_node = self.second_node();
         let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
             .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
         let seeks_capabilities = kind == Ok(fuse_opcode::FUSE_GETXATTR)
@@ -130,12 +132,23 @@ impl<'a> Request<'a> {
             node,
             thread,
             read_from,
-            linked,
+            second_node,
+            directories: [None; 2],
             is_part_of_call,
             fills_pages,
             seeks_capabilities,
             looked_up,
         }
+    }
+
+    fn second_node(&self) -> Option<NodeId> {
+        use fuse_opcode::*;
+        let node = match self.kind().ok()? {
+            kind @ (FUSE_LINK | FUSE_RENAME | FUSE_RENAME2) => self.peek(kind)?,
+            kind @ FUSE_COPY_FILE_RANGE => self.peek::<fuse_copy_file_range_in>(kind)?.nodeid_out,
+            _ => return None,
+        };
+        Some(NodeId(node))
     }
 
     /// The first argument, if the request is of this `kind`.

@@ -1,8 +1,4 @@
-"""ATTACH calls a usable database corrupt if its very first read fails, and its file has stray bytes after the last page.
-
-Cause: a first read counts as SQLite's only if the size is a multiple of 512 (`note_first_read` in crates/fuse/src/adapter/sqlite.rs).
-Possible fix: ask only that the file is at least that long, since `tar` and `rsync` read just 100 bytes only of a file of that size.
-"""
+"""ATTACH does not call a usable database corrupt if its very first read fails, even if its file has stray bytes after the last page."""
 import contextlib
 import sqlite3
 import threading

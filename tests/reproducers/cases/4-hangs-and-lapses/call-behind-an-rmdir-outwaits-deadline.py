@@ -1,8 +1,4 @@
-"""On a mount that is cut off, an `fchmod` of a directory waits for up to 80 s, if it is queued behind an `rmdir` of that directory.
-
-Cause: `rmdir` holds the directory's lock, but its failure is noted only against the parent (`files_locked_by` in crates/fuse/src/requests/dispatcher.rs).
-Possible fix: treat it as an `unlink` there.
-"""
+"""On a mount that is cut off, an `fchmod` of a directory keeps its deadline, though it is queued behind an `rmdir` of that directory."""
 import contextlib
 import os
 import threading

@@ -1,9 +1,4 @@
-"""A steward's stall of about 2 s holds a healthy mount's close up for 2.6 s or more, where 2.5 s is promised, if that mount was idle until it had dialled again.
-
-Cause: the steward that wakes waits out unknown readers unless another writer is at work (`allow_for_polling` in crates/coordination/src/steward/unknown_readers.rs).
-But this writer has given up its old link, and the swap lands before it has joined again, so its last heartbeat says that it is idle.
-Possible fix: take any writer whose link has broken to be at work.
-"""
+"""A steward's stall of about 2 s holds a healthy mount's close up for under 2.5 s, even if that mount was idle until it had dialled again."""
 import threading
 import time
 from pathlib import Path
