@@ -12,4 +12,4 @@
 
 **Test.** `short-pause-fails-a-write-beside-a-reader`.
 
-**Attacked.** The case held 320 times of 320 on a busy machine, 240 of them with 16 at once on two cores. It held with a pause of 2.4 s and failed with 2.6 s, since the head has just been swapped when it pauses. On [an idle volume](short-pause-of-an-idle-steward-fails-a-write.md) the bug remains.
+**Attacked.** The case held 320 times of 320 on a busy machine, 240 of them with 16 at once on two cores. It held with a pause of 2.4 s and failed with 2.6 s, since the head has just been swapped when it pauses. [An idle volume](short-pause-of-an-idle-steward-fails-a-write.md) needed another fix.

@@ -352,7 +352,7 @@ impl Election {
         let steward = (head.steward.as_ref())
             .map(|steward| Whereabouts { epoch: head.epoch, address: steward.address.clone() });
         let is_unattended = steward.is_none()
-            || (grounds.is_some() && watch.nobody_took_over(now))
+            || (grounds.is_some() && watch.nobody_took_over(facts))
             || watch.steward_gives_no_read_lease(facts);
         match (grounds, steward) {
             _ if !self.may_store && is_unattended => {

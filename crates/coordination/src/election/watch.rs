@@ -138,10 +138,7 @@ impl Watch {
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
         // use or has gone silent, or a newcomer has asked to join. So a head that stands still
         // proves nothing until this mount has given it such a reason.
-        let urged_since = match facts.identity {
-            Some(_) => Some(facts.in_use_since.map_or(self.began, |since| since.min(self.began))),
-            None => self.connected_at,
-        };
+        let urged_since = self.wanting_since(facts).or(self.connected_at);
         // A steward that is cut off from some mounts stops renewing so that one of those replaces
         // it. A mount that still hears the steward therefore waits a little longer.
         let deference = match facts.heard_at.is_some_and(|at| now - at < IDLE_HEARTBEAT) {
@@ -171,6 +168,11 @@ impl Watch {
         })
     }
 
+    /// Since when a listed mount has been in use or unserved.
+    fn wanting_since(&self, facts: &Facts) -> Option<Moment> {
+        facts.identity.map(|_| facts.in_use_since.map_or(self.began, |since| since.min(self.began)))
+    }
+
     /// The head, if it names the steward of `epoch` and that has shown no sign of life.
     pub(super) fn may_have_crashed(&self, epoch: Epoch) -> Option<&Versioned> {
         self.current().filter(|current| current.head.epoch == epoch && !self.steward_is_alive())
@@ -192,10 +194,15 @@ impl Watch {
     /// For a read-only mount that has grounds to take over but cannot: whether the head has stood
     /// for so long that every writer's read lease has run out, and every writer has stored the
     /// changes that it made under that lease.
-    pub(super) fn nobody_took_over(&self, now: Moment) -> bool {
+    ///
+    /// A listed mount does not count the time for which it had no need of a renewal. So its steward knows that
+    /// a short pause has hidden no polling, however old the head was (`steward/reports.rs`).
+    pub(super) fn nobody_took_over(&self, facts: &Facts) -> bool {
+        let now = facts.now;
         let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
         let read_lease = |seen: &Sighting| seen.current.head.long_read_lease().max(READ_LEASE);
         self.sighting.as_ref().is_some_and(|seen| stood(seen) > read_lease(seen) + FLUSH)
+            && self.wanting_since(facts).is_none_or(|since| now - since > READ_LEASE + FLUSH)
     }
 
     /// For a read-only mount: whether the steward answers heartbeats, but has for a long time

@@ -9,10 +9,10 @@ use tarn_format::{Epoch, Key, WriterId};
 use tarn_host::Moment;
 
 use super::Steward;
-use super::peer::Peer;
+use super::peer::{Peer, Standing};
 use super::peers::Peers;
 use crate::message::{Message, ReportId, ToMount};
-use crate::timing::{FLUSH, READ_LEASE};
+use crate::timing::{FLUSH, MOMENT, READ_LEASE};
 
 /// Enough for a lease's length of a thousand reports a second.
 const KEPT_BYTES_MAX: usize = 512 << 10;
@@ -22,8 +22,16 @@ pub(super) struct Reports {
     first: ReportId,
     kept: VecDeque<Bytes>,
     kept_bytes: usize,
-    /// A mount that may poll before the first swap after a pause, and when that pause ended.
-    poller: Option<(WriterId, Moment)>,
+    poller: Option<Poller>,
+}
+
+/// A mount that may poll before the first swap after a pause.
+struct Poller {
+    writer: WriterId,
+    /// It cannot have been waiting for a renewal before this.
+    wanting_since: Moment,
+    /// When the pause ended.
+    woke_at: Moment,
 }
 
 impl Reports {
@@ -64,20 +72,32 @@ impl Reports {
 impl Steward {
     /// After a pause: a mount with read-only keys may have given up on this steward meanwhile, and read any file
     /// by polling. It may never come back to say which.
-    pub(super) fn note_possible_poller(&mut self) {
+    pub(super) fn note_possible_poller(&mut self, last_awake: Moment) {
         let is_silent = |peer: &&Peer| !peer.may_store && self.now - peer.heard_at > READ_LEASE;
-        let silent = self.peers.iter().find(is_silent).map(|peer| peer.record.writer);
-        let poller = silent.or(self.reports.poller.map(|(writer, _)| writer));
-        self.reports.poller = poller.map(|writer| (writer, self.now));
+        let silent = self.peers.iter().filter(is_silent).map(|peer| {
+            let was_idle = peer.standing == Standing::Present
+                && !peer.is_in_use()
+                && !peer.is_silent(last_awake);
+            let wanting_since = if was_idle { last_awake } else { Moment::default() };
+            Poller { writer: peer.record.writer, wanting_since, woke_at: self.now }
+        });
+        let first = silent.chain(self.reports.poller.take()).min_by_key(|it| it.wanting_since);
+        if let Some(first) = first {
+            self.reports.poller = Some(Poller { woke_at: self.now, ..first });
+            self.renewal.record_promptly();
+        }
     }
 
     /// Reports such a mount once the head has stood for long enough that it can have polled, unless a swap
     /// has ended that first. Call it before taking in the outcome of a swap.
     pub(super) fn report_polling(&mut self) {
         let renewed_at = self.renewal.renewed_at();
-        self.reports.poller.take_if(|(_, woke_at)| renewed_at >= *woke_at);
-        let has_stood = self.now - renewed_at > READ_LEASE + FLUSH;
-        if let Some((writer, _)) = self.reports.poller.take_if(|_| has_stood) {
+        self.reports.poller.take_if(|it| renewed_at >= it.woke_at);
+        // As in `Watch::nobody_took_over`, but a heartbeat may have been on its way when the pause began.
+        let has_waited = |it: &mut Poller| {
+            (self.now - renewed_at).min(self.now - it.wanting_since + MOMENT) > READ_LEASE + FLUSH
+        };
+        if let Some(Poller { writer, .. }) = self.reports.poller.take_if(has_waited) {
             let keys = vec![Key::everything()];
             let report = ToMount::Unheard { writer, keys, may_have_polled: true };
             self.reports.send(&report, &mut self.peers);

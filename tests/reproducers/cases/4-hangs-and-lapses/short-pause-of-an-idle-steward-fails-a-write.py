@@ -1,7 +1,6 @@
-"""A pause of the steward for under 2 s still loses a write beside appends that nobody has read, if the volume was idle and has a mount with read-only keys. Its `close` gives EIO.
+"""A pause of the steward for under 2 s loses no write beside appends that nobody has read, even if the volume was idle and has a mount with read-only keys.
 
-Cause: the steward reports possible polling once the head is 2.6 s old (`steward/reports.rs`), but on an idle volume it is up to 6 s old before any pause.
-Possible fix: renew the head briskly while such a mount has joined. A mount that was in use during the pause could indeed have polled.
+The head is then old before the pause begins, but such a mount counts only the time for which it has wanted a renewal.
 """
 import os
 import time
