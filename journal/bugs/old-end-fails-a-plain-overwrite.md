@@ -12,4 +12,4 @@
 
 **Test.** `old-end-fails-a-plain-overwrite`.
 
-**Attacked.** The case fails on 7c05b019 and holds now. A size that the mount finds overtaken only after the truncation [still fails a write](size-from-before-a-truncation-fails-a-write.md).
+**Attacked.** The case fails on 7c05b019 and holds now. A size that the mount finds overtaken only after the truncation [needed another fix](size-from-before-a-truncation-fails-a-write.md).

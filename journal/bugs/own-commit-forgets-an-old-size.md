@@ -1,4 +1,4 @@
-# A mount's own commit makes it forget an old size (open)
+# A mount's own commit made it forget an old size
 
 **Found by** a tester of how files are written and read, in an attack on [the fix for writes at an older size](write-at-an-older-size-meets-a-moved-append.md). It is not a regression.
 
@@ -6,4 +6,8 @@
 
 **Cause.** A commit clears `shown_ends`, since those sizes allowed for what it moves itself. They did not allow for what another mount's later commit moves.
 
-**Test.** `own-commit-forgets-an-old-size`, which is expected to fail.
+**Fix.** It keeps them, as of the counts that it has left, unless it truncates the file or ends it in a plain write. After either, no append that they included can move.
+
+**Cost.** After another mount's move, a deliberate overwrite of a record fails at those sizes too.
+
+**Test.** `own-commit-forgets-an-old-size`.

@@ -1,4 +1,4 @@
-# A size from before a truncation fails a write (open)
+# A size from before a truncation failed a write
 
 **Found by** a tester of how files are written and read, in an attack on [the fix for writes at an older size](write-at-an-older-size-meets-a-moved-append.md), which caused it.
 
@@ -6,4 +6,8 @@
 
 **Cause.** `check_end` takes out the overtaken sizes before it drops those that predate a truncation, and `OldEnds::add` gives them the file's present version.
 
-**Test.** `size-from-before-a-truncation-fails-a-write`, which is expected to fail.
+**Fix.** To drop those sizes first would lose a record that the truncation itself has moved. So the file says which came last: a truncation that moves nothing sets its count of moves to zero, and zero overtakes no size.
+
+**Cost.** That [field](../../docs/format.md) changes its meaning a little, and needs no conversion. A size from before a truncation still counts if appends have been moved since, and the mount has not looked in between.
+
+**Test.** `size-from-before-a-truncation-fails-a-write`, and `many-moves-hide-an-old-size` for a truncation that moves.

@@ -11,7 +11,7 @@ with that count. Once the count has changed, that size is an *old end* for the d
 
 **Cost.** Four bits of a file's count of edits, which now wraps after 2^20. Older values need no conversion. A program that means to overwrite a record at just that offset must first read it, or open the file again.
 
-**Limits.** A size from another mount is not known. Nor is a move noticed if a multiple of 16 of them come between two looks at the file.
+**Limits.** A size from another mount is not known. A count that [had wrapped](many-moves-hide-an-old-size.md) used to hide a move.
 
 **Test.** `write-at-an-old-size-meets-a-moved-append` and `old-size-spares-only-moved-appends`.
 

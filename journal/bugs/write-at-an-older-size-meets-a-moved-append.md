@@ -6,7 +6,7 @@
 
 **Cause.** A file remembers only the last size that it showed, and the daemon itself looks whenever a file that is open for reading changes. And only a write that begins exactly at that size spares appends.
 
-**Fix.** An open file remembers the last 256 sizes that it has shown since its own last commit, and a mount remembers the last size of up to 1,024 files that are not open.
+**Fix.** An open file remembers the last 256 sizes that it has shown, and a mount remembers the last size of up to 1,024 files that are not open.
 A write that begins at such a size carries it along to its own end, whether the move comes before or after that write.
 
 **Cost.** After a move, a deliberate overwrite of a record fails at more offsets, until its descriptor has read that place or the file is opened again. Each `stat` of a file that is not open takes one more lock.
@@ -15,4 +15,4 @@ A write that begins at such a size carries it along to its own end, whether the 
 
 **Test.** `write-at-an-older-size-meets-a-moved-append` and `write-from-an-old-size-runs-into-a-moved-append`. `write-at-another-mounts-size-meets-a-moved-append` is expected to fail.
 
-**Attacked.** The write is refused if the size came from `stat`, a listing or a descriptor that has been closed, and an overwrite from the start goes through. A size is forgotten at [the mount's own commit](own-commit-forgets-an-old-size.md), and once a reader has opened and closed the file after the move. One is [wrongly kept across a truncation](size-from-before-a-truncation-fails-a-write.md).
+**Attacked.** The write is refused if the size came from `stat`, a listing or a descriptor that has been closed, and an overwrite from the start goes through. A size is forgotten once a reader has opened and closed the file after the move. One was also forgotten at [the mount's own commit](own-commit-forgets-an-old-size.md), and [wrongly kept across a truncation](size-from-before-a-truncation-fails-a-write.md). Both are mended.

@@ -5,7 +5,8 @@
 //!
 //! Those counts wrap. A rewrite has no other sign of a rival, so the count of rewrites carries over into the
 //! device number, which a regular file does not otherwise use. The rest of that counts the *edits*: the commits
-//! that did more than add to the file's end. Its highest bits count those among them that have moved appends.
+//! that did more than add to the file's end. Its highest bits count those among them that have moved appends,
+//! since the last truncation that moved none. That count skips zero when it wraps.
 
 use tarn_format::Attributes;
 
@@ -14,6 +15,7 @@ const TRUNCATIONS: u64 = 0x0000_ffff_0000_0000;
 /// The part of the device number that the count of rewrites carries into.
 const CARRIES: u32 = 0xff;
 const MOVES: u32 = 0xf000_0000;
+const MOVE: u32 = 1 << MOVES.trailing_zeros();
 
 pub(crate) fn of(version: u64) -> u32 {
     (version >> TRUNCATIONS.trailing_zeros()) as u32
@@ -31,16 +33,26 @@ pub(crate) fn edits(file: &Attributes) -> u32 {
 }
 
 pub(crate) fn count_edit(file: &mut Attributes) {
-    file.device = moves(file) | file.device.wrapping_add(CARRIES + 1) & !MOVES;
+    file.device = file.device & MOVES | file.device.wrapping_add(CARRIES + 1) & !MOVES;
 }
 
-/// A number that changes whenever a commit moves appends in `file`.
-pub(crate) fn moves(file: &Attributes) -> u32 {
-    file.device & MOVES
+/// Whether a commit may have moved appends in `file` since it had this `version` and these [`edits`].
+/// Moves do not count once a later commit has truncated the file.
+pub(crate) fn may_have_moved(version: u64, edits_then: u32, file: &Attributes) -> bool {
+    // Each move is an edit, so it takes this many to bring the count of moves round again.
+    let may_have_wrapped =
+        (edits(file).wrapping_sub(edits_then) & !MOVES) / (CARRIES + 1) >= MOVES / MOVE;
+    let moves = file.device & MOVES;
+    moves != 0
+        && (moves != edits_then & MOVES || may_have_wrapped || is_truncated(version, file.version))
 }
 
 pub(crate) fn count_move(file: &mut Attributes) {
-    file.device = file.device.wrapping_add(1 << MOVES.trailing_zeros());
+    file.device = file.device.checked_add(MOVE).unwrap_or(file.device & !MOVES | MOVE);
+}
+
+pub(crate) fn forget_moves(file: &mut Attributes) {
+    file.device &= !MOVES;
 }
 
 pub(crate) fn is_truncated(then: u64, now: u64) -> bool {

@@ -19,12 +19,13 @@ const ENDS_MAX: usize = 256;
 /// How many files that are not open have their last size remembered.
 const CLOSED_FILES: u64 = 1024;
 
-/// A size of the committed file, and its version and its count of moves at the time.
+/// A size of the committed file, and its version at the time.
 #[derive(Clone, Copy)]
 pub(crate) struct End {
     pub(crate) size: u64,
     pub(crate) version: u64,
-    moves: u32,
+    /// The file's count of edits when no move was last known to have overtaken it.
+    edits: u32,
     /// The file is known not to end in an append, so only appends that came later can move beyond it.
     is_firm: bool,
 }
@@ -43,13 +44,23 @@ pub(crate) struct ClosedEnds(Mutex<Vec<Option<(Ino, End)>>>);
 impl End {
     pub(crate) fn of(committed: &Attributes) -> Self {
         let Attributes { size, version, .. } = *committed;
-        Self { size, version, moves: lineage::moves(committed), is_firm: size == 0 }
+        Self { size, version, edits: lineage::edits(committed), is_firm: size == 0 }
     }
 
     /// The end that the commit of `staged` has given the file.
     pub(crate) fn after(staged: &Staged, committed: &Attributes) -> Self {
         let end = Self::of(committed);
         Self { is_firm: end.is_firm || staged.ends_in_write(end.size), ..end }
+    }
+
+    fn is_overtaken(&self, committed: &Attributes) -> bool {
+        !self.is_firm && lineage::may_have_moved(self.version, self.edits, committed)
+    }
+
+    /// Notes that no move has overtaken this end as of `later`. False if a truncation has made it meaningless.
+    fn catch_up(&mut self, later: &Self) -> bool {
+        self.edits = later.edits;
+        !lineage::is_truncated(self.version, later.version)
     }
 }
 
@@ -98,7 +109,7 @@ impl ClosedEnds {
     /// An end that has been overtaken stays, since the `open` that needs it looks at the file too.
     pub(crate) fn note_shown(&self, ino: Ino, committed: &Attributes) {
         let (slot, end) = (&mut self.0.lock()[(ino.0 % CLOSED_FILES) as usize], End::of(committed));
-        if !slot.is_some_and(|(it, old)| it == ino && !old.is_firm && old.moves != end.moves) {
+        if !slot.is_some_and(|(it, old)| it == ino && old.is_overtaken(committed)) {
             *slot = Some((ino, end));
         }
     }
@@ -132,6 +143,13 @@ impl OpenFile {
         }
     }
 
+    /// Notes the `end` that this mount's own commit has left. The sizes that it has shown allowed for what that
+    /// moved, but a later commit can still overtake them.
+    pub(crate) fn show_own_end(&self, end: End) {
+        self.shown_ends.lock().retain_mut(|shown| !end.is_firm && shown.catch_up(&end));
+        self.show_end(end);
+    }
+
     /// Does for the ends that no move has overtaken yet what [`OldEnds::note_write`] does for the others.
     pub(crate) fn carry_ends(&self, written: &Range<u64>) {
         let mut shown = self.shown_ends.lock();
@@ -148,9 +166,8 @@ impl OpenFiles {
     pub(crate) fn check_end(&self, file: &OpenFile, committed: &Attributes) {
         let overtaken: Vec<_> = {
             let mut shown = file.shown_ends.lock();
-            let overtaken =
-                shown.extract_if(.., |end| end.moves != lineage::moves(committed)).collect();
-            shown.retain(|end| !lineage::is_truncated(end.version, committed.version));
+            let overtaken = shown.extract_if(.., |end| end.is_overtaken(committed)).collect();
+            shown.retain_mut(|end| end.catch_up(&End::of(committed)));
             overtaken
         };
         if !overtaken.is_empty() {

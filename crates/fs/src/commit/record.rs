@@ -105,6 +105,8 @@ pub(super) fn write_record(
     }
     if !merge.moved.is_empty() {
         lineage::count_move(&mut attributes);
+    } else if staged.cut.is_some() {
+        lineage::forget_moves(&mut attributes);
     }
     lineage::advance(
         &mut attributes,

@@ -1,8 +1,6 @@
-"""A program that seeks to the end of a log and writes replaces part of a closed record that has moved there, if its mount has committed an append to that log in between.
+"""A program that seeks to the end of a log and writes replaces no closed record that has moved there, even if its mount has committed an append to that log in between.
 
-The control leaves that append out, and its write is refused.
-Cause: a commit clears the sizes that the file has shown (`shown_ends` in `fs/src/commit.rs`), though a later commit of another mount can still overtake them.
-Possible fix: keep them, with the count of moves that the commit has left.
+The control leaves that append out.
 """
 import contextlib
 import os

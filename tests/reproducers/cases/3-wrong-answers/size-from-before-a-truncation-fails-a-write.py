@@ -1,8 +1,6 @@
-"""An overwrite through a new descriptor gives EIO on a healthy mount, if its offset is a size that a `stat` showed before a move of appends, though the file has been emptied and refilled since.
+"""An overwrite succeeds at a size that a `stat` showed before a move of appends, if the file has been emptied and refilled since.
 
 The control leaves the `stat` out.
-Cause: `check_end` (`fs/src/old_ends.rs`) hands overtaken sizes to the handles with the file's present version, so they look newer than the truncation.
-Possible fix: drop the sizes that predate a truncation, if the move does too.
 """
 import os
 
