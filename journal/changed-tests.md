@@ -269,3 +269,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `truncation-outwaits-deadline` makes six calls, and not two (2f8b5652) | **Stricter.** The two old calls, the cut and the limit are the same. Four calls fail on 0c457dc2, and all hold at a92076ba. `write` and `reopen` hold on 0c457dc2 too, so nothing tests the rule for WRITE, as a write with `O_SYNC` would. `copy` has one file at both ends, which hides `copy-between-files-outwaits-deadline`. |
+
+## When `tarn destroy` began to watch for a whole lease always
+
+| Change | Verdict |
+| --- | --- |
+| `destroy-interrupted-at-every-step` runs its first runs side by side, and does not count `probe/permission` as a step (bf17c5b1) | **As strict.** The old test on 36ff6e0c and the new on eea4a4d9 both interrupt six runs for each endpoint, at the same writes. The probe is one new write, before all others, and counting it would have moved the round with the lost log to before the head is retired. The checks are the same, and the new test fails on ae38934, which has the bug. It takes 70 s of its 240, even on one core of an overloaded machine, where the old one took 118 s. No other case of `destroy` takes over 74 s of its 180. |

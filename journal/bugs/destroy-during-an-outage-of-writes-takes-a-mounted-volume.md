@@ -11,3 +11,5 @@
 **Cost.** `tarn destroy` and `tarn move-log` take 32 s, and no longer 8, if the volume's mounts have crashed.
 
 **Test.** `destroy-during-an-outage-of-writes-takes-a-mounted-volume`.
+
+**Attacked.** This case and `destroy-misses-a-stalled-mount-behind-a-firewall` fail on 36ff6e0c and hold at eea4a4d9. `tarn destroy` and `tarn move-log` both refuse a crashed volume that is mounted again 29 s into their watch, and its file is whole.

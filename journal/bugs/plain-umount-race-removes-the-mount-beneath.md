@@ -13,3 +13,6 @@ Each call follows a check that the volume is still there, so the mount beneath g
 Without root, `fusermount3` still goes by path, but removes only that user's FUSE mounts. A mount that somebody puts on top at that instant can still be the one that a lazy unmount removes.
 
 **Test.** `plain-umount-race-removes-the-mount-beneath`. `umount-of-a-polled-mount` keeps that cost in bounds.
+
+**Attacked.** The case fails on 36ff6e0c and holds at eea4a4d9. The mount beneath also outlasted 51 races of eight commands that had no lock. Shared and propagated mounts, a bind mount on top, a submount, dead and paused daemons, SIGTERM,
+and a watched mount beside a busy writer all behave as before. Unmounts through `fusermount3` were not tried. The cost is a regression [among thousands of changing mounts](umount-of-a-polled-mount-among-many-fails.md).

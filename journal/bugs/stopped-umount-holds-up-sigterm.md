@@ -11,3 +11,5 @@
 **Cost.** If the daemon or a rival removes a busy mount between two tries, the command fails, and says that the volume is no longer there.
 
 **Test.** `stopped-umount-holds-up-sigterm`.
+
+**Attacked.** The case fails on 36ff6e0c and holds at eea4a4d9. With the lock free between tries, a stopped command [can remove a later mount](resumed-umount-removes-a-later-mount.md), as it could before there was a lock.

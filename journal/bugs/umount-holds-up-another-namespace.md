@@ -11,3 +11,5 @@
 **Cost.** Commands in two namespaces whose mounts propagate to each other no longer share a lock. Root's unmounts [spare the mount beneath](plain-umount-race-removes-the-mount-beneath.md) without one.
 
 **Test.** `umount-holds-up-another-namespace`.
+
+**Attacked.** The case fails on 36ff6e0c and holds at eea4a4d9. Commands in a shared and in a private copy of the daemon's namespace still remove its mount.
