@@ -19,6 +19,7 @@ mod unfinished;
 
 use std::future::ready;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tarn_fs::{Errno, Handle, Result};
@@ -51,9 +52,27 @@ pub(crate) struct WriteCalls {
     /// Held by the one request that is trying for the kernel's lock on the file. That takes a
     /// thread, and there is no limit to the number of requests that may want it.
     locking: Mutex<()>,
+    /// How many requests hold `locking` or wait for it.
+    lockers: AtomicUsize,
     /// Set up for the first piece whose call cannot be seen, if that is synchronous or may be cut.
     returns: OnceLock<Returns>,
     saved: parking_lot::Mutex<Option<Saved>>,
+}
+
+/// Is counted until it is dropped.
+struct Locker<'a>(&'a AtomicUsize);
+
+impl<'a> Locker<'a> {
+    fn among(lockers: &'a AtomicUsize) -> Self {
+        lockers.fetch_add(1, Ordering::SeqCst);
+        Self(lockers)
+    }
+}
+
+impl Drop for Locker<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 /// While a turn is held, the file's other writes and commits wait.
@@ -300,6 +319,7 @@ impl WriteCalls {
         &self,
         lock: impl FnOnce(Caller) -> F,
     ) -> Turn<'_> {
+        let _locker = Locker::among(&self.lockers);
         let _locking = self.locking.lock().await;
         let turn = self.progress.lock().await;
         let Some(piece) = turn.last_piece() else { return turn };
@@ -315,14 +335,14 @@ impl WriteCalls {
 
     /// Whether somebody is waiting for the kernel's lock on the file, which a call may keep for any time.
     pub(crate) fn is_outlasting_call(&self) -> bool {
-        self.locking.try_lock().is_err()
+        self.lockers.load(Ordering::SeqCst) > 0
     }
 
     /// Has the kernel's lock on the file change hands, unless somebody is seeing to that already.
     pub(crate) async fn pass_lock(&self, lock: impl Future<Output = Option<FileLock>>) {
-        if let Ok(_locking) = self.locking.try_lock()
-            && let Some(lock) = lock.await
-        {
+        let Ok(_locking) = self.locking.try_lock() else { return };
+        let _locker = Locker::among(&self.lockers);
+        if let Some(lock) = lock.await {
             lock.unlock().await;
         }
     }

@@ -1,9 +1,6 @@
-"""When several calls wait for the commit of a last unmapping, they let each other go early. A stamp then outlives the stores in a crash.
+"""However many calls wait for the commit of a last unmapping, none goes on early, so no stamp outlives the stores in a crash.
 
-Another mount reads the old bytes likewise. The control has one waiter.
-
-`WriteCalls::is_outlasting_call` asks whether a mutex is taken by trying to take it, so each waiter takes the other for a `write`
-that holds the release up. It could read a flag instead.
+The control has one waiter.
 """
 import threading
 import time
