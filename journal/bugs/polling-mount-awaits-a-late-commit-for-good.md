@@ -1,4 +1,4 @@
-# A mount that polls waits for a late commit for good (open)
+# A mount that polls waits for a late commit for good
 
 **Found by** a tester of stores to mappings and commits at a release.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Only a steward's message or welcome removes an announcement, and a mount that polls has nobody to ask.
 
-**Test.** `polling-mount-awaits-a-late-commit-for-good`, which is expected to fail.
+**Fix.** A mount forgets the announcements when it begins to poll. It is told them again at its next welcome.
+
+**Cost.** While it polls it shows what is durable, without waiting for a late commit, like any mount that is cut off from the writer.
+
+**Test.** `polling-mount-awaits-a-late-commit-for-good`.

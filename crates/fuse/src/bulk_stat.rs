@@ -40,7 +40,8 @@ pub struct Stamp {
 /// The stamp of each of `paths` below `directory`, which must be in a mount of Tarn.
 ///
 /// It follows no symbolic link and crosses no mount point. A path gives `None` if it is absent, if a
-/// mount may hide it, or if the caller may not be allowed to see it. Paths in sorted order are the quickest.
+/// mount may hide it, if another mount may commit it late, or if the caller may not be allowed to see it.
+/// Paths in sorted order are the quickest.
 pub fn bulk_stat(directory: BorrowedFd<'_>, paths: &[&[u8]]) -> io::Result<Vec<Option<Stamp>>> {
     let mut stamps = Vec::with_capacity(paths.len());
     while stamps.len() < paths.len() {
@@ -92,7 +93,9 @@ pub(crate) async fn answer(
         modified,
         changed,
     };
-    let stamps: Vec<_> = stats.into_iter().map(|stat| stat.map(stamp)).collect();
+    // The caller falls back on `lstat`, which waits for a late commit.
+    let is_settled = |stat: &Stat| !filesystem.commits.may_be_late_elsewhere(stat.ino);
+    let stamps: Vec<_> = stats.into_iter().map(|stat| stat.filter(is_settled).map(stamp)).collect();
     Ok(postcard::to_stdvec(&stamps).expect("stamps serialise").into())
 }
 

@@ -46,6 +46,11 @@ impl Mount {
         !self.shared.late_commits.0.lock().here.is_empty()
     }
 
+    /// Whether another mount has said that it may commit `ino` late.
+    pub fn expects_late_commit(&self, ino: Ino) -> bool {
+        !self.shared.late_commits.writers_of(ino).is_empty()
+    }
+
     /// Waits until other mounts have committed `ino`, if their kernels have released it.
     pub async fn await_late_commits(&self, ino: Ino) -> Result<(), Unavailable> {
         let late_commits = &self.shared.late_commits;
@@ -78,6 +83,11 @@ impl LateCommits {
         table.steward = Some(steward.downgrade());
         table.elsewhere.clear();
         table.here.keys().for_each(|ino| table.tell(*ino));
+    }
+
+    /// A mount that polls has nobody to ask, and would never hear that a commit has been made.
+    pub(super) fn forget_elsewhere(&self) {
+        self.0.lock().elsewhere.clear();
     }
 
     fn writers_of(&self, ino: Ino) -> Vec<WriterId> {

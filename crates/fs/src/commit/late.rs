@@ -32,6 +32,11 @@ impl Commits {
         self.context.mount.may_commit_late()
     }
 
+    /// Whether another mount had announced such writes to `ino` when this one last looked at the file.
+    pub fn may_be_late_elsewhere(&self, ino: Ino) -> bool {
+        self.context.mount.expects_late_commit(ino)
+    }
+
     /// Waits for the commits of `ino` that other mounts' releases are making.
     pub async fn await_late(&self, ino: Ino) -> Result<()> {
         // Their announcements come ahead of this lease.

@@ -307,6 +307,7 @@ impl Reads {
     /// The first offset from `offset` that is in a hole (or, if not `hole`, in data).
     pub(crate) async fn seek(&self, handle: Handle, offset: u64, hole: bool) -> Result<u64> {
         let ino = self.files.get(handle)?.ino;
+        self.filesystem.commits.await_late(ino).await?;
         if !self.nodes.may_be_dirty(ino) {
             return self.filesystem.reads.seek(handle, offset, hole).await;
         }

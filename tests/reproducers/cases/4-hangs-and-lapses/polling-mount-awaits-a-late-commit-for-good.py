@@ -1,8 +1,6 @@
-"""A mount with read-only keys can no longer `stat` or open a file that was stored to after its close, once the steward is gone.
+"""A mount with read-only keys can `stat` a file that was stored to after its close, though the steward has gone since.
 
-Each call waits for 40 s and gives EIO, until a steward welcomes that mount again. The control's stores are committed first.
-
-Only a steward withdraws an announcement of a late commit, and a mount that polls has nobody to ask. It could forget them when it begins to poll.
+The control's stores are committed first.
 """
 import os
 import time
