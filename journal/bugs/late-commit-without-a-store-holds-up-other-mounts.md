@@ -6,4 +6,7 @@
 
 **Cause.** The releasing mount still answers its peers, so it is not suspended, and its answer waits for the upload.
 
+**Why it stays.** The old bug was worse: with no fault at all, other mounts read old bytes, and their synced writes were replaced. The releasing mount cannot tell a store that is gone from a slow upload, and its commit
+may yet succeed. So to let the others go on would bring that loss back for every large file. Only this file's calls wait, and they fail with `EIO` after 40 s.
+
 **Test.** `late-commit-without-a-store-holds-up-other-mounts`, which is expected to fail.

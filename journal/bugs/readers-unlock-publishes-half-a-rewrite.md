@@ -1,4 +1,4 @@
-# A reader's unlock publishes half a rewrite (open)
+# A reader's unlock publishes half a rewrite
 
 **Found by** a tester of stores to mappings and commits at a release.
 
@@ -6,4 +6,10 @@
 
 **Cause.** `FileLocks::prepare_to_give_up` commits whatever is staged, whoever wrote it and whatever the lock.
 
-**Test.** `readers-unlock-publishes-half-a-rewrite`, which is expected to fail.
+**Fix.** A lock that is given up through a read-only descriptor leaves an emptied file alone, unless it may guard that rewrite (`Locks::author`). It may if its user has the file open for writing, and it is
+either exclusive or the rewriting process's own. So a parent that holds `flock` for its child still hands the child's writes over. By the same rule `flock FILE cat FILE` by the writer's own user still commits, and so does that
+user's shared lock under a daemon that cannot see its callers.
+
+**Cost.** A rewrite that is still open when such a lock ends is committed by its close, and not before.
+
+**Test.** `readers-unlock-publishes-half-a-rewrite`, and `unlock-commits-only-a-rewrite-that-it-may-guard`.

@@ -6,4 +6,7 @@
 
 **Cause.** Such a batch answers for every loss on its mount. The daemon cannot tell processes apart, but could tell users apart.
 
+**Why it stays.** The old bug was worse: a batch that had lost stores exited with 0. Counting losses by user would bring that back for a command that changes its user, as root's can, or that runs `sudo`.
+A batch that fails without need can be run again.
+
 **Test.** `unseen-batch-fails-for-a-strangers-loss`, which is expected to fail.

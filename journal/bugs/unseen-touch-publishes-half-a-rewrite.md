@@ -6,4 +6,10 @@
 
 **Cause.** `Nodes::author` takes every caller that it cannot see for the writer.
 
-**Test.** `unseen-touch-publishes-half-a-rewrite`, which is expected to fail.
+**Fix, for mappings.** If a file has only been stored to since it was emptied, an unseen caller's chosen time commits nothing (`Nodes::author_of_time`). The stores are still written back, so the time lasts.
+
+**Cost.** If that caller is the writer, the time applies to the old bytes until the close.
+
+**What is left.** After a `write`, the request is the same as that of `cp -p`, whose time must be committed with its bytes. It names neither a handle nor a process.
+
+**Test.** `unseen-touch-publishes-half-a-mapped-rewrite`, and `unseen-touch-publishes-half-a-rewrite`, which is expected to fail.

@@ -13,4 +13,4 @@ has them written back, and they count as the writes of the process that emptied 
 
 **Test.** `write-back-undoes-a-chosen-time`, and `commit-skips-dirty-pages` for a rewrite.
 
-**Attacked.** The case fails on 0c457dc2. A bystander's mode, time or extended attribute commits no half of a mapped rewrite, except for [a chosen time under a daemon in a container](unseen-touch-publishes-half-a-rewrite.md), which is a regression.
+**Attacked.** The case fails on 0c457dc2. A bystander's mode, time or extended attribute commits no half of a mapped rewrite, except for [a chosen time under a daemon in a container](unseen-touch-publishes-half-a-rewrite.md), which was a regression and is fixed.

@@ -141,7 +141,7 @@ impl InodeAttributes {
             }
         }
         if changes.size == Some(0) {
-            self.nodes.note_writer(ino, Some(thread), true);
+            self.nodes.note_rewriter(ino, thread);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;
@@ -164,7 +164,10 @@ impl InodeAttributes {
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let set = || {
-            let author = self.nodes.author(ino, thread);
+            let author = match changes.modified {
+                Some(SetTime::To(_)) => self.nodes.author_of_time(ino, thread),
+                _ => self.nodes.author(ino, thread),
+            };
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.

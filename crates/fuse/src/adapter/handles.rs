@@ -185,7 +185,7 @@ impl Handles {
             let opened = self.filesystem.handles.open(ino, mode).await?;
             self.filesystem.writes.drop_privileges(opened.0, lost)?;
             self.nodes.note_emptied(ino);
-            self.nodes.note_writer(ino, Some(open.caller.thread), true);
+            self.nodes.note_rewriter(ino, open.caller.thread);
             Ok(opened)
         };
         let drop_pages = async {
@@ -221,6 +221,8 @@ impl Handles {
         let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
         let file = OpenFile {
             ino,
+            user: open.caller.user,
+            locker: Default::default(),
             lock_owners,
             unfinished_unlocks: Default::default(),
             left_open: Default::default(),

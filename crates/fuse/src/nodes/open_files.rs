@@ -30,6 +30,8 @@ pub(super) struct Open {
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
+    /// Whether it has been emptied, and since then only stored to.
+    is_rewritten_by_stores: bool,
     /// Kept while one of the handles could be mapped for writing.
     pub(super) twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -86,7 +88,7 @@ impl Nodes {
         self.with(ino, |node| Some(node.open.as_ref()?.write_calls.clone()))
     }
 
-    /// Notes the thread that has emptied or written to `ino`, which is `None` for a mapping's pages.
+    /// Notes the thread that has written to `ino`, which is `None` for a mapping's pages.
     pub(crate) fn note_writer(&self, ino: Ino, thread: Option<Thread>, is_rewrite: bool) {
         // Stores are taken to be those of whoever has begun the rewrite.
         if thread.is_none() && is_rewrite {
@@ -100,8 +102,33 @@ impl Nodes {
         self.with(ino, |node| {
             if let Some(open) = &mut node.open {
                 (open.last_writer, open.last_rewriter) = (thread, process);
+                open.is_rewritten_by_stores = false;
             }
         });
+    }
+
+    /// Notes the thread that has emptied `ino`.
+    pub(crate) fn note_rewriter(&self, ino: Ino, thread: Thread) {
+        self.note_writer(ino, Some(thread), true);
+        self.with(ino, |node| node.open.as_mut().map(|open| open.is_rewritten_by_stores = true));
+    }
+
+    /// Whether `process` may be the one that is rewriting `ino`.
+    pub(crate) fn may_be_rewriter(&self, ino: Ino, process: Thread) -> bool {
+        let rewriter = self.with(ino, |node| node.open.as_ref()?.last_rewriter);
+        process.is_anonymous() || rewriter.is_none_or(|rewriter| rewriter == process)
+    }
+
+    /// Like [`Self::author`], for a chosen time. That has stores written back however far their program has got,
+    /// so they are no sign that a caller who cannot be seen has finished a rewrite.
+    pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {
+        let has_only_stores = self
+            .with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_rewritten_by_stores));
+        if thread.is_anonymous() && has_only_stores {
+            Author::Bystander
+        } else {
+            self.author(ino, thread)
+        }
     }
 
     /// Whether `thread` may belong to the process that last wrote to `ino`.

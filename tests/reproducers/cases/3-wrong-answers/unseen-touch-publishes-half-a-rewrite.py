@@ -1,6 +1,6 @@
-"""Under a daemon in another pid namespace, another program that sets a file's time commits half of its rewrite.
+"""Under a daemon in another pid namespace, another program that sets a file's time commits half of its rewrite by `write`.
 
-That is so for `write`, and for stores to a mapping, which a chosen time has written back. The control is a daemon that sees its callers.
+A rewrite through a mapping is spared. The control is a daemon that sees its callers.
 
 Such a daemon takes every caller for the writer.
 """
