@@ -275,3 +275,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `destroy-interrupted-at-every-step` runs its first runs side by side, and does not count `probe/permission` as a step (bf17c5b1) | **As strict.** The old test on 36ff6e0c and the new on eea4a4d9 both interrupt six runs for each endpoint, at the same writes. The probe is one new write, before all others, and counting it would have moved the round with the lost log to before the head is retired. The checks are the same, and the new test fails on ae38934, which has the bug. It takes 70 s of its 240, even on one core of an overloaded machine, where the old one took 118 s. No other case of `destroy` takes over 74 s of its 180. |
+
+## When moved directories got guards
+
+| Change | Verdict |
+| --- | --- |
+| `busy_parent.py` takes a prefix for the second mount, and closes the old parent at the end (9f16a4b1) | **As strict.** The default is the old mount. The close comes after the scene, is of the parent and not of the moved directory, and lets a case unmount. Its users still fail without their fixes: `busy-parent-leaves-a-lock-behind-for-one-who-enters` and both `takes-a-second-lock` cases on 0c457dc2, and `left-behind-program-cannot-open-its-directory` at 7c05b019. |

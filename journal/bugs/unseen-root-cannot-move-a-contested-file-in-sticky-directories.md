@@ -12,3 +12,6 @@ Keeping only a file that had itself sent the call back, and referring it by the 
 **Cost.** One more request to the steward for each such inode. Other mounts wait for it for about 40 ms, or 300 ms if no second try comes. No format or protocol changed.
 
 **Test.** `unseen-root-cannot-move-a-contested-file-in-sticky-directories`. It holds if only the file or only the directories are contested, and under a daemon that sees its callers.
+
+**Attacked.** With exchanges, three movers on one mount, and two or three contained mounts at once. None of about 5,000 moves failed, where up to three in five had, and no call on either side took over 0.11 s.
+But [the move of a directory still fails](unseen-root-cannot-move-a-contested-directory.md).
