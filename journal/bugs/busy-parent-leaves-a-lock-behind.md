@@ -29,5 +29,5 @@ Now and then all calls there stalled for 2 or 4 s, as they did before. The promi
 **Attacked again.** With random moves, exchanges and inversions of eight locked directories, and with lockers and tree walkers beside saves and syncs in both parents, also in a container. No lock had two holders, where the earlier build had 16 to 24 in 29 moves, and no open by name failed.
 But the cost is common under that load: over half of the programs that entered the directory got `ESTALE` from a listing, one in fifteen with saves alone, and none with idle parents. And a directory that is moved out of the daemon's reach [cannot be opened](open-directory-moved-out-of-reach-cannot-be-opened.md). Both came with this fix, and [guards have since taken the place of those errors](left-behind-program-cannot-open-its-directory.md).
 
-**Attacked under load.** On a machine with three or four tasks for each processor, `repeated-moves-leave-a-lock-behind` failed about one run in four, with guards and before them, since an open by name gave `ESTALE`. No lock had two holders.
+**Attacked under load.** On a machine with three or four tasks for each processor, `repeated-moves-leave-a-lock-behind` failed about one run in five, with guards and before them, since an open by name gave `ESTALE`. No lock had two holders.
 In two traced failures the daemon's only `ESTALE` came from `give_way_to_rival`, for stand-ins. It turns those back even while a restart is due, so a call whose second try meets the next move fails.
