@@ -269,3 +269,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `truncation-outwaits-deadline` makes six calls, and not two (2f8b5652) | **Stricter.** The two old calls, the cut and the limit are the same. Four calls fail on 0c457dc2, and all hold at a92076ba. `write` and `reopen` hold on 0c457dc2 too, so nothing tests the rule for WRITE, as a write with `O_SYNC` would. `copy` has one file at both ends, which hides `copy-between-files-outwaits-deadline`. |
+
+## When lock directories came to hand over only databases
+
+| Change | Verdict |
+| --- | --- |
+| `lock-directory-hands-its-file-over` reads a database's header first, and has two more checks (363dc6bf) | **Narrower in one respect, on purpose, and stricter in two.** It no longer demands that a file of any kind is handed over, and the old version fails at 7d6d279c. That demand was an hour old, is in no frozen promise (53 asks for a close or a sync), and fails at 0c457dc2. Both old checks remain for a database, and still catch 0c457dc2. The new ones, that neither another file nor a stranger's call commits, both fail at 63984ea0. No check has a user other than root who may write, and [one such program now loses commits](bugs/dot-file-locks-lose-commits-after-setuid.md). |

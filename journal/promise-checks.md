@@ -254,6 +254,22 @@ The scripts try 10, 33, 35, 55, 62, 63, 78, 84, 86 to 89, 91, 93, 94, 96 to 102,
 
 **Not exercised:** 9, 110, 114, 115, 117, 118 and 122.
 
+## Runs at 7d6d279c
+
+A release build, fresh seeds, each run once, with nothing allowed. Two ran at once on a busy machine, but the check itself never lagged. No run lost confirmed data.
+
+| Profile | Seed | Operations | Broken at the root |
+| --- | --- | ---: | --- |
+| `mixed` | 757763 | 391,825 | 67, two unlocks |
+| `overlaps` | 653182 | 185,890 | 36, 65, 66 and 67, all from one mount's wait of 137 s |
+| `last-calls` | 137308 | 200,819 | none |
+
+| Root | Reproducer |
+| --- | --- |
+| 67, for unlocks | `unlock-outwaits-deadline`. |
+| 36, 65 and 66 | [`each-new-steward-restarts-a-redos-wait`](bugs/each-new-steward-restarts-a-redos-wait.md), found here. The listings lacked that mount's unsaved renames, until it had redone them. |
+| 67, in `overlaps` | A `write` to an open log on that mount took 57 s of the same wait, of which the mount was paused for 9. Why it outlasted its deadline was not traced. |
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.

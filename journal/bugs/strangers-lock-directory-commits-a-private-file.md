@@ -15,3 +15,6 @@ A commit that failed also failed the removal, and after a lapse it failed every 
 **Cost.** After such a failure, as in an outage, the directory stays until the connection's next transaction or its close. If the program dies first it stays for good, as it would on a local disk.
 
 **Test.** `strangers-lock-directory-commits-a-private-file`, `lock-directory-hands-its-file-over` and `failed-commit-leaves-a-lock-directory`.
+
+**Attacked.** Real SQLite kept every row between two mounts, seen and unseen, with new and existing databases, `ATTACH`, `VACUUM`, mappings, a shared cache, pages of 512 bytes, a symbolic link, and a user whose right came from a further group.
+It [loses rows after `setuid`](dot-file-locks-lose-commits-after-setuid.md), which is a regression.

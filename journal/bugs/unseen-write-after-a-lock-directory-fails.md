@@ -13,3 +13,5 @@ which SQLite lacked before 3.31. The cut itself stays, since under a directory's
 **Cost.** Other programs' lock directories hand nothing over, as before b9b3613f. A program that reads like SQLite, locks like it and does not retry could still meet the `EINTR`.
 
 **Test.** `unseen-write-after-a-lock-directory-fails`.
+
+**Attacked.** Each of [those uses of SQLite](strangers-lock-directory-commits-a-private-file.md) was still known by its header. The `EINTR` that remains [now has a case](unseen-write-after-a-header-and-a-lock-directory-fails.md).
