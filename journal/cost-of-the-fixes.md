@@ -57,7 +57,12 @@ These came after 71999aae.
 - **`truncate`** [waits for the other mounts' kernels](bugs/truncate-outruns-other-mounts-mappings.md). A close waits for up to 0.3 s for [those of writers that their daemon cannot see](bugs/unseen-write-after-growth-fails.md).
 - **Scattered stores to a mapping** can be [uploaded again](bugs/scattered-stores-outnumber-a-commit.md), and their commit can [hold other mounts up](bugs/other-mounts-commits-starve-scattered-stores.md) for about a second.
 - **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms, and does so for [40 ms after its second try](bugs/two-unseen-roots-lose-races.md).
-- **An `open` or `chdir` of a moved directory that is open already** can [wait for its busy parents](bugs/busy-parent-leaves-a-lock-behind.md), for 0.1 to 30 s, and a program that has been left behind there [cannot lock it](bugs/left-behind-program-cannot-open-its-directory.md) meanwhile.
+- **Stores to a mapping** are [written back before a rename, link, unlock or change of attributes](bugs/rename-publishes-zeros-for-mapped-stores.md), which drops the file's pages.
+  If the mapping has outlived its descriptor, [other mounts' calls on the file take a round trip, and later closes wait for its commit](bugs/last-unmapping-commits-late.md).
+- **One more PUT** for [each SQLite transaction under a lock directory](bugs/sqlite-with-dot-file-locks-loses-commits.md), [an `fsync` after a new link](bugs/fsync-skips-a-link-in-its-path.md) and [a link that is made anew](bugs/make-misses-a-link-in-a-remade-directory.md).
+  [Each open for writing](bugs/exit-frees-a-lock-before-its-data.md) reads `/proc`, and [setting a directory's time](bugs/resumed-touch-loses-its-chosen-time.md) takes a lease on its names.
+- **Commands.** After a crash, [`tarn destroy` and `tarn move-log` watch the volume for 32 s](bugs/destroy-after-an-outage-takes-a-mounted-volume.md), and `tarn gc` does so for every 16 dead pins. [An import](bugs/import-misses-a-moved-file.md) walks its tree twice.
+  The first resume after an upgrade [has no hint](bugs/copy-reads-its-originals-hint.md).
 - **Small additions.** [`unlink` and `rename`](bugs/link-fails-beside-an-unlink.md) look at their name once more, and [a directory's move](bugs/moved-directory-shows-a-made-up-name.md) takes one more lookup.
   [A removed file that is still held](bugs/thousands-of-nameless-files-count-twice.md) costs a message to each mount. A read-only mount with no steward makes a GET every 0.6 s while it is in use.
 - **Memory.** The [sentinel](bugs/stale-pages-after-daemon-ends.md) takes 1.1 MB and not 0.1. Under attack, a daemon can have [about 1,600 more threads](bugs/stalled-callers-take-the-threads.md).
@@ -68,7 +73,11 @@ These came after 71999aae.
 - **On a slow store**, a mount that fails [holds the others' writes up for up to 10 s](bugs/slow-store-serves-nothing.md). So can [a steward whose own route is slow](bugs/stalling-steward-lengthens-read-leases.md).
 - **After a crash of every mount**, one on another machine [starts 8 or 9 s after the last renewal](bugs/mount-behind-a-firewall-lapses-healthy-mounts.md) at the soonest, where it took 0.4 s. Some other recoveries take [0.9 s longer](bugs/new-steward-blames-its-only-peer.md).
 - **A resuming mount with an unsaved removal** can [wait for up to 30 s](bugs/late-removal-takes-a-stewards-open.md) after a change of steward, which can fail its calls. With only two mounts, any crash of the steward does that.
-  While a mount is absent, an open for writing on the steward's own mount takes a PUT, and [each checkpoint](bugs/crash-at-a-checkpoint-voids-the-witnesses.md) a message to every mount.
+  For the 30 s that a mount is absent, [the first open of an older file for writing](bugs/late-removal-takes-a-rejected-mounts-open.md) takes a PUT (100 of them took 3.3 s and not 0.1), and [each checkpoint](bugs/crash-at-a-checkpoint-voids-the-witnesses.md) a message to every mount.
+- **After a steward's stall** on a volume with read-only mounts, [closes in place wait for 1.65 s](bugs/stale-pages-beside-a-silent-steward.md), and [a write beside unread appends can be refused](bugs/append-moves-after-its-poller-has-gone.md).
+  A stalled mount whose commit moves appends [lapses if another may have read them](bugs/resumed-commit-moves-a-read-append.md).
+- **A mount that has lost the store** while it owes the commit of a mapping [fails other mounts' calls on that file](bugs/late-commit-without-a-store-holds-up-other-mounts.md).
+- **A program that has been left behind in a moved directory** [cannot lock it](bugs/left-behind-program-cannot-open-its-directory.md) while another has it open.
 - **While the store refuses segments**, a rename that waits for it holds up listings of its directories for up to 40 s. A `write` from a mapping [fails after 40 s of an outage](bugs/waiting-fault-outwaits-deadline.md), where it used to wait.
   A `sendfile` that holds up a write [shares that write's deadline](bugs/write-behind-a-later-sendfile-outwaits-deadline.md).
 - **Under a daemon in a container**, a lost lock [stops every writer](bugs/lost-lock-stops-other-unseen-users.md) after a rejoin. Racing appends with `RWF_APPEND` [fail a quarter of their fsyncs](bugs/unseen-write-after-growth-fails.md), against 3%.
@@ -78,6 +87,7 @@ These came after 71999aae.
 **Answers**
 
 - A failed read of one of SQLite's files [gives `ENOLCK`](bugs/sqlite-calls-an-intact-database-corrupt.md), where the documents promised `EIO`.
+- A write at a size that moved appends have overtaken [gives `EIO`](bugs/write-at-an-old-size-meets-a-moved-append.md), even if the overwrite was meant.
 - So that two mounts' `>` do not fail each other in containers, [a record with `RWF_APPEND` just after `O_TRUNC`](bugs/unseen-rewrites-fail-each-other.md) can be lost there again, as at ae38934.
 
 ## Compatibility
@@ -89,4 +99,4 @@ conversion, whether they were unmounted or crashed (`tests/reproducers/upgrade.p
 [from being closed with a suspended writer](bugs/steward-change-lapses-without-conflict.md) until it is next mounted. It has 8 only [while its store is slow](bugs/slow-store-serves-nothing.md). It has 6 for good, once [a truncation or a hole has removed over 262,144 fragments](bugs/fragmented-file-cannot-be-emptied.md).
 
 Some changes need no new format. [A quota's reservations](bugs/rewrite-finds-its-room-taken.md) and [what a volume held when its limit was set](bugs/close-fails-at-twice-the-quota.md) have new keys, which earlier builds ignore. They read [a lock's traces](bugs/shared-lock-lapses-stalled-mount.md) as void locks,
-and leave alone a regular file's `device`, into which [its count of rewrites](bugs/rewrite-count-wraps.md) now carries, and which [counts its edits](bugs/wholesale-truncation-fails-beside-an-append.md).
+and leave alone a regular file's `device`, into which [its count of rewrites](bugs/rewrite-count-wraps.md) now carries, and which counts [its edits](bugs/wholesale-truncation-fails-beside-an-append.md) and [its moves of appends](bugs/write-at-an-old-size-meets-a-moved-append.md). [Hints have random names](bugs/copy-reads-its-originals-hint.md), which earlier builds read.
