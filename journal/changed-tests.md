@@ -287,3 +287,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `busy_parent.py` takes a prefix for the second mount, and closes the old parent at the end (9f16a4b1) | **As strict.** The default is the old mount. The close comes after the scene, is of the parent and not of the moved directory, and lets a case unmount. Its users still fail without their fixes: `busy-parent-leaves-a-lock-behind-for-one-who-enters` and both `takes-a-second-lock` cases on 0c457dc2, and `left-behind-program-cannot-open-its-directory` at 7c05b019. |
+
+## When dropped paths began to share one list
+
+| Change | Verdict |
+| --- | --- |
+| Four cases came off the list of expected failures (a5b671c7) | **As strict.** Only their docstrings changed. All four fail on 940dda65, and hold at 3f2acc65. |

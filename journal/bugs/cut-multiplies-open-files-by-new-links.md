@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `cut-multiplies-open-files-by-new-links`. If the files are opened before the links are made, it holds.
+
+**Attacked.** Only as [the other fix to this list](lost-link-fails-an-older-descriptor-for-good.md) was: one descriptor's fsync or close does not dismiss a doubt that another needs.

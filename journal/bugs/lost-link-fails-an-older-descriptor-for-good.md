@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `lost-link-fails-an-older-descriptor-for-good`. If nobody opens the file again in that moment, it holds.
+
+**Attacked.** With an older and a newer descriptor of one file. The older one's fsync succeeds, and the newer one's still fails after that, after the older is closed, after a second stall, and with two links. If the maker comes back, both succeed.

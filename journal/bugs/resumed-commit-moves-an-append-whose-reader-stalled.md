@@ -11,3 +11,5 @@
 **Cost.** A mount that only held the file's lease, as after a `stat`, counts as a reader if it is suspended. A commit that moves appends then lapses its mount, and other saves are dated afresh.
 
 **Test.** `resumed-commit-moves-an-append-whose-reader-stalled`. If the reader does not stall, the close fails and the record stays.
+
+**Attacked.** With a reader that is cut off, and one that is killed. Both hold. The fix brought [a lapse over a log that nobody has read](two-stalls-lapse-over-a-log-that-nobody-read.md), and a new way for [`make` to miss an edit](make-misses-an-edit-behind-a-redated-output.md).

@@ -12,3 +12,5 @@ Comparing the tallies' times with the lost change's would have relied on the mou
 **Cost.** Such a call recalls other mounts' leases on names in that directory. If the earlier change is lost too, or made again, the directory is still dated afresh.
 
 **Test.** `resumed-touch-loses-its-chosen-time`. Without the earlier name, or with that name synced, the time stays.
+
+**Attacked.** With an earlier rename or removal, a maker that stalls too, and a later name, which must move the time. Four mounts also ran `tar`, `rsync` and `cp -a`, once beside races of `utime` and `mkdir` in one directory, and once through pauses of one or two mounts. All hold: every time was kept, nothing lapsed, and no racing call took over 0.2 s.

@@ -1,0 +1,37 @@
+"""`make` misses a new source for good, if a mount moves a tree aside, makes its directories again, saves the source there, and stalls.
+
+`Meanwhile::as_others_know` finds the old directory, but the old name counts as read only if a lost change has removed it, and here it stays. The same happens
+if the directory takes the place of a link. The redo could look the name up in the old directory.
+"""
+import shutil
+import subprocess
+import threading
+
+IS_MOVED_ASIDE = True
+
+
+def run(rig):
+    rig.start(latency="5")
+    may_store = threading.Event()
+    may_store.set()
+    held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
+    builder, editor = rig.mount("builder"), rig.mount("editor", env=held)
+    source = editor / "tree/in"
+    source.parent.mkdir(), source.write_text("1")
+    (editor / "Makefile").write_text("out: tree/in\n\tcp $< $@\n")
+    may_store.clear()
+    source.parent.rename(editor / "old") if IS_MOVED_ASIDE else shutil.rmtree(source.parent)
+    source.parent.mkdir()
+    # The close waits for the store, so the file is saved by a thread.
+    file = open(source, "w")
+    file.write("2")
+    closing = threading.Thread(target=file.close)
+    closing.start()
+    closing.join(0.3)
+    rig.pause("editor")
+    subprocess.run(["make", "-rsC", builder], check=True)
+    may_store.set()
+    rig.resume("editor")
+    closing.join()
+    subprocess.run(["make", "-rsC", builder], check=True)
+    rig.expect((builder / "out").read_text() == "2", "make leaves version 1 in the output of version 2")
