@@ -293,3 +293,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | Four cases came off the list of expected failures (a5b671c7) | **As strict.** Only their docstrings changed. All four fail on 940dda65, and hold at 3f2acc65. |
+
+## When old sizes began to outlast a mount's own commit, and a poller to wait as long as its steward counts
+
+| Change | Verdict |
+| --- | --- |
+| `own-commit-forgets-an-old-size`, `size-from-before-a-truncation-fails-a-write` (15bb7dea) and `short-pause-of-an-idle-steward-fails-a-write` (ad07b16f) left the list | **Stricter.** Only their docstrings changed. Each fails on a92076ba, and must now hold. |

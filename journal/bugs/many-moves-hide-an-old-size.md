@@ -11,3 +11,5 @@
 **Cost.** In a file that has had a move since its last truncation, 15 overwrites between two looks are taken for another. A write over an append, at exactly a size that was shown before them, then gives `EIO`.
 
 **Test.** `many-moves-hide-an-old-size`.
+
+**Attacked.** The case fails on a92076ba and holds now. The cost has [a case](deliberate-overwrite-of-an-append-fails.md), which showed it through a descriptor that stayed open on an idle mount.

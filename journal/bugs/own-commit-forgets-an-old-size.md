@@ -11,3 +11,5 @@
 **Cost.** After another mount's move, a deliberate overwrite of a record fails at those sizes too.
 
 **Test.** `own-commit-forgets-an-old-size`.
+
+**Attacked.** The case fails on a92076ba and holds now. After a move, `>`, `>>`, `1<>`, `cp`, `sed -i`, `shred` and `dd conv=notrunc` from the start all succeed, and so does a write after a read, a mapping or a `sendfile` of that place through the same descriptor. The cost has [a case](deliberate-overwrite-of-an-append-fails.md). Appends [can still move after a truncation](trimmed-log-forgets-an-old-size.md) that leaves them.

@@ -11,3 +11,5 @@
 **Cost.** That [field](../../docs/format.md) changes its meaning a little, and needs no conversion. A size from before a truncation still counts if appends have been moved since, and the mount has not looked in between.
 
 **Test.** `size-from-before-a-truncation-fails-a-write`, and `many-moves-hide-an-old-size` for a truncation that moves.
+
+**Attacked.** The case fails on a92076ba and holds now. The cost has [a case](deliberate-overwrite-of-an-append-fails.md). A truncation that [only trims the file](trimmed-log-forgets-an-old-size.md) voids its sizes too, as it did before.

@@ -1,0 +1,9 @@
+# A cut just before a short pause hides a poller (open)
+
+**Found by** a tester of how files are written and read, in an attack on [the fix for an idle steward's pause](short-pause-of-an-idle-steward-fails-a-write.md), which brought it back. The case holds on a92076ba, and fails on 0c457dc2.
+
+**How it showed.** A mount with read-only keys was cut off from an idle steward, and began a read. The steward paused 1.2 s later, for 1.9 s. The mount polled, showed a record and died. That record then moved behind an earlier write.
+
+**Cause.** The steward takes a mount that it has heard within 1.5 s for idle until the pause, and allows only 0.1 s for a heartbeat on its way. The mount had been counting since the cut.
+
+**Test.** `cut-before-a-short-pause-hides-a-poller`, which is expected to fail, and does in most runs. It holds without the cut, or without the pause.
