@@ -269,3 +269,33 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `truncation-outwaits-deadline` makes six calls, and not two (2f8b5652) | **Stricter.** The two old calls, the cut and the limit are the same. Four calls fail on 0c457dc2, and all hold at a92076ba. `write` and `reopen` hold on 0c457dc2 too, so nothing tests the rule for WRITE, as a write with `O_SYNC` would. `copy` has one file at both ends, which hides `copy-between-files-outwaits-deadline`. |
+
+## When lock directories came to hand over only databases
+
+| Change | Verdict |
+| --- | --- |
+| `lock-directory-hands-its-file-over` reads a database's header first, and has two more checks (363dc6bf) | **Narrower in one respect, on purpose, and stricter in two.** It no longer demands that a file of any kind is handed over, and the old version fails at 7d6d279c. That demand was an hour old, is in no frozen promise (53 asks for a close or a sync), and fails at 0c457dc2. Both old checks remain for a database, and still catch 0c457dc2. The new ones, that neither another file nor a stranger's call commits, both fail at 63984ea0. No check has a user other than root who may write, and [one such program now loses commits](bugs/dot-file-locks-lose-commits-after-setuid.md). |
+
+## When `tarn destroy` began to watch for a whole lease always
+
+| Change | Verdict |
+| --- | --- |
+| `destroy-interrupted-at-every-step` runs its first runs side by side, and does not count `probe/permission` as a step (bf17c5b1) | **As strict.** The old test on 36ff6e0c and the new on eea4a4d9 both interrupt six runs for each endpoint, at the same writes. The probe is one new write, before all others, and counting it would have moved the round with the lost log to before the head is retired. The checks are the same, and the new test fails on ae38934, which has the bug. It takes 70 s of its 240, even on one core of an overloaded machine, where the old one took 118 s. No other case of `destroy` takes over 74 s of its 180. |
+
+## When moved directories got guards
+
+| Change | Verdict |
+| --- | --- |
+| `busy_parent.py` takes a prefix for the second mount, and closes the old parent at the end (9f16a4b1) | **As strict.** The default is the old mount. The close comes after the scene, is of the parent and not of the moved directory, and lets a case unmount. Its users still fail without their fixes: `busy-parent-leaves-a-lock-behind-for-one-who-enters` and both `takes-a-second-lock` cases on 0c457dc2, and `left-behind-program-cannot-open-its-directory` at 7c05b019. |
+
+## When dropped paths began to share one list
+
+| Change | Verdict |
+| --- | --- |
+| Four cases came off the list of expected failures (a5b671c7) | **As strict.** Only their docstrings changed. All four fail on 940dda65, and hold at 3f2acc65. |
+
+## When old sizes began to outlast a mount's own commit, and a poller to wait as long as its steward counts
+
+| Change | Verdict |
+| --- | --- |
+| `own-commit-forgets-an-old-size`, `size-from-before-a-truncation-fails-a-write` (15bb7dea) and `short-pause-of-an-idle-steward-fails-a-write` (ad07b16f) left the list | **Stricter.** Only their docstrings changed. Each fails on a92076ba, and must now hold. |

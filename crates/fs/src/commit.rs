@@ -185,6 +185,16 @@ impl Commits {
         }
     }
 
+    /// The same, except that a bystander leaves a rewrite alone, since that may be half done.
+    pub(crate) async fn commit_for(&self, ino: Ino, author: Author) -> Result<()> {
+        let Some(file) = self.context.open.file(ino) else { return Ok(()) };
+        let _turn = file.turn.lock().await;
+        if author == Author::Bystander && file.staged.lock().cut == Some(0) {
+            return Ok(());
+        }
+        self.commit_in_turn(&file).await
+    }
+
     /// Commits `ino`'s staged writes, if it has any, and then does as [`Self::await_alerts`].
     pub async fn publish(&self, ino: Ino) -> Result<()> {
         if self.context.open.has_staged(ino) {
@@ -316,9 +326,7 @@ impl Commits {
             file.largest_size.fetch_max(attributes.size, Ordering::Relaxed);
             let end = End::after(&staged, &attributes);
             *file.known_end.lock() = end;
-            // Every size that this mount has shown allowed for what its own commit moves.
-            file.shown_ends.lock().clear();
-            file.show_end(end);
+            file.show_own_end(end);
             file.rewriter.lock().take_if(|_| staged.data_bytes() > 0);
             file.round.fetch_add(1, Ordering::Relaxed);
             let committed = std::mem::replace(&mut *staged, Staged::new(life));
