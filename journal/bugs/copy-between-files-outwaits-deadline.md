@@ -4,6 +4,10 @@
 
 **How it showed.** On a mount that was cut off for 51 s, the call waited for 48 s, until the cut ended. A copy within one file gave up after 40 s. It is the same on 0c457dc2.
 
-**Cause.** The kernel asks for the target's `security.capability`, but sends COPY_FILE_RANGE to the source's node. `goes_on` in `requests/queues.rs` wants the same node in both.
+**Cause.** The kernel asks for the target's `security.capability`, but sends COPY_FILE_RANGE to the source's node. `goes_on` in `requests/queues.rs` wanted the same node in both.
 
-**Test.** `copy-between-files-outwaits-deadline`, which is expected to fail.
+**Fix.** For a copy, `goes_on` compares the target.
+
+**Cost.** None beyond that of the earlier fix.
+
+**Test.** `copy-between-files-outwaits-deadline`.

@@ -12,7 +12,11 @@
 `fuse_file_release`, which sends RELEASE in the background unless the filesystem is virtio-fs (or, in older kernels, `fuseblk`). So no request holds the close up. The last one that the program waits for is a WRITE like any other,
 and to commit at each of those would publish every rewrite half done.
 
-**Also open.** A daemon that cannot inspect the open announces nothing, nor does any for an ordinary descriptor that was registered and closed. It would have to announce every file that is written, at a round trip and a message to each mount apiece. That was not tried.
+**Also open.** A daemon that cannot inspect the open announces nothing, nor does any for an ordinary descriptor that was registered and closed. It would have to announce every file that is written, at a round trip and a message to each mount apiece.
+
+**Tried.** `may_skip_close` was set for every writable open that cannot be inspected (one line in `adapter/handles.rs`). `unseen-direct-close-is-overtaken` then held, and no other `unseen-` case that held before failed.
+It has not been adopted yet. Under such a daemon every written file would be a late commit, so other mounts' `stat` and `read` of any file that is being written would ask the writer, and wait if it had stalled.
+What that does to shared logs and databases under faults has not been tested. It would not help a descriptor that was registered and closed under a daemon that can inspect the open.
 
 **Cost.** As for an unmapping, for each commit of a file that io_uring has opened for writing.
 

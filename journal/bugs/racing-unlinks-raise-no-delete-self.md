@@ -7,4 +7,11 @@
 **Cause.** In all 11 losses that we traced, the other mount's removal came first, and the watching mount's returned 20 to 280 ms later. The rest is by reading. That kernel looked its name up while there were two, and so counts one as left.
 The replay of the other removal finds the file alive (`is_dead` in `replay/follow.rs`), and a mount's own changes are not replayed.
 
-**Test.** `racing-unlinks-raise-no-delete-self`, which is expected to fail. It is a race, and can hold.
+**Fix.** If a watched file has lost a name on another mount, and a removal on this one then leaves it with none, that removal is replayed on the inode alone (`raise_own_deletions`).
+If the kernel has raised `DELETE_SELF` itself, the watch has ended and gets nothing more.
+
+**Cost.** One `stat` and one replayed call for each such file. A watch that needs the replay gets a second `ATTRIB`.
+
+**What is left.** By reading: a file that is open just then is left to the kernel, since its event is not due until the close. So is one whose watch the daemon had yet to find. Either can still miss the event after this race.
+
+**Test.** `racing-unlinks-raise-no-delete-self`. It is a race: without the fix, 4 of 355 files raised nothing.

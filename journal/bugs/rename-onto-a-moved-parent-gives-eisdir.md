@@ -7,4 +7,7 @@ Both mounts must have been moving the directories: with either alone it held. No
 
 **Cause.** By reading: the kernel gives `ENOTEMPTY` if the target's node is above the source's. The call looks `d` up twice, and can find a stand-in once and the main node once. The kernel then refuses it for its types.
 
+**Tried.** A rename's lookup gave `ESTALE` if its thread had last been shown another node of that directory, so that the call would start again. Within a second, a valid rename in the same case failed with `ESTALE`.
+A call has only one restart, and nothing in a lookup says which call or which try it belongs to. That is worse than the wrong one of two permitted errors, so it was dropped.
+
 **Test.** `rename-onto-a-moved-parent-gives-eisdir`, which is expected to fail.

@@ -12,7 +12,7 @@ The rule covers `write` too, for which the kernel asks only until it has learnt 
 
 **Cost.** A program that asks for that attribute itself, times out, and changes the file within half a second, does not get a second 40 s.
 
-**Test.** `truncation-outwaits-deadline`, which now makes all six calls.
+**Test.** `truncation-outwaits-deadline`, which now makes all six calls, and `synchronous-write-outwaits-deadline`, which fails without the rule for `write`.
 
 **Attacked.** A hole, a write with `O_SYNC`, and `ftruncate`, `fchown` and `fallocate` of a set-id file now end after 40 s, against 46 to 48 s before. `fchmod`, `splice` and `sendfile` kept the deadline too.
-A copy from one file to another [still outwaits it](copy-between-files-outwaits-deadline.md).
+A copy from one file to another [needed a fix of its own](copy-between-files-outwaits-deadline.md).

@@ -239,7 +239,7 @@ impl<'a> Calls<'a> {
         }
     }
 
-    fn remove_aside(&self, node: NodeId, is_directory: bool) {
+    pub(super) fn remove_aside(&self, node: NodeId, is_directory: bool) {
         if let Some([spot, _]) = self.aside() {
             let _ = self.unlink(&spot, Role::Former(node), is_directory);
         }

@@ -54,6 +54,10 @@ struct Follower {
     /// mount had overtaken it, that change's event came first. It must be raised again, so that the
     /// last event is the true one.
     overtaken: HashSet<Link>,
+    /// The watched files that have lost a name on another mount. The kernel may count a link too many for them.
+    unlinked_elsewhere: HashSet<Ino>,
+    /// Those of them that have since lost one on this mount, in the round that is under way.
+    unlinked_here_too: HashSet<Ino>,
 }
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
@@ -61,11 +65,21 @@ pub(crate) fn follow_changes(
     replay: &'static Replay,
     device: &str,
 ) -> impl Future<Output = ()> + use<> {
-    let (table, watches, overtaken) = Default::default();
+    let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
-    Follower { replay, feed, batches, table, watches, raised, overtaken }
-        .run(Lookout::new(&replay.callers, device))
+    Follower {
+        replay,
+        feed,
+        batches,
+        table,
+        watches,
+        raised,
+        overtaken,
+        unlinked_elsewhere,
+        unlinked_here_too,
+    }
+    .run(Lookout::new(&replay.callers, device))
 }
 
 impl Follower {
@@ -112,6 +126,7 @@ impl Follower {
             let changes = self.take_changes(applied_until, arrived).await;
             applied_until = arrived;
             self.raise(changes, self.watches.clone()).await;
+            self.raise_own_deletions().await;
             self.raised.forget_before(lookout.known_until());
         }
     }
@@ -181,6 +196,7 @@ impl Follower {
             }
             let applied = table.lock().apply(batch);
             for change in applied {
+                self.note_unlink(&change, *is_own);
                 let mut has_overtaken = false;
                 for link in renamed(&change) {
                     has_overtaken |= self.overtaken.remove(link) || pending.contains(link);
@@ -214,6 +230,37 @@ impl Follower {
             self.overtaken.clear();
         }
         changes
+    }
+
+    fn note_unlink(&mut self, EntryChange { event, entry, .. }: &EntryChange, is_own: bool) {
+        let is_unlink = matches!(event, EntryEvent::Removed | EntryEvent::Replaced);
+        if !is_unlink || entry.kind == Kind::Directory || !self.watches.has(entry.ino) {
+            return;
+        }
+        if !is_own {
+            self.unlinked_elsewhere.insert(entry.ino);
+        } else if self.unlinked_elsewhere.contains(&entry.ino) {
+            self.unlinked_here_too.insert(entry.ino);
+        }
+    }
+
+    /// Raises the `DELETE_SELF` that the kernel leaves out if it removes a file's last name while it counts two.
+    /// If it did raise one, that has ended the watches. For a file that is open, none is due yet.
+    async fn raise_own_deletions(&mut self) {
+        self.unlinked_elsewhere.retain(|ino| self.watches.has(*ino));
+        let mut dead = Vec::new();
+        for ino in std::mem::take(&mut self.unlinked_here_too) {
+            if !self.replay.nodes.may_be_open(ino) && self.is_dead(ino).await {
+                dead.push(NodeId::from(ino));
+            }
+        }
+        for round in dead.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
+            self.evict(&[], round.clone()).await;
+            self.call(self.watches.clone(), move |calls| {
+                round.into_iter().for_each(|node| calls.remove_aside(node, false));
+            })
+            .await;
+        }
     }
 
     async fn read_table(&self) -> EntryTable {

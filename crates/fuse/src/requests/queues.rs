@@ -178,7 +178,7 @@ fn fill_same_page(a: Heading, b: Heading) -> bool {
 
 /// Whether it is the request with which a call goes on, since the kernel has ignored the failure of the last.
 fn goes_on(request: Heading, failed: Heading) -> bool {
-    (request.thread, request.node) == (failed.thread, failed.node)
+    (request.thread, request.copied_to.unwrap_or(request.node)) == (failed.thread, failed.node)
         && match request.kind {
             // A create outlives its check of permissions. A new call would have had to pass such a check first.
             Ok(FUSE_LOOKUP) => failed.kind == Ok(FUSE_GETATTR),

@@ -3,8 +3,8 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use fuse_abi::linux::{
-    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_getxattr_in, fuse_in_header, fuse_opcode,
-    fuse_read_in, fuse_write_in,
+    FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_copy_file_range_in, fuse_getxattr_in,
+    fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
 };
 use tarn_fs::{CAPABILITIES, Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
@@ -36,6 +36,8 @@ pub(super) struct Heading {
     pub(super) read_from: Option<u64>,
     /// The file, if it is a LINK.
     pub(super) linked: Option<NodeId>,
+    /// The target, if it is a COPY_FILE_RANGE, whose `node` is the source.
+    pub(super) copied_to: Option<NodeId>,
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
@@ -118,6 +120,8 @@ impl<'a> Request<'a> {
         let read_from = read.as_ref().map(|read| read.offset);
         let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
         let linked = self.peek(fuse_opcode::FUSE_LINK).map(NodeId);
+        let copy = self.peek::<fuse_copy_file_range_in>(fuse_opcode::FUSE_COPY_FILE_RANGE);
+        let copied_to = copy.map(|copy| NodeId(copy.nodeid_out));
         let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
             .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
         let seeks_capabilities = kind == Ok(fuse_opcode::FUSE_GETXATTR)
@@ -131,6 +135,7 @@ impl<'a> Request<'a> {
             thread,
             read_from,
             linked,
+            copied_to,
             is_part_of_call,
             fills_pages,
             seeks_capabilities,

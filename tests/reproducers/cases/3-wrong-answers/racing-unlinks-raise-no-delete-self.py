@@ -1,7 +1,6 @@
-"""A watch on a file can miss `DELETE_SELF` for good, if its own mount removes the last name just after another mount has removed the last but one.
+"""A watch on a file gets `DELETE_SELF`, even if its own mount removes the last name just after another mount has removed the last but one.
 
-Cause: the kernel looked the name up while there were two, so it counts one as left. The replay of the other mount's removal found the file alive, and a mount's own changes are not replayed.
-Possible fix: when a removal on this mount leaves a watched file with no name, replay that on the inode too (`remove_aside`), which raises nothing if the watch has ended.
+The kernel looked the name up while there were two, so it counts one as left, and the replay of the other mount's removal can find the file alive.
 """
 import ctypes
 import os

@@ -2,7 +2,7 @@
 
 Likely cause: the kernel finds out that the target holds the source by comparing its own nodes. The call's two lookups of a moved directory can find two, if one is a stand-in.
 The kernel then refuses the call for its types, and the daemon is never asked.
-Possible fix: have the call start again when its second lookup would show another node than its first.
+Having the call start again when a lookup shows another node than the last was tried, and fails valid renames with ESTALE.
 """
 import errno
 import os

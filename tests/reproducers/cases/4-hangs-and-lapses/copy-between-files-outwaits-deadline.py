@@ -1,7 +1,6 @@
-"""On a mount that is cut off, `copy_file_range` from one file to another waits for up to 80 s.
+"""On a mount that is cut off, `copy_file_range` from one file to another waits for no more than 40 s.
 
-Cause: the kernel first asks for the target's `security.capability`, and ignores the error that it gets after 40 s. The copy's own request names the source, so `goes_on` gives it a fresh deadline.
-Possible fix: compare that request's `nodeid_out` with the node of the failed GETXATTR (`requests/queues.rs`).
+The kernel first asks for the target's `security.capability`, and ignores the error that it gets after 40 s. The copy's own request names the source, and must share that deadline.
 """
 import subprocess
 import sys
