@@ -223,7 +223,8 @@ impl Dispatcher {
         };
         let found = self.adapter.namespace.sightings.last_found_by(request.thread);
         let found = found.into_iter().take(looked_up).flatten().map(NodeId::from);
-        found.chain(request.second_node).chain(request.directories.into_iter().flatten()).collect()
+        let named = [request.second_node, request.copied_to].into_iter().chain(request.directories);
+        found.chain(named.flatten()).collect()
     }
 
     /// Like [`Self::answer`], for work on the bytes of an open file. If that has been reclaimed, which takes a

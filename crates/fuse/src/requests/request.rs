@@ -34,10 +34,12 @@ pub(super) struct Heading {
     pub(super) thread: Thread,
     /// The offset, if it is a READ.
     pub(super) read_from: Option<u64>,
-    /// The other inode that it names, and whose lock its call holds: a link's file, a rename's new directory or a copy's target.
+    /// The file, if it is a LINK, or the new directory, if it is a RENAME.
     pub(super) second_node: Option<NodeId>,
     /// The directories that it moves, replaces or removes. These are known only once its names have been decoded.
     pub(super) directories: [Option<NodeId>; 2],
+    /// The target, if it is a COPY_FILE_RANGE, whose `node` is the source.
+    pub(super) copied_to: Option<NodeId>,
     pub(super) is_part_of_call: bool,
     /// It reads into the kernel's pages, and not into its caller's buffer.
     pub(super) fills_pages: bool,
@@ -119,7 +121,12 @@ impl<'a> Request<'a> {
         let read = self.peek::<fuse_read_in>(fuse_opcode::FUSE_READ);
         let read_from = read.as_ref().map(|read| read.offset);
         let fills_pages = read.is_some_and(|read| read.read_flags & FUSE_READ_LOCKOWNER == 0);
-        let second_node = self.second_node();
+        let second_node =
+            [fuse_opcode::FUSE_LINK, fuse_opcode::FUSE_RENAME, fuse_opcode::FUSE_RENAME2]
+                .into_iter()
+                .find_map(|kind| self.peek(kind).map(NodeId));
+        let copy = self.peek::<fuse_copy_file_range_in>(fuse_opcode::FUSE_COPY_FILE_RANGE);
+        let copied_to = copy.map(|copy| NodeId(copy.nodeid_out));
         let looked_up = (kind == Ok(fuse_opcode::FUSE_LOOKUP))
             .then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(self.arguments));
         let seeks_capabilities = kind == Ok(fuse_opcode::FUSE_GETXATTR)
@@ -134,21 +141,12 @@ impl<'a> Request<'a> {
             read_from,
             second_node,
             directories: [None; 2],
+            copied_to,
             is_part_of_call,
             fills_pages,
             seeks_capabilities,
             looked_up,
         }
-    }
-
-    fn second_node(&self) -> Option<NodeId> {
-        use fuse_opcode::*;
-        let node = match self.kind().ok()? {
-            kind @ (FUSE_LINK | FUSE_RENAME | FUSE_RENAME2) => self.peek(kind)?,
-            kind @ FUSE_COPY_FILE_RANGE => self.peek::<fuse_copy_file_range_in>(kind)?.nodeid_out,
-            _ => return None,
-        };
-        Some(NodeId(node))
     }
 
     /// The first argument, if the request is of this `kind`.
