@@ -30,4 +30,5 @@ Now and then all calls there stalled for 2 or 4 s, as they did before. The promi
 But the cost is common under that load: over half of the programs that entered the directory got `ESTALE` from a listing, one in fifteen with saves alone, and none with idle parents. And a directory that is moved out of the daemon's reach [cannot be opened](open-directory-moved-out-of-reach-cannot-be-opened.md). Both came with this fix, and [guards have since taken the place of those errors](left-behind-program-cannot-open-its-directory.md).
 
 **Attacked under load.** On a machine with three or four tasks for each processor, `repeated-moves-leave-a-lock-behind` failed about one run in five, with guards and before them, since an open by name gave `ESTALE`. No lock had two holders.
-In two traced failures the daemon's only `ESTALE` came from `give_way_to_rival`, for stand-ins. It turns those back even while a restart is due, so a call whose second try meets the next move fails.
+In two traced failures the daemon's only `ESTALE` came from `give_way_to_rival`, for stand-ins. It turned those back even while a restart was due, so a call whose second try met the next move failed.
+Such a call now goes ahead under a guard. The case then held in 30 runs of 30 under that load, where it had failed 5 of 28. The cost is that for 2 s after a restart, an open by name can get a guarded node, and be [refused a free lock](left-behind-program-cannot-open-its-directory.md).

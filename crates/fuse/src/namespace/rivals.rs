@@ -78,8 +78,8 @@ impl Namespace {
         let rival = self.nodes.rival_of(directory).filter(|_| self.nodes.has_path(directory));
         let Some(rival) = rival else { return Ok(()) };
         let ino = self.nodes.ino(directory);
-        // The node to which a call was sent may have been closed since, and have got a rival in its turn.
-        if self.restarts.is_due(ino) && !self.nodes.is_stand_in(directory) {
+        // This may be a second try, which has met another move. It cannot start again, so it is guarded.
+        if self.restarts.is_due(ino) {
             return Ok(());
         }
         let closing = async {
