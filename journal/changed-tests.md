@@ -299,3 +299,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `own-commit-forgets-an-old-size`, `size-from-before-a-truncation-fails-a-write` (15bb7dea) and `short-pause-of-an-idle-steward-fails-a-write` (ad07b16f) left the list | **Stricter.** Only their docstrings changed. Each fails on a92076ba, and must now hold. |
+
+## When a reader's unlock began to leave a rewrite alone
+
+| Change | Verdict |
+| --- | --- |
+| `readers-unlock-publishes-half-a-rewrite`, `rival-waiters-overtake-a-late-commit` and `polling-mount-awaits-a-late-commit-for-good` left the list (272ad6b2) | **Stricter.** Only their docstrings changed. Each fails on eea4a4d9, and must now hold. |

@@ -11,3 +11,6 @@
 **Cost.** One more lookup in memory for each.
 
 **Test.** `copy-overtakes-a-late-commit`.
+
+**Attacked.** The case fails on 0c457dc2. None of 919 copies straight after an unmapping was stale, against 25 of 922 on eea4a4d9. Two mounts that also copied crosswise into their mapped files never waited over 0.1 s.
+There 9 of 844 were stale, against 56 of 836, probably since [a release behind a write is not awaited](late-commits-that-are-not-awaited.md).

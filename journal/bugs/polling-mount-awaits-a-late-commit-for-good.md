@@ -11,3 +11,5 @@
 **Cost.** While it polls it shows what is durable, without waiting for a late commit, like any mount that is cut off from the writer.
 
 **Test.** `polling-mount-awaits-a-late-commit-for-good`.
+
+**Attacked.** The case fails on eea4a4d9, and holds now. The change was read, and not otherwise tried.

@@ -13,3 +13,6 @@ user's shared lock under a daemon that cannot see its callers.
 **Cost.** A rewrite that is still open when such a lock ends is committed by its close, and not before.
 
 **Test.** `readers-unlock-publishes-half-a-rewrite`, and `unlock-commits-only-a-rewrite-that-it-may-guard`.
+
+**Attacked.** Both cases fail on 0c457dc2. Locks were handed between mounts in 25 ways, with and without a container. Shells' redirections, `flock FILE COMMAND`, exits and kills held.
+But [a holder's own rewrite can be kept back](unlock-keeps-its-holders-rewrite-back.md), which is a regression. What the fix leaves [has a case](own-users-reader-publishes-an-emptied-file.md).

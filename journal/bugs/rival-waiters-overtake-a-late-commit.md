@@ -11,3 +11,5 @@
 **Cost.** None, but [a mount without a store](late-commit-without-a-store-holds-up-other-mounts.md) now holds the others up for the whole 40 s.
 
 **Test.** `rival-waiters-overtake-a-late-commit`.
+
+**Attacked.** The case fails on eea4a4d9. Two mounts copied each other's files straight after 919 unmappings, and none was stale.

@@ -13,3 +13,5 @@
 **What is left.** After a `write`, the request is the same as that of `cp -p`, whose time must be committed with its bytes. It names neither a handle nor a process.
 
 **Test.** `unseen-touch-publishes-half-a-mapped-rewrite`, and `unseen-touch-publishes-half-a-rewrite`, which is expected to fail.
+
+**Attacked.** The case for mappings fails on eea4a4d9, and on 0c457dc2 for its time. The change was read, and not otherwise tried.
