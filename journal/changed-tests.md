@@ -304,4 +304,4 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 
 | Change | Verdict |
 | --- | --- |
-| `readers-unlock-publishes-half-a-rewrite`, `rival-waiters-overtake-a-late-commit` and `polling-mount-awaits-a-late-commit-for-good` left the list (272ad6b2) | **Stricter.** Only their docstrings changed. Each fails on eea4a4d9, and must now hold. |
+| `readers-unlock-publishes-half-a-rewrite`, `rival-waiters-overtake-a-late-commit` and `polling-mount-awaits-a-late-commit-for-good` left the list (272ad6b2) | **Stricter.** Only their docstrings changed. Each fails on eea4a4d9, and must now hold. The first went back on the list when [its fix was undone](bugs/unlock-keeps-its-holders-rewrite-back.md), on this reviewer's advice. |

@@ -1,6 +1,6 @@
 # A reader of the writer's own user publishes an emptied file (open)
 
-**Found by** the author of the fix for [a reader's unlock](readers-unlock-publishes-half-a-rewrite.md), which leaves it. Its tester wrote the case.
+**Found by** the author of an attempt at [a reader's unlock](readers-unlock-publishes-half-a-rewrite.md), which would have left it. Its tester wrote the case.
 
 **How it showed.** Between a program's open with `O_TRUNC` and its first write, `flock FILE cat FILE` made another mount see an empty file. So did `flock -s` under a daemon in a container.
 

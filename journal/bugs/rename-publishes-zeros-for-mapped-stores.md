@@ -16,4 +16,4 @@ A truncation is left out, since the kernel writes nothing back during one. So ar
 
 **Test.** `rename-publishes-zeros-for-mapped-stores`, and `commit-skips-dirty-pages` for the other calls and the quota. `waiting-fault-holds-up-a-write-back` guards the deadline.
 
-**Attacked.** Both cases fail on 0c457dc2. Two mounts raced renames, unlocks, truncations, fsyncs, changes of attributes and unmappings on one mapped file: no call took over 0.3 s, and a counter under `flock` lost nothing. A [reader's unlock](readers-unlock-publishes-half-a-rewrite.md) committed half a rewrite, as it did before, which is fixed.
+**Attacked.** Both cases fail on 0c457dc2. Two mounts raced renames, unlocks, truncations, fsyncs, changes of attributes and unmappings on one mapped file: no call took over 0.3 s, and a counter under `flock` lost nothing. A [reader's unlock](readers-unlock-publishes-half-a-rewrite.md) commits half a rewrite, as it did before.

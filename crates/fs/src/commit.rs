@@ -185,16 +185,6 @@ impl Commits {
         }
     }
 
-    /// The same, except that a bystander leaves a rewrite alone, since that may be half done.
-    pub(crate) async fn commit_for(&self, ino: Ino, author: Author) -> Result<()> {
-        let Some(file) = self.context.open.file(ino) else { return Ok(()) };
-        let _turn = file.turn.lock().await;
-        if author == Author::Bystander && file.staged.lock().cut == Some(0) {
-            return Ok(());
-        }
-        self.commit_in_turn(&file).await
-    }
-
     /// Commits `ino`'s staged writes, if it has any, and then does as [`Self::await_alerts`].
     pub async fn publish(&self, ino: Ino) -> Result<()> {
         if self.context.open.has_staged(ino) {

@@ -24,7 +24,7 @@ use self::table::Locks;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
-use crate::{Author, Result, uses};
+use crate::{Result, uses};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -113,10 +113,10 @@ impl FileLocks {
     }
 
     /// Takes a lock, or fails with EAGAIN. May be dropped.
-    pub async fn try_lock(&self, ino: Ino, request: LockRequest, author: Author) -> Result<()> {
+    pub async fn try_lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
         if !request.exclusive && self.holds_lock(ino, request.owner) {
             // Going from exclusive to shared lets readers in, just as unlocking does.
-            self.prepare_to_give_up(ino, request, author).await?;
+            self.prepare_to_give_up(ino, request).await?;
         }
         let obstacle = self.attempt_lock(ino, request, Manners::default()).await?;
         require(obstacle.is_none(), libc::EAGAIN)
@@ -193,13 +193,8 @@ impl FileLocks {
     }
 
     /// Commits the file's staged writes, and waits for the store if `request` ends an exclusive lock.
-    async fn prepare_to_give_up(
-        &self,
-        ino: Ino,
-        request: LockRequest,
-        author: Author,
-    ) -> Result<()> {
-        let committed = self.commits.commit_for(ino, author).await;
+    async fn prepare_to_give_up(&self, ino: Ino, request: LockRequest) -> Result<()> {
+        let committed = self.commits.commit_inode(ino).await;
         if self.ends_exclusive_lock(ino, request) {
             self.context.mount.store_changes().await?;
         }
@@ -222,16 +217,11 @@ impl FileLocks {
     ///
     /// Returns nothing if an outage has kept it from that, and the lock is still held. Programs do not
     /// try an unlock again, so the caller must, after [`Filesystem::outlast_outage`](crate::Filesystem::outlast_outage).
-    pub async fn unlock(
-        &self,
-        ino: Ino,
-        request: LockRequest,
-        author: Author,
-    ) -> Option<Result<()>> {
+    pub async fn unlock(&self, ino: Ino, request: LockRequest) -> Option<Result<()>> {
         let held = self.held.lock().get(&(ino, request.owner)).map(|holding| holding.life);
         let Some(life) = held else { return Some(Ok(())) };
         // After any other failure the lock goes, or a file that cannot be saved would block everybody.
-        let committed = self.prepare_to_give_up(ino, request, author).await;
+        let committed = self.prepare_to_give_up(ino, request).await;
         if committed.is_err() && self.context.mount.is_in_outage() {
             return None;
         }

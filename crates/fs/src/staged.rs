@@ -104,7 +104,7 @@ pub enum Position {
     InDoubt(u64),
 }
 
-/// Who changes a file's attributes, or gives up a lock on it.
+/// Who changes a file's attributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Author {
     /// The program that is writing the file, for all that is known.

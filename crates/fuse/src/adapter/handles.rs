@@ -221,8 +221,6 @@ impl Handles {
         let opener = access.writes.then(|| open.caller.thread.leader()).flatten();
         let file = OpenFile {
             ino,
-            user: open.caller.user,
-            locker: Default::default(),
             lock_owners,
             unfinished_unlocks: Default::default(),
             left_open: Default::default(),

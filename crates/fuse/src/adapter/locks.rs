@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tarn_format::{FileLock, Ino, LockFamily};
-use tarn_fs::{Author, Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
+use tarn_fs::{Errno, FileLocks, Filesystem, Handle, LockRequest, Result};
 use tokio::time::Instant;
 
 use super::lmdb::Lmdb;
@@ -69,7 +69,6 @@ impl Locks {
             self.cache.show_commits(file.ino, thread).await;
             return Ok(());
         }
-        file.locker.store(request.pid, Ordering::Relaxed);
         Sqlite::note_lock(&file, request);
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
@@ -278,10 +277,9 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
+        let attempt = self.filesystem.locks.try_lock(file.ino, request);
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
-        let author = if may_downgrade { self.author(file, request) } else { Author::Bystander };
-        let attempt = self.filesystem.locks.try_lock(file.ino, request, author);
         if may_downgrade {
             if self.filesystem.locks.ends_exclusive_lock(file.ino, request) {
                 self.write_back(file, request).await?;
@@ -430,27 +428,8 @@ impl Locks {
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
-        let unlock = self.filesystem.locks.unlock(file.ino, request, self.author(file, request));
+        let unlock = self.filesystem.locks.unlock(file.ino, request);
         Some(handed_over.and(self.files.committing(file, proof, unlock).await?))
-    }
-
-    /// Whether the lock that `request` gives up may guard a rewrite of the file. One that was taken through a
-    /// read-only descriptor does not if it is another user's, or if it is shared and another process's.
-    fn author(&self, file: &OpenFile, request: LockRequest) -> Author {
-        if file.access.writes {
-            return Author::Writer;
-        }
-        let locker = Thread(file.locker.load(Ordering::Relaxed));
-        let is_other_reader = !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
-            && !self.cache.nodes.may_be_rewriter(file.ino, locker);
-        let is_own_writer = |other: &OpenFile| {
-            other.ino == file.ino && other.access.writes && other.user == file.user
-        };
-        // Without a rewrite the answer does not matter, so the handles need not be searched.
-        let may_guard = !is_other_reader
-            && self.filesystem.writes.is_file_emptied(file.ino)
-            && self.files.find(is_own_writer).is_some();
-        if may_guard { Author::Writer } else { Author::Bystander }
     }
 
     /// Commits what the closes of an exiting process are about to, since its lock on `file` may guard any of that.

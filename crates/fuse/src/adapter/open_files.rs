@@ -1,7 +1,7 @@
 //! The table of the files that the kernel has open.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
@@ -19,10 +19,6 @@ use crate::write_calls::{Proof, WriteCalls};
 
 pub(super) struct OpenFile {
     pub(super) ino: Ino,
-    /// Who opened it.
-    pub(super) user: u32,
-    /// The process that last asked for a lock through this handle, or 0 if that cannot be seen.
-    pub(super) locker: AtomicU32,
     /// The owners that have taken a lock through this handle.
     pub(super) lock_owners: Mutex<BTreeMap<OwnerName, Arc<Owner>>>,
     /// The unlocks through this handle that go on after an outage has failed their calls.

@@ -113,12 +113,6 @@ impl Nodes {
         self.with(ino, |node| node.open.as_mut().map(|open| open.is_rewritten_by_stores = true));
     }
 
-    /// Whether `process` may be the one that is rewriting `ino`.
-    pub(crate) fn may_be_rewriter(&self, ino: Ino, process: Thread) -> bool {
-        let rewriter = self.with(ino, |node| node.open.as_ref()?.last_rewriter);
-        process.is_anonymous() || rewriter.is_none_or(|rewriter| rewriter == process)
-    }
-
     /// Like [`Self::author`], for a chosen time. That has stores written back however far their program has got,
     /// so they are no sign that a caller who cannot be seen has finished a rewrite.
     pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {

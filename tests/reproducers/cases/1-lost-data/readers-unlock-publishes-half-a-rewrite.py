@@ -1,6 +1,8 @@
-"""A user who may only read a file commits no half of its rewrite by giving up a shared lock, as `flock -s FILE cat FILE` does.
+"""A user who may only read a file commits half of its rewrite by giving up a shared lock, as `flock -s FILE cat FILE` does.
 
-The control reads without a lock.
+Other mounts see that half, and a crash leaves it in place of the old bytes. The control reads without a lock.
+
+Every unlock commits whatever is staged. One through a descriptor that cannot write could leave an emptied file alone.
 """
 import subprocess
 

@@ -1,9 +1,7 @@
-"""A program rewrites a counter under a lock and gives that up, yet the next holder on another mount reads the old count. An increment is lost.
+"""A program rewrites a counter under a lock and gives that up. The next holder, on another mount, must read the new count.
 
-It takes a lock on a read-only descriptor, and either a change of user between the two opens or a shared lock that another
-process asked for, as `flock -s FD` does. The control has neither.
-
-`Locks::author` takes such a holder for a bystander. The unlock of the process that is rewriting the file could always commit, and so could any exclusive one.
+That holds too for a lock on a read-only descriptor, with a change of user between the two opens, and for a shared lock that another
+process asked for, as `flock -s FD` does.
 """
 import fcntl
 import os
