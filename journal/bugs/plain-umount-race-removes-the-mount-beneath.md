@@ -9,7 +9,7 @@
 **Fix.** A lazy or forced unmount names the mount by a descriptor, whose device it has checked. That would keep an idle mount busy, so that one is removed with `MNT_EXPIRE`, of which a first call only marks a mount, and a second removes it.
 Each call follows a check that the volume is still there, so the mount beneath gets at most one (`MountEntry::expire`).
 
-**Cost.** Any use of the mount in the microseconds between the two calls counts as busy, and the command tries again. If the table of mounts changes meanwhile, the gap is as long as reading it.
+**Cost.** Any use of the mount in the microseconds between the two calls counts as busy, and the command tries again. So does [a change to the table of mounts](umount-of-a-polled-mount-among-many-fails.md).
 Without root, `fusermount3` still goes by path, but removes only that user's FUSE mounts. A mount that somebody puts on top at that instant can still be the one that a lazy unmount removes.
 
 **Test.** `plain-umount-race-removes-the-mount-beneath`. `umount-of-a-polled-mount` keeps that cost in bounds.

@@ -6,4 +6,6 @@
 
 **Cause.** `count` blames the steward [if there is a record that has not been counted](rival-quota-command-is-taken-for-an-old-build.md). That record can be the third command's, made after the compaction.
 
+**Not fixed.** Counting again before blaming the steward would only make it rarer, since the rivals can do the same again. The command needs to tell its own record from a later one, or to ask the steward.
+
 **Test.** `two-rival-quota-commands-are-taken-for-an-old-build`, which is expected to fail.

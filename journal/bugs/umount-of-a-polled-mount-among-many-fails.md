@@ -1,4 +1,4 @@
-# `tarn umount` could not remove a polled mount on a machine with many changing mounts (open)
+# `tarn umount` could not remove a polled mount on a machine with many changing mounts
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,4 +6,9 @@
 
 **Cause.** If the table of mounts has changed, `MountEntry::expire` reads all of it [between its two calls](plain-umount-race-removes-the-mount-beneath.md), and any use of the mount in those milliseconds clears the mark. Before, the mount had to be idle only for an instant.
 
-**Test.** `umount-of-a-polled-mount-among-many-fails`, which is expected to fail.
+**Fix.** The check before the first call is a `statx` of the device. If the table changes between that and the second call, the pair is begun again, and the table is not read.
+That alone was not enough: even with nothing but a `poll` between them, only 2 pairs in about 900 fitted between the program's requests. So each reading of the table is followed by up to 256 pairs.
+
+**Cost.** A few thousand cheap system calls at most for each try at a busy mount.
+
+**Test.** `umount-of-a-polled-mount-among-many-fails`.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::iter::successors;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -23,6 +23,10 @@ pub(crate) const SUBTYPE: &str = "tarn";
 
 /// Any user can have very many mounts, and each of these costs a pass over the table.
 const ROOTS_MAX: usize = 64;
+
+/// Two calls seldom fit between the requests of a program that polls a mount, but a try takes only
+/// microseconds.
+const EXPIRY_TRIES: usize = 256;
 
 /// A mount of a volume, as the kernel lists it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,11 +121,7 @@ impl MountEntry {
     fn detach(&self, flags: UnmountFlags) -> io::Result<()> {
         let root =
             rustix::fs::open(&self.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let found =
-            statx(&root, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        if format!("{}:{}", found.stx_dev_major, found.stx_dev_minor) != self.device {
-            return Err(displaced());
-        }
+        self.check_device(&root, Path::new(""))?;
         let link = format!("/proc/self/fd/{}", root.as_raw_fd());
         Ok(rustix::mount::unmount(link, flags | UnmountFlags::DETACH)?)
     }
@@ -130,22 +130,34 @@ impl MountEntry {
     ///
     /// With `MNT_EXPIRE`, one call only marks an idle mount, and the next removes it. Each call follows
     /// a check that this mount is there, so the one beneath gets at most one, whatever a rival does.
-    /// Any use of a mount clears its mark, which is why only the table is asked.
+    /// Any use of a mount clears its mark, so the check between them is only that the table has not changed.
     fn expire(&self) -> io::Result<()> {
+        if Self::find(&fs::read("/proc/self/mountinfo")?, &self.directory).as_ref() != Some(self) {
+            return Err(displaced());
+        }
         let table = File::open("/proc/self/mountinfo")?;
-        for is_marked in [false, true] {
-            if !is_marked || has_changed(&table)? {
-                let uppermost = Self::find(&fs::read("/proc/self/mountinfo")?, &self.directory);
-                if uppermost.as_ref() != Some(self) {
-                    return Err(displaced());
-                }
+        let call = || rustix::mount::unmount(&self.directory, UnmountFlags::EXPIRE);
+        for _ in 0..EXPIRY_TRIES {
+            // Only what changes from here on can have escaped the check.
+            has_changed(&table)?;
+            self.check_device(CWD, &self.directory)?;
+            let mut outcome = call();
+            if outcome == Err(Errno::AGAIN) && !has_changed(&table)? {
+                outcome = call();
             }
-            match rustix::mount::unmount(&self.directory, UnmountFlags::EXPIRE) {
-                Err(Errno::AGAIN) => {}
-                outcome => return Ok(outcome?),
+            if !matches!(outcome, Err(Errno::AGAIN | Errno::BUSY)) {
+                return Ok(outcome?);
             }
         }
         Err(Errno::BUSY.into())
+    }
+
+    /// Fails unless `path`, which starts from `base`, leads into this mount's filesystem.
+    fn check_device(&self, base: impl AsFd, path: &Path) -> io::Result<()> {
+        let found =
+            statx(base, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        let device = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
+        if device == self.device { Ok(()) } else { Err(displaced()) }
     }
 
     /// Whether this only shows, in a second place, all or part of the mount that its daemon made.
@@ -253,7 +265,7 @@ fn displaced() -> io::Error {
     io::Error::other("the volume is no longer the mount there")
 }
 
-/// Whether anything has been mounted or unmounted since `table` was opened.
+/// Whether anything has been mounted or unmounted since `table` was opened or last asked.
 fn has_changed(table: &File) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default()))? > 0)
 }

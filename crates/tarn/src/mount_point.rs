@@ -8,6 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use tarn_fuse::{MountEntry, MountLock, Place, Unmount};
 
@@ -70,18 +71,31 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
 ///
 /// The directory's lock is `held` for each try, and is free for others in between.
 pub(crate) fn unmount_when_idle(entry: &MountEntry, mut held: MountLock) -> Result<(), Failure> {
+    let id = mount_id(&entry.directory);
     for _ in 0..=BUSY_RETRIES {
         match entry.unmount(Unmount::IfIdle) {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                 drop(held);
                 thread::sleep(BUSY_RETRY_INTERVAL);
                 held = lock(&entry.directory)?;
+                // A later mount of the volume can have the same device number.
+                if mount_id(&entry.directory) != id {
+                    let directory = entry.directory.display();
+                    let message = format!("{directory}: the volume is no longer the mount there");
+                    return Err(Failure::new(message));
+                }
             }
             outcome => return outcome.map_err(|error| Failure::at(&entry.directory, error)),
         }
     }
     Err(Failure::new(format!("{} is in use", entry.directory.display()))
         .hint("Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM."))
+}
+
+/// The id of the mount at `directory`, without asking its daemon. Since Linux 6.8 it is never reused.
+fn mount_id(directory: &Path) -> Option<u64> {
+    let unique = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    Some(statx(CWD, directory, AtFlags::STATX_DONT_SYNC, unique).ok()?.stx_mnt_id)
 }
 
 /// The daemon's part in `tarn umount`, which has removed a mount from `unmounted` in its own namespace.

@@ -1,8 +1,5 @@
 """A `tarn umount` is stopped, as by Ctrl-Z, while it waits for a busy mount. SIGTERM ends that mount, and the volume is mounted there again.
-When the command goes on, it removes the new mount, and does not wait for its daemon.
-
-Cause: a mount is known by its directory, URL, owner and device number, and the kernel gives the lowest free number to the next mount.
-Fix: before each try, check that the daemon which the command is watching has not exited.
+When the command goes on, it must leave the new mount alone, though that may have the same device number.
 """
 import os
 import signal

@@ -1,9 +1,5 @@
 """A machine has 2,000 mounts, and others keep coming and going. A program calls `stat` on a volume's root in a loop, and holds nothing open.
-`tarn umount` says that the mount is in use, for as long as that goes on.
-
-Cause: `MountEntry::expire` reads the table again between its two calls if anything has changed since before its first reading. That takes
-milliseconds, and any use of the mount meanwhile clears its mark.
-Fix: between the calls, check for the mount in a way that is quick and leaves its mark alone, perhaps `statmount`.
+`tarn umount` must still remove the mount.
 """
 import ctypes
 import subprocess
