@@ -1,5 +1,7 @@
 # A busy daemon seemed to grow without bound
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One daemon grew from 650 to 1,080 MB in 14 minutes of ordinary work. There was no profile of it, and we have not reproduced that size.
 
 **What was measured.** Two mounts wrote and read each other's files, and a third had inotify watches, on 32 cores. `heaptrack` showed what each had allocated.

@@ -1,5 +1,7 @@
 # Anybody could clear set-id bits with a 32-bit `chown`
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A 32-bit program's `chown(path, -1, -1)` cleared the set-user-id bit of root's file. A local disk gives `EPERM`.
 
 **Cause.** The kernel sends the same empty SETATTR for that call as ahead of a write. The daemon told them apart by the number of the

@@ -1,5 +1,7 @@
 # Anybody could set extended attributes on symbolic links
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A user who could write nowhere stored up to 1 MiB on each of other users' links, under a name such as `other.marker`.
 
 **Cause.** Linux guards the names that begin with `user.`, `trusted.` and `security.`. For any other it checks only the inode's write bits,

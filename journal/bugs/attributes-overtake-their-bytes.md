@@ -1,5 +1,7 @@
 # A mode or a time was shared and stored before the write that it followed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `cp -p` truncates, writes, sets the time and the mode, and closes. Until the close, and for good after a crash, the file had its old bytes with the new time and mode.
 
 **Cause.** A change of attributes was a transaction of its own, whatever was staged.

@@ -1,5 +1,7 @@
 # A `chmod` or `touch` showed other mounts an empty file, or half a rewrite
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** While a program rewrote a file, another ran `chmod` or `touch` on it, and other mounts read the part that had been written so far. Setting a time or a set-id bit
 before the first write showed them an empty file. Extended attributes, for their part, were still shared and stored ahead of the bytes that they described.
 

@@ -1,5 +1,7 @@
 # The waits for a backlog added up
 
+**Found by** a developer who was working on related bugs, and first recorded in 82e66e55.
+
 **How it showed.** While checkpoints were behind, a daemon with six unsaved files took 60 s to stop. A mount that was back from a stall took as long over six lost commits, while all its calls waited.
 
 **Cause.** A commit [waits up to ten seconds for a backlog](checkpoint-backlog-stalls-resume.md). An unmount and a redo make their commits one after another, and each waited.

@@ -1,5 +1,7 @@
 # Renaming a directory above a mask let the bulk stat see under it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 0119eaac.
+
 **How it showed.** A user kept exchanging two directories of their workspace, one of which held a mask. The `ioctl` behind `tarn fsmonitor` then
 told them of a file under that mask, thousands of times in five seconds.
 

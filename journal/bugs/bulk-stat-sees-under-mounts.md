@@ -1,5 +1,7 @@
 # The bulk stat answered for names that a mount hides
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A container had a workspace with a mask mounted over a file or a directory. With the `ioctl` behind
 [`tarn fsmonitor`](../fsmonitor.md), any user in it could still learn which names lay under the mask, and their sizes and times.
 

@@ -1,5 +1,7 @@
 # Another program's fsync let a mapping's stores be committed without the writes before them
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 014c7a58.
+
 **How it showed.** A program's write was thrown away, and another program synced the file through a read-only descriptor. The first, which had been told nothing,
 then stored a mark to its mapping to say that the write was there. The mark was committed.
 

@@ -1,5 +1,7 @@
 # A call that waited for its directory's move waited beyond its deadline
 
+**Found by** a developer who was working on related bugs, and first recorded in fe0626ec.
+
 **How it showed.** An `open` of `../who`, in a directory that another mount had moved, took the whole of a 50 s outage. A swap of a link was holding the rename lock.
 
 **Cause.** A check of permissions waits for [the move](dot-dot-is-old-parent.md), and the move for whichever request holds its locks. The daemon's own calls then began, each with a fresh deadline.

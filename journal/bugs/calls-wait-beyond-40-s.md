@@ -1,5 +1,7 @@
 # In an outage, calls failed after 30 s, after 120 s, or never
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The Nth `fsync` of one file waited N times 40 s, and a cold `sendfile` waited twice. A cold `read` failed after 30 s.
 An unlock, or the close of a locked file, waited for the whole outage and could not be killed.
 

@@ -1,5 +1,7 @@
 # Writers could get any distance ahead of checkpoints
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Mounts that wrote files of under 4 MiB put 3.4 GB in their lanes in nine seconds. A mount that then stalled for three seconds
 failed its calls with `EIO`, since it resumes only once its lane is checkpointed. A fast log held far more than the ten seconds that it puts at risk.
 

@@ -1,5 +1,7 @@
 # A checkpoint deleted a segment that it had failed to read
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** For a second the steward's reads of a segment were damaged, or said 404. The file in it was then lost for ever, though the object had been intact.
 
 **Cause.** A checkpoint leaves out a chunk that it cannot read, so that one lost object does not stop all upkeep. The chunk's place still

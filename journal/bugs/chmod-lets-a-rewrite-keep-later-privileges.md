@@ -1,5 +1,7 @@
 # A `chmod` during a rewrite let the new bytes keep privileges that were meant for the old ones
 
+**Found by** a developer who was working on related bugs, and first recorded in f047177b.
+
 **How it showed.** A user staged a rewrite of their own file, and changed its mode from a second process. Root, on another mount, saw the old bytes and made the file
 set-user-id root. The user's close then stored the new bytes with that bit. Capabilities went the same way.
 

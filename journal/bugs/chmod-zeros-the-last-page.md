@@ -1,5 +1,7 @@
 # A `chmod` put zeros into the last page of a file that another mount was growing
 
+**Found by** a developer who was working on related bugs, and first recorded in ea6a997b.
+
 **How it showed.** `sendfile` sent zeros that the file never held, after a few thousand appends beside a loop of `fchmod` (`sendfile-zeros-in-last-page`).
 
 **Cause.** `fuse_do_setattr` takes any size in its reply that is not the kernel's for a truncation, and zeros part of a page in place. The daemon computed that reply, and

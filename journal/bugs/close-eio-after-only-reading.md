@@ -1,5 +1,7 @@
 # On a lapsing mount, the close of a file that was only read failed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `close` gave `EIO` for files that had lost nothing: any that was closed while the lapse was being decided, and ever after any that had just been locked, or changed by another mount.
 
 **Cause.** A wait for the store failed whenever the mount's writer id changed. And every inode with a key in the outbox counted as lost, even if the key was a lock's, or in another mount's batch that was only being carried.

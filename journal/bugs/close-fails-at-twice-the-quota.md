@@ -1,5 +1,7 @@
 # A close failed for the quota's sake
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 198b881d.
+
 **How it showed.** Two mounts each replaced one file's bytes, at different offsets, so that both were kept. Near twice the limit, the later `close` gave `EIO`, and its writes were lost.
 
 **Cause.** That refusal was [the bound](rewrite-finds-its-room-taken.md) on doubling a file again and again.

@@ -1,5 +1,7 @@
 # After a crash, `tarn gc` never started on a very slow store
 
+**Found by** a developer who was working on related bugs, and first recorded in 012be078.
+
 **How it showed.** With requests of 1.5 s, `tarn gc` took 26 s after a crash of every mount. Once commands [stopped trusting a closed port](gc-behind-a-firewall-lapses-healthy-mounts.md), it had not ended after 100 s.
 
 **Cause.** The command must now see the head stand still, and an election gives up each read of the head after 1.5 s. So it never saw the head again.

@@ -1,5 +1,7 @@
 # A commit was refused over a lost change that no program had seen
 
+**Found by** a developer who was working on related bugs, and first recorded in b14b69c0.
+
 **How it showed.** A mount was sent another's unsaved change to a file that it had open, along with a lease on something else. Both stalled, and the other died.
 The file's next close failed with `EIO`.
 

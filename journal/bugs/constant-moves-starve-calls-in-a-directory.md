@@ -1,5 +1,7 @@
 # Constant moves of a directory starved the calls in it
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 45a43531.
+
 **How it showed.** While another mount moved a directory from parent to parent without a pause, calls in it waited for seconds, and could fail with `ESTALE`. That began when [nodes were made to follow their directories](dot-dot-is-old-parent.md).
 
 **Cause.** A check of permissions waits until the kernel has the directory in its true parent. Each try was given up if the directory had moved again meanwhile.

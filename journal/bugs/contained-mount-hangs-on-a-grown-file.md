@@ -1,5 +1,7 @@
 # A fault hung for ever after a cut, if its file had grown
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 431e07f4.
+
 **How it showed.** On a mount whose `/proc` was that of another pid namespace, a fault that had waited out a cut never ended.
 
 **Cause.** Its READ [raises the size](waiting-fallocate-hides-new-size.md) with a notification, which then waits for the page that the READ holds. The daemon goes on once it sees

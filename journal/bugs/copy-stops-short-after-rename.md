@@ -1,5 +1,7 @@
 # `copy_file_range` stopped before bytes that a `rename` or `link` had committed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** One mount wrote to a file and renamed it while it was still open. Another copied it through an open descriptor, and got a
 short copy with no error, 20 times in 20.
 

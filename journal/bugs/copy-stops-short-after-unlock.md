@@ -1,5 +1,7 @@
 # `copy_file_range` stopped before bytes that an unlock had committed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One mount appended under a lock and unlocked. Another copied the file through an open descriptor, and got a short copy
 with no error.
 

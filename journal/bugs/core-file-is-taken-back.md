@@ -1,5 +1,7 @@
 # Writes that had ended well were taken back as killed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in fb9a38bd.
+
 **How it showed.** A program that was aborted while it was stuck in a `write` to a pipe left a core file without its header. And a `write` that returned
 2 MiB, at its program's limit on a file's size, left nothing if `SIGXFSZ` followed, or if its thread ended before the file was closed.
 

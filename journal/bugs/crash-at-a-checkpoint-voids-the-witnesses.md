@@ -1,5 +1,7 @@
 # A steward that crashed as it recorded a checkpoint lapsed a stalled mount
 
+**Found by** a developer who was working on related bugs, and first recorded in 279b12ad.
+
 **How it showed.** In the simulator, in 9 of 150 seeds. A mount stalled with an unsaved rename, and the steward that had suspended it crashed. It lapsed, though nothing conflicted.
 
 **Cause.** A [witness](steward-change-lapses-without-conflict.md) counts only if it knows the index that the head names, and mounts were told of an index only once that swap had returned.

@@ -1,5 +1,7 @@
 # After a crash or a stall, a write beside unread appends was refused
 
+**Found by** a developer who was working on related bugs, and first recorded in 56ca0900.
+
 **How it showed.** A mount had staged a write at the end of a log, and others appended there. If the steward then died or stalled, or an appender did, the close failed with `EIO`, though nobody had read the records.
 
 **Cause.** The failed mount [might have read them](handover-fails-a-write-beside-appends.md) and told nobody. The lease that it would have read with is the one that appending and `stat` need too, so leases proved nothing.

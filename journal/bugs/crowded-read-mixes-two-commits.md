@@ -1,5 +1,7 @@
 # A large `read` of unsaved bytes showed parts of two commits
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A `read` covered 74 MiB that its own mount had written and was still uploading, while another mount committed to both ends of the file. Its ends differed.
 
 **Cause.** A [layout](large-read-mixes-two-commits.md) held on to those bytes, so they counted towards the 64 MiB that all layouts may take, and the call got none.

@@ -1,5 +1,7 @@
 # Of two mounts, a cut of the steward can lapse the other
 
+**Found by** the history checker, and first recorded in 3ef38f7a.
+
 **How it showed.** In the checker's `brief-cuts --mounts 2`, the steward was cut off from its peers. It suspended the other mount and took its lock, which lapsed it.
 
 **Cause.** The steward wins a tie.

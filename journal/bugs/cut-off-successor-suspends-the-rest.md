@@ -1,5 +1,7 @@
 # A successor that was cut off from the majority suspended it
 
+**Found by** the history checker, and first recorded in d77f5437.
+
 **How it showed.** In the checker's `full-load`, seed 754291, the steward lost the store while another mount could reach only the steward. That mount took over
 and suspended 23 healthy mounts, of which six lapsed over their locks.
 

@@ -1,5 +1,7 @@
 # The daemon followed other users' links to its files
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With `--log-file`, `--pid-file` or `--cache-dir` in a directory that a user could write, that user made root
 append to any file, replace a file in any directory, or make the cache anywhere. The user could also own the log and read it, or
 hang the command with a FIFO.

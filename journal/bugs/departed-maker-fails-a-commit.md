@@ -1,5 +1,7 @@
 # A commit failed over a change that was stored, because its maker had left
 
+**Found by** a developer who was working on related bugs, and first recorded in 83bd5aed.
+
 **How it showed.** In the simulator, with seed 31703392. A mount had shown another's change to an open file, and stalled. The change was stored, the file was changed again, and the maker
 left the volume. When the first mount was back, its `close` gave `EIO` and its writes were dropped.
 

@@ -1,5 +1,7 @@
 # A `tarn destroy` that is repeated at the wrong endpoint can leave the log's anchor
 
+**Found by** a developer who was working on related bugs, and first recorded in 93d07b0a.
+
 **How it showed.** One run was interrupted just before it deleted the anchor, which is empty and is the last object of a fast log. The next had the wrong `TARN_LOG_ENDPOINT_URL`,
 found an empty bucket of the same name, and succeeded. [No file's bytes can stay](destroy-repeated-at-the-wrong-endpoint.md).
 

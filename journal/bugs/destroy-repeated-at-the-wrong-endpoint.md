@@ -1,5 +1,7 @@
 # A `tarn destroy` that was repeated at the wrong endpoint left the fast log
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in d5c9b5c2.
+
 **How it showed.** One run was interrupted. The next had the wrong `TARN_LOG_ENDPOINT_URL`, found an empty bucket, and succeeded. Files' bytes stayed in the real log.
 
 **Cause.** Only the first run checked the log's anchor. To a later one, a log that had been deleted and one that was elsewhere looked the same.

@@ -1,5 +1,7 @@
 # A direct read into a mapping is lost if its file is mapped again meanwhile (open)
 
+**Found by** a developer who was working on related bugs, and first recorded in 7af63542.
+
 **How it showed.** A `read` from one mount had a mapping of a file on another for its buffer. That file was mapped a second time during the call, and never got the bytes.
 
 **Cause.** The read pins the pages, and [the kernel drops them](read-into-mapping-lost.md).

@@ -1,5 +1,7 @@
 # Calls in a directory stalled for 9 s when another mount changed its mode
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One thread set a directory's times and then computed, while a second made names in it. Every call that passed through stood still, until the daemon assumed a deadlock.
 
 **Cause.** The second thread checks its permission again while it holds the directory's lock, and that GETATTR found the new mode. It waited for proof that the first thread had taken

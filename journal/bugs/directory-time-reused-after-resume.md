@@ -1,5 +1,7 @@
 # A directory showed one time both without a file and with it
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount created a file and stalled during its close. Another had been shown the directory's new time, and then listed it
 without the file. After the resumption the file was there under that same time, and Python's importer never found it.
 

@@ -1,5 +1,7 @@
 # A directory that another mount had moved kept its old parent, and left its locks and watches behind
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** For a process inside it, `..` led to the old parent for ever. By the new name, a second process got its exclusive `flock`,
 and a watch on it missed what its own mount did there. The same went for every directory below it.
 

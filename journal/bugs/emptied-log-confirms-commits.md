@@ -1,5 +1,7 @@
 # A fast log that had been emptied went on confirming commits
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** For up to a second after the log's bucket was emptied, closes and fsyncs succeeded. That included those of a writer whose lane had been sealed, since the seal had gone too.
 
 **Cause.** A commit relies on its slot holding no seal. It looked for the log's anchor only if it had not seen that within the last second.

@@ -1,5 +1,7 @@
 # A `chmod` published half a rewrite if the thread that wrote it had ended
 
+**Found by** a developer who was working on related bugs, and first recorded in f047177b.
+
 **How it showed.** A program opened a file with `O_TRUNC`, and a short-lived thread wrote the first part. Another program's `chmod` then showed that part to other mounts.
 
 **Cause.** The [writer's process](attributes-publish-half-a-rewrite.md) was looked up only at the `chmod`. A thread that had ended had none, and so anybody might have been the writer.

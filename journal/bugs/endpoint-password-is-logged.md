@@ -1,5 +1,7 @@
 # A password in an endpoint's URL was logged
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With `AWS_ENDPOINT_URL=http://user:password@host` and `RUST_LOG=trace`, the log held the password. So did, at any level, the
 error about an endpoint that is not encrypted or has no scheme.
 

@@ -1,5 +1,7 @@
 # `execve` gave `ENOEXEC` as its mount's daemon was killed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bb70cd7b.
+
 **How it showed.** `every_answer_is_right_beside_the_replay_and_its_faults` failed once. It kills a daemon beside a loop of `execve`, and allowed only `ENOTCONN` and `ECONNABORTED`.
 
 **Cause.** The kernel reads a program twice as it starts it, and `load_elf_binary` turns any failure of the second read into `ENOEXEC`. The daemon died in between.

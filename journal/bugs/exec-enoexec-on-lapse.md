@@ -1,5 +1,7 @@
 # `execve` of a sound program failed with `ENOEXEC`
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Its mount lapsed between the kernel's first two reads of the program. Shells then try to run the file as a script.
 
 **Cause.** `load_elf_binary` turns any failure to read the program headers into that error. After a lapse, a handle failed if its last read had come while any change to

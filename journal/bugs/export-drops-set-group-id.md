@@ -1,5 +1,7 @@
 # An export succeeded, though a file had lost its set-group-id bit
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 6157f82b.
+
 **How it showed.** Root without `CAP_FSETID` exported another group's set-group-id program. The copy lacked the bit, and the status was 0.
 
 **Cause.** Linux drops that bit from such a caller's `chmod` without an error, and the export reported only the calls that failed.

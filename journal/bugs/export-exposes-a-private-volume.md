@@ -1,5 +1,7 @@
 # An export exposed a private volume
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** While root exported a volume whose root directory had mode 0700, another user read its files.
 
 **Cause.** The root's children were moved into the target with their final modes, and the target got its own last of all.

@@ -1,5 +1,7 @@
 # An export mixed two volumes
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A volume was destroyed and made again during `tarn export`. The export succeeded, with one of the old volume's
 files under a name of the new one's.
 

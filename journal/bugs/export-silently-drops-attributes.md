@@ -1,5 +1,7 @@
 # An export succeeded without all that it was to copy
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `tarn export` printed "Exported" and exited with 0, having dropped every extended attribute, or left device
 nodes out. It also did so when a file's `close` failed, as it can on a full network share, and when one name replaced another, as
 happens where case is ignored.

@@ -1,5 +1,7 @@
 # A failed asynchronous write cut off other mounts' appends
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A write through io_uring failed with `EDQUOT`, and its close then removed what another mount had appended and closed.
 
 **Cause.** After a failed asynchronous write the kernel truncates the file to the size that it knows, with the very request that

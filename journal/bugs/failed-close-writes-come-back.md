@@ -1,5 +1,7 @@
 # Writes that had failed stayed staged, and came back
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A close or a `truncate` failed in an outage while another program had the file open. The mount went on showing the failed
 bytes, and its next fsync or append stored them over what another mount had confirmed. If they were large, that commit could name packs that cleanup had deleted.
 

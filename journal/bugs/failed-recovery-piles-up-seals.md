@@ -1,5 +1,7 @@
 # Each failed read of a lane added a seal to it
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Found by reading. While the store refused a dead mount's segments, its lane gained a seal every second.
 
 **Cause.** The steward reads a lane and seals the first free slot at the same time. It took its own earlier seal for one more segment.

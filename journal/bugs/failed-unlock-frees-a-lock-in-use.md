@@ -1,5 +1,7 @@
 # An unlock failed, and the lock went while its program relied on it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 35347606.
+
 **How it showed.** An SQLite reader in WAL mode ended a transaction in an outage of 50 s. Afterwards a checkpoint went past its next transaction, which saw half of another's.
 
 **Cause.** [The deadline for unlocks](calls-wait-beyond-40-s.md) failed the call and freed the lock later. SQLite takes a failed unlock to mean that it still has the lock, and does not take it again.

@@ -1,5 +1,7 @@
 # A racing `fallocate` left the kernel an old size
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** While a `fallocate` extended a file, `stat` showed the size from before another mount's close, and `sendfile` stopped
 short afterwards.
 

@@ -1,5 +1,7 @@
 # Extending a mapped file zeroed another mount's append
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One mount appended and synced. Another extended the file with `fallocate` and stored into the same page, and the appended
 bytes became zeros. A wider case showed the same for `ftruncate` and for writes.
 

@@ -1,5 +1,7 @@
 # A repeated `tarn destroy` left the fast log behind
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One run was interrupted while it deleted the log. The next succeeded, and files' bytes stayed in the log's
 bucket for ever.
 

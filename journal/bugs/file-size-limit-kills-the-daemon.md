@@ -1,5 +1,7 @@
 # A limit on file sizes killed the daemon
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Under `ulimit -f`, the daemon died without a word as soon as it cached anything.
 
 **Cause.** The cache is one sparse file of `--cache-size` bytes, and a write beyond the limit raises SIGXFSZ.

@@ -1,5 +1,7 @@
 # The first snapshot or fork of a volume in use failed on a slow store
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in ba6c3f77.
+
 **How it showed.** With requests of 0.7 s or more, `tarn snapshot` tried for one or two minutes, and then said that the volume keeps changing.
 
 **Cause.** The first fork of a volume marks its head as having pins, with a swap of its own. A steward that gives read leases swaps every 0.6 s, and so without a pause on such a store.

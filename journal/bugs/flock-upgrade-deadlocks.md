@@ -1,5 +1,7 @@
 # Two upgrades of a `flock` waited for each other
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Two programs held a shared `flock`, and both asked for an exclusive one. Neither ever got it, though both do on a local disk.
 
 **Cause.** Tarn kept the shared lock during the wait, as is right for `fcntl`. Linux gives a `flock` up first.

@@ -1,5 +1,7 @@
 # Another user could end a mount with one signal
 
+**Found by** a developer who was working on related bugs, and first recorded in 483ff915.
+
 **How it showed.** An unprivileged process in the session from which root had run `tarn mount` sent the sentinel a signal. Every call on the mount then gave `ENOTCONN`.
 
 **Cause.** The sentinel [takes `SIGCONT` from the daemon for its death](stopped-sentinel-keeps-a-dead-mount-open.md). Any user may send that one signal within a session, and `rt_sigqueueinfo` lets them name its sender.

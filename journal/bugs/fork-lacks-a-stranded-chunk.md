@@ -1,5 +1,7 @@
 # A fork, an unmount and a move of the log succeeded without a stranded chunk
 
+**Found by** a developer who was working on related bugs, and first recorded in b8f9ca9e.
+
 **How it showed.** Bad replies made a checkpoint leave a chunk in an intact segment. A fork or snapshot of that moment gave `EIO` for the file for good.
 With a fast log, the last unmount succeeded though the file was only there, and `tarn move-log` left it behind.
 

@@ -1,5 +1,7 @@
 # A fork of a copied snapshot was lost with the original
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A template's prefix was copied, and a snapshot inside the copy was forked. `tarn fsck` called the fork sound.
 Destroying the old template took the fork's index, and with it the files that had been written to the fork.
 

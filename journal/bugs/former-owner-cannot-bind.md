@@ -1,5 +1,7 @@
 # A group that the daemon cannot see lost its rights to changes that did not concern it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 0119eaac.
+
 **How it showed.** Under a daemon in a container, a member of a directory's group got `ESTALE` from `bind` and `fsetxattr` if the directory had once
 been theirs. They also got it from `rename` while another mount kept changing what only others might do there.
 

@@ -1,5 +1,7 @@
 # A file in very many fragments could not be emptied
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `> file` and `truncate -s 0` gave `EFBIG` on a file of over 262,144 fragments. A log that stays open gets there in three days.
 
 **Cause.** A commit deletes each extent that it replaces, and its size has a limit. Several commits would let a crash show half of a truncation.

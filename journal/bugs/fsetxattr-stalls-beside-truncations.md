@@ -1,5 +1,7 @@
 # `fsetxattr` stalled for 9 s beside other threads' changes
 
+**Found by** a developer who was working on related bugs, and first recorded in 8933b8aa.
+
 **How it showed.** It then failed with `ESTALE`, while other threads of the mount wrote and truncated the file and set its mode.
 
 **Cause.** The kernel asks for the attributes while that call has the file's lock. The reply waited for proof that the last SETATTR's reply had been taken. Its caller

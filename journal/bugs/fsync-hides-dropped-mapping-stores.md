@@ -1,5 +1,7 @@
 # Writes were lost, and the next close, fsync or batch succeeded
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Stores through a mapping vanished at the quota or in an outage, and staged writes in a lapse with `--rejoin`. A later close, `sync FILE` or `tarn batch` reported success.
 
 **Cause.** Nothing remembered a loss. A release only logged it. A refused page was reported to the kernel alone, which tells whoever next reads or closes

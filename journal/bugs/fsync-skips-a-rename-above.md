@@ -1,5 +1,7 @@
 # An fsync did not save an earlier rename of a directory above its file
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A directory was renamed, an unchanged file below it was synced, and the mount was killed. The file came back under its old path.
 
 **Cause.** An fsync waited only for the batch that last changed its own inode.

@@ -1,5 +1,7 @@
 # An fsync did not save what other mounts had done to its file
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One mount truncated a file, or renamed a name in a directory. Another then synced that file or directory, or closed a
 writable descriptor of the file, and was told of success. The first mount crashed, and the change was undone.
 

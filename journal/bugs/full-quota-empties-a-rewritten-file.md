@@ -1,5 +1,7 @@
 # A full quota emptied a file that was being rewritten
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** On a volume that was over its quota, `echo text > file` emptied the file and then failed with `EDQUOT`.
 
 **Cause.** A shell closes a duplicate of the descriptor before it writes, which commits the truncation. The write was then

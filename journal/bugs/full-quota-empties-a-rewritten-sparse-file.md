@@ -1,5 +1,7 @@
 # A full quota emptied a file with holes that was being rewritten
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in c16802e2.
+
 **How it showed.** A crash had left a volume over its quota. A program opened a file that had a hole with `O_TRUNC`, and wrote as many bytes as it had held. That gave `EDQUOT`, and left the file empty.
 
 **Cause.** Near twice the limit [a write must lie in place](close-fails-at-twice-the-quota.md), which no write to a file with holes did. That looked at the committed file, though the staged truncation does away with all of it.

@@ -1,5 +1,7 @@
 # On a full volume, an idle LMDB database could be opened only where it was last used
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 032ab078.
+
 **How it showed.** With the quota used up, `mdb_env_open` gave `EBUSY` on any other mount, even to read. ae38934 opened it.
 
 **Cause.** A process is admitted only if [its mount wrote the lock file's start](idle-lmdb-cannot-be-opened-again.md). That file has a hole, and in such a file every write counted as growth.

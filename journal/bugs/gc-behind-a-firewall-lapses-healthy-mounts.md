@@ -1,5 +1,7 @@
 # `tarn gc` behind a firewall lapsed every mount that was writing
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The command ran on a machine whose firewall rejects the mounts' ports. Both healthy mounts lost the writes to their open files.
 
 **Cause.** The command joins as one more mount, and a starting mount takes a closed port for a crash. It deposed the steward, and gave up every mount

@@ -1,5 +1,7 @@
 # `getcwd` showed a made-up name from below a moved directory
 
+**Found by** a developer who was working on related bugs, and first recorded in 855589a2.
+
 **How it showed.** Another mount moved a tree and removed it, or moved it out of the daemon's reach. `getcwd` [failed at its top](getcwd-shows-a-made-up-name.md), but further down it gave a path with 256 digits in it, for good.
 
 **Cause.** The kernel checks only whether the last name of that path has been dropped.

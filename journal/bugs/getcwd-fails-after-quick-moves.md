@@ -1,5 +1,7 @@
 # `getcwd` failed in a directory that had been moved twice in quick succession
 
+**Found by** a developer who was working on related bugs, and first recorded in 6f37646e.
+
 **How it showed.** Another mount moved a directory a few times within milliseconds, and made a new one at each name that it left. `getcwd` in the moved one gave `ENOENT`, or a made-up name.
 
 **Cause.** Once a try has been outrun, [a parent will do that the directory has just left](constant-moves-starve-calls-in-a-directory.md). If its name there was taken, the node arrived without one.

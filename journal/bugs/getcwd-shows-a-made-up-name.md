@@ -1,5 +1,7 @@
 # `getcwd` showed the name that the daemon had made up for a move
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in eab80db1.
+
 **How it showed.** After another mount had moved a directory, its path could end in a dash and 256 digits, for good. That was so if it had been removed too, had been left behind by a stand-in, or lay in a layer of overlayfs.
 
 **Cause.** The daemon [moves a node](dot-dot-is-old-parent.md) under a made-up name, and left it to a lookup of the real name to end that. There was not always one.

@@ -1,5 +1,7 @@
 # `.git/index.lock` came back after a crash
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `git status` ran to its end, and its mount died within a second. `index.lock` was then back for good, and git failed on every mount.
 
 **Cause.** The close of the lock file stored its name at once, but its removal stayed unsaved for up to a second.

@@ -1,5 +1,7 @@
 # `git rebase` stopped when another mount looked at the files
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Beside a `git status` on another mount, a rebase stopped with "Your local changes would be overwritten by merge".
 
 **Cause.** git records a new file's `fstat` before it closes it. If another mount had seen the file, the commit moved its times, so that whatever was built from the old bytes would be older.

@@ -1,5 +1,7 @@
 # A directory's time showed another mount's change a second late
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After a `mv`, `rm`, `ln` or `mkdir` that nobody synced, other mounts listed the change at once, but showed the old time and link count.
 `git status` with `core.untrackedCache` left out a name, `make` skipped a target, and `tar` failed.
 

@@ -1,5 +1,7 @@
 # After any stall or change of steward, a write beside unread appends was refused
 
+**Found by** a tester who was checking the promises, and first recorded in 0188449d.
+
 **How it showed.** A mount had staged a write at the end of a log, and another appended there. If the steward then unmounted, or any mount's link broke, the close failed with `EIO`, though nobody had read the record.
 
 **Cause.** [Word of a read](read-append-moves.md) might have been lost, so after each such event every file counted as read, on every mount.

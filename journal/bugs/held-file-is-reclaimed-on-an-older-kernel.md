@@ -1,5 +1,7 @@
 # Before Linux 6.18, a file that was held without a handle was reclaimed
 
+**Found by** a developer who was working on related bugs, and first recorded in fc84064c.
+
 **How it showed.** A file that was only bind-mounted, or held by an `O_PATH` descriptor, gave `ESTALE` once another mount had removed it and compacted.
 
 **Cause.** Those kernels cannot be asked to evict an inode, which is how [a mount tells what is in use from what is cached](open-fifo-and-bound-file-are-reclaimed.md). So such files were never spared.

@@ -1,5 +1,7 @@
 # In a very large mapping, a page was written back whole
 
+**Found by** a developer who was working on related bugs, and first recorded in 665900a5.
+
 **How it showed.** After 2.5 GiB of a mapping had been read, a store to one more page put back the byte next to it, which another mount had written and synced.
 
 **Cause.** [Twins](mapping-overwrites-other-mounts-bytes.md) were kept for as long as their file was open, since the kernel does not say when it lets go of a page. Once their

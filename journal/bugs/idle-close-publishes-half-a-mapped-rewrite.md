@@ -1,5 +1,7 @@
 # A close answered for mapped pages that its descriptor could not have stored to
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 314d5e79.
+
 **How it showed.** A program was rewriting a file through a mapping. Another, such as `touch`, opened the file for writing and closed it, and that committed half
 of the rewrite. And if pages were refused, as beyond a quota, the close of every writable descriptor failed.
 

@@ -1,5 +1,7 @@
 # An LMDB database that nobody had open could not be opened again
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 82ed75c0.
+
 **How it showed.** After a daemon was stopped under programs that used LMDB, `mdb_env_open` gave `EBUSY` on every later mount, for good. So it did on any other mount
 after a program had opened the database and made no transaction. ae38934 opened it.
 

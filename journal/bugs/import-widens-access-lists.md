@@ -1,5 +1,7 @@
 # An import widened access to files that had access control lists
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After `tarn create --from`, a file's whole group could read and write it, although its list had refused them.
 The mount listed an attribute that nobody could read.
 

@@ -1,5 +1,7 @@
 # A watch was not found once whoever added it had ended
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A watcher that forked into the background never heard of other mounts' changes. Nor did a watch that a short-lived
 thread had added.
 

@@ -1,5 +1,7 @@
 # A new watch lost the events that an older one had been given
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One program watched a file, and another began to watch its directory. The second got no event for a save that followed.
 
 **Cause.** A change was kept for watches that were yet to be discovered only if it concerned no known watch.

@@ -1,5 +1,7 @@
 # A watch that was sent to an older process went deaf
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** A process added a watch, sent its descriptor to one that had long been running, and ended. No more events came from other mounts.
 
 **Cause.** The daemon looks for watches only in callers and in new processes.

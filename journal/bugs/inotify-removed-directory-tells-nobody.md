@@ -1,5 +1,7 @@
 # A watched directory heard nothing of its removal, or of a new time
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After `rm -rf dist; mkdir dist` on another mount, a watcher of `dist` got no `DELETE_SELF`, and stayed on the dead
 directory. Setting a directory's time raised no `ATTRIB`.
 

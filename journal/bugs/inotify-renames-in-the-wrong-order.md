@@ -1,5 +1,7 @@
 # Renames were replayed in an order with another outcome
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `mv log.1 log.2; mv log log.1` on another mount was reported the other way round, so a watcher that followed the
 events ended up without `log.1`.
 

@@ -1,5 +1,7 @@
 # A watcher on the directory destroyed a program's mapped stores
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With an inotify watch on the directory, another mount's `touch` of a mapped file sent the mapping back to its old bytes.
 The program's close could still succeed.
 

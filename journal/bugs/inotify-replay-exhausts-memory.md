@@ -1,5 +1,7 @@
 # Another mount's changes could exhaust a watching daemon's memory
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program changed the modes of thirty files with a thousand names each, in a loop. The daemon of another mount,
 which had an inotify watch, grew by a gigabyte within a minute.
 

@@ -1,5 +1,7 @@
 # A watch was deaf if its sender ended at once
 
+**Found by** a developer who was working on related bugs, and first recorded in 839aa954.
+
 **How it showed.** A helper added a watch, sent its descriptor to an old process and ended. That process heard nothing of other mounts until it made a call on the mount itself.
 
 **Cause.** The daemon [sweeps all processes](inotify-watch-of-a-stranger-goes-deaf.md) only for a watch that it has found and lost. This one was gone before the first look.

@@ -1,5 +1,7 @@
 # A watch that was sent to another user's process went deaf
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** A process added a watch, sent its descriptor to an old process of another user, and ended. No more events came from other mounts.
 
 **Cause.** The daemon looked for a lost watch [only among its user's processes](inotify-passed-watch-goes-deaf.md), so that one user could not delay another's search.

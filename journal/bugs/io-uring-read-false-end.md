@@ -1,5 +1,7 @@
 # A read through io_uring found the old end after a deferred close
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** It returned 0 where `read` found more. Mappings and `sendfile` were out of date too, for about 100 ms.
 
 **Cause.** `fuse_direct_IO` ends an asynchronous read at the kernel's size, which an alert raises. A deferred close waited for no alert.

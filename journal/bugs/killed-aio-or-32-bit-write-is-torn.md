@@ -1,5 +1,7 @@
 # A killed write was torn if it came through Linux's AIO, or from a 32-bit program
 
+**Found by** a developer who was working on related bugs, and first recorded in 97df3d93.
+
 **How it showed.** A program was killed inside a write of 128 MiB, and the file kept the first 2 MiB.
 
 **Cause.** The daemon knew the length of [only a 64-bit `write` and its like](killed-write-is-torn.md).

@@ -1,5 +1,7 @@
 # A killed append was torn if it shared its `io_submit` with another
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in c936ea0f.
+
 **How it showed.** A program submitted two appends of 64 MiB to Linux's AIO together, and was killed. The file kept 2 MiB.
 
 **Cause.** A piece of an append has no offset that would show which control block it belongs to, so [neither was believed](killed-aio-or-32-bit-write-is-torn.md).

@@ -1,5 +1,7 @@
 # A SQLite program that was killed left half a transaction
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in e3787521.
+
 **How it showed.** A program with `synchronous=OFF` was killed in a large transaction, with no fault in Tarn. A reader on another mount saw half of that transaction.
 In WAL mode with `locking_mode=EXCLUSIVE`, it missed transactions that had been committed, and so it would with `synchronous=NORMAL`. On a local disk both survive a program's crash.
 

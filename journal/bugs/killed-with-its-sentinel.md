@@ -1,5 +1,7 @@
 # A daemon that is killed with its sentinel can leave processes that cannot be killed
 
+**Found by** a developer who was working on related bugs, and first recorded in c430b5b0.
+
 **How it showed.** On Linux 7.3 only with a daemon that was [waiting on its own mount](mount-on-home-deadlocks.md), which is fixed. On older kernels also
 [while the daemon drops a file's pages](../reaching-inodes.md#killed-while-dropping-pages).
 

@@ -1,5 +1,7 @@
 # A killed write was torn if a mapping had stored much beside it
 
+**Found by** a developer who was working on related bugs, and first recorded in 811d7592.
+
 **How it showed.** A program was killed half-way through a `write` of 4 MiB, while another had stored 2 MiB to the same range. The first half of the call stayed.
 
 **Cause.** The savepoint [kept a copy of the stores](killed-write-takes-mapped-stores.md) to put back, and was given up at 1 MiB.

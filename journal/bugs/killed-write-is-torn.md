@@ -1,5 +1,7 @@
 # A killed program's `write` was torn
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program that was killed inside one large `write` left the file half new and half old, durably and on every mount.
 
 **Cause.** Its exit closes the file. A FLUSH from the writing thread was taken for proof that its call was whole, when it shows only

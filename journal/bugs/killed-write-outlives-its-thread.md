@@ -1,5 +1,7 @@
 # A killed thread's write was torn if its buffer was slow
 
+**Found by** a developer who was working on related bugs, and first recorded in d2610bab.
+
 **How it showed.** `killed-write-takes-only-itself` failed on a busy machine. A program with threads was killed inside a `write` of 4 MiB, whose buffer was a mapping of a stalled mount, and 2 MiB stayed.
 
 **Cause.** A call whose thread has gone is taken back only if [its next bytes were seen to be good](many-failed-buffers-take-a-write-back.md). The look at them was given up after 2 s, and only a

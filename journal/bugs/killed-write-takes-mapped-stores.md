@@ -1,5 +1,7 @@
 # Taking back a killed `write` took a mapping's stores with it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** While one program was in a large `write`, another stored through a mapping of that range. The first was killed, and the
 stores were gone, though `msync` succeeded.
 

@@ -1,5 +1,7 @@
 # Stores to a large mapping kept a daemon from stopping in an outage
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in e8c2aec4.
+
 **How it showed.** A program had 70 MiB mapped, and was storing to 40 of its pages when the store went down. Minutes after SIGTERM the daemon was still there.
 
 **Cause.** A daemon that is stopping has the kernel write pages back, which it does one by one. Each whose twin was only a hash waited 40 s to read its file.

@@ -1,5 +1,7 @@
 # A large `read` ended short because its file was committed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A `read` of 96 MiB returned 17 MiB, while another thread synced the same file. No byte had changed. Many programs take a short count for the end of the file.
 
 **Cause.** [A call that had no layout](large-read-mixes-two-commits.md) for its next piece was ended at any commit. That came of more than 64 MiB of unsaved bytes in all the layouts, of

@@ -1,5 +1,7 @@
 # One `read` showed parts of two commits
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** While another mount rewrote a file, a `read` of 8 MiB returned the start of one version and the end of the next. So did a `readv` of
 1,000 small buffers, a `copy_file_range`, and a small `read` that met over 4,096 fragments.
 

@@ -1,5 +1,7 @@
 # A large synchronous write returned a short count
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A `write` of 5 MiB returned 1,016 KiB if its descriptor had `O_SYNC` with `O_RDWR` or `O_APPEND`, or if it had `RWF_DSYNC`. A `writev` of 1,000 small buffers was cut
 short too. A program that ignores the count lost the rest.
 

@@ -1,5 +1,7 @@
 # A lock granted after its close took another thread's lock with it
 
+**Found by** a developer who was working on related bugs, and first recorded in 6a080a0d.
+
 **How it showed.** A program gave up on a thread that waited in `F_SETLKW`, closed its descriptor, and locked through another. It was told that it had the
 lock, and yet another process could take it.
 

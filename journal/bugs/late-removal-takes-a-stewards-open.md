@@ -1,5 +1,7 @@
 # A late removal took a file that the steward had opened as it was cut off
 
+**Found by** a developer who was working on related bugs, and first recorded in 7ee684cb.
+
 **How it showed.** In the simulator. A mount removed a file and stalled. The steward's own mount opened it for writing just as its network failed. Under the next steward
 the first mount removed the file again, and whatever the second then wrote went to a file with no name.
 

@@ -1,5 +1,7 @@
 # A late removal took a file that a mount had opened as it was cut off
 
+**Found by** a developer who was working on related bugs, and first recorded in ff1cdb78.
+
 **How it showed.** A mount removed a file and stalled. Another opened it for writing in the second after its own link had failed. The first came back and removed the file again,
 and whatever the second then wrote went to a file with no name.
 

@@ -1,5 +1,7 @@
 # `link` failed beside the removal of another name
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in ae629f40.
+
 **How it showed.** A file had two names. While one was being removed or replaced, a `link` to the other on the same mount gave `ENOENT`. That was always a race of microseconds.
 It became one of a whole request to the store when the removal of a lock file, and some renames, began to wait for that.
 

@@ -1,5 +1,7 @@
 # A `link` into the root directory stalled for 9 s
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With `fs.protected_hardlinks`, a link into the root took 8 to 10 s if another mount had changed the file's size, and the
 root was locked meanwhile.
 

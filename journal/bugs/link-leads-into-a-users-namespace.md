@@ -1,5 +1,7 @@
 # A user's link led root into that user's mount namespace
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ec300d24.
+
 **How it showed.** A user's link went through `/proc/PID/cwd` to a directory of their own, inside which they had bound a directory of root's. Root's export
 gave them that directory, and root's log was made in it.
 

@@ -1,5 +1,7 @@
 # Two mounts' `link` calls waited for each other
 
+**Found by** a developer who was working on related bugs, and first recorded in ffe44331.
+
 **How it showed.** Two mounts wrote to files that both had open for reading, and linked them at the same moment. The calls took 1.6 to 2 s.
 It came with [the fix for short copies](copy-stops-short-after-rename.md).
 

@@ -1,5 +1,7 @@
 # One 404 outweighed the listing that had just shown the object
 
+**Found by** a developer who was working on related bugs, and first recorded in cee26345.
+
 **How it showed.** While reads of a pin were answered with `NoSuchKey`, cleanup deleted the objects of the snapshot that it protected.
 While those of a lane's last segment were, `tarn fork` and `tarn export` succeeded without the files in it. While those of a snapshot's head were,
 `tarn snapshot` gave its name to another.

@@ -1,5 +1,7 @@
 # Any reply with status 200 was taken for the store's answer
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A listing that was answered with 200 and an `<Error>` document counted as empty, so cleanup deleted a snapshot's objects,
 and a fork lacked closed files (`listing-answered-200-with-an-error`). A PUT that was redirected to a gateway's page counted as stored
 (`put-redirected-with-303`). So did one that was answered with such a page directly, and a segment's reply that had lost its body read as a seal.

@@ -1,5 +1,7 @@
 # Closing an LMDB database committed other programs' files
 
+**Found by** a developer who was working on related bugs, and first recorded in 5dfa53ed.
+
 **How it showed.** A program was copying a database over a backup that it had opened with `O_RDWR` and emptied with `ftruncate`. Another closed an unrelated database, and half the copy was committed.
 
 **Cause.** An unlock that finds no open data beside its lock file [committed every file that looked like LMDB's data](lmdb-data-outlasts-its-lock.md), unless it had been

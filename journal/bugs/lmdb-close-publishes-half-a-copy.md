@@ -1,5 +1,7 @@
 # Closing one LMDB database published half a copy of another
 
+**Found by** a developer who was working on related bugs, and first recorded in aba01583.
+
 **How it showed.** A program was copying a database over a backup that it had opened with `O_RDWR` and `O_TRUNC`. Another program on that mount closed an
 unrelated database, and other mounts then saw the first part of the copy in place of the old backup.
 

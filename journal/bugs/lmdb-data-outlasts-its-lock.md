@@ -1,5 +1,7 @@
 # LMDB's data was saved after its lock had gone, if a link hid its name
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 95cc3b6a.
+
 **How it showed.** A process with `MDB_NOSYNC` was held up in its exit, between closing the lock file and closing the data. Another mount opened the database,
 and lacked its keys. It took a symbolic link at `lock.mdb` or at `data.mdb`.
 

@@ -1,5 +1,7 @@
 # LMDB lost keys when its lock file was a link
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ae3305e7.
+
 **How it showed.** `lock.mdb` was a symbolic link to a file of another name. Two mounts used the database at once, and up to a third of the committed keys went missing.
 
 **Cause.** The [rule for LMDB](lmdb-two-mounts.md) applied only to files with a lock file's name, and the kernel resolves a link without telling the mount which name led there.

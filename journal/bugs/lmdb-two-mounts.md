@@ -1,5 +1,7 @@
 # LMDB lost committed keys when two mounts wrote to it
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Two mounts wrote to one database. Every transaction succeeded, and keys went missing or the database was
 corrupt.
 

@@ -1,5 +1,7 @@
 # Two mounts held one exclusive lock, after a compaction and a change of steward
 
+**Found by** a developer who was working on related bugs, and first recorded in 955babf9.
+
 **How it showed.** In the simulator, with two stalls at once. A mount took a lock and was suspended before storing that. Another took the lock,
 wrote and unlocked. The steward changed, and the first mount resumed and went on under its lock.
 

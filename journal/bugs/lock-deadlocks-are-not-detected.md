@@ -1,5 +1,7 @@
 # Deadlocks of `fcntl` locks are not detected
 
+**Found by** the first hunt, at ae38934.
+
 **How it shows.** Two processes each hold one byte and wait in `F_SETLKW` for the other's. A local disk fails one with `EDEADLK`. Here both wait, even on one mount.
 
 **Why it stays.** It is a listed difference in [semantics.md](../../docs/semantics.md#other-differences-from-a-local-filesystem), and POSIX leaves the detection optional. Linux has none for `flock` or for

@@ -1,5 +1,7 @@
 # A lock that was granted after its close was never freed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One thread waited in `F_SETLKW` while another closed the descriptor. The lock was granted later, the kernel returned
 `EBADF`, and the file stayed locked on every mount after the process had ended.
 

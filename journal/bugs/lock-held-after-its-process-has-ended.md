@@ -1,5 +1,7 @@
 # `flock -n` was refused after the holder had ended
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A job held a `flock` on one mount. Another mount waited for that job to end, tried for the lock at once, and got `EAGAIN`.
 
 **Cause.** The kernel ends a `flock` or an open-file-description lock with a RELEASE, which nobody waits for. The other mount had the lease on the locks,

@@ -1,5 +1,7 @@
 # A caller's list of mappings was read into memory whole
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in fb9a38bd.
+
 **How it showed.** A user without privileges mapped a file with a long path 40,000 times, and wrote 255 bytes through io_uring. That made the root daemon take over 170 MiB, and only
 the length of the path bounded it.
 

@@ -1,5 +1,7 @@
 # Under a daemon in a container, a lost lock either stops everybody or lets its holder's child write
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a43ff654.
+
 **How it showed.** With `--rejoin`, one idle program had a lock from before a lapse. Every change by every user then gave `EIO`, for as long as that program lived.
 A first fix let a caller pass if its user id differed from the holder's and neither was root. A child of the holder that had taken another id, as in a rootless container, then overwrote the next holder's work.
 

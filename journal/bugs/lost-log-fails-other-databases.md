@@ -1,5 +1,7 @@
 # One file named like a journal failed every SQLite database on its mount
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5b50a08d.
+
 **How it showed.** After a lapse with `--rejoin`, an idle program still had a `-wal` file open whose writes had been lost. Every transaction with a rollback journal on that mount then failed with
 `SQLITE_IOERR_RDLOCK`. And with no fault at all, a transaction published half a copy of some other `-wal` file. ae38934 did neither.
 

@@ -1,5 +1,7 @@
 # After a rejoin, lost writes failed other programs' `chmod` and `setxattr`
 
+**Found by** a developer who was working on related bugs, and first recorded in f047177b.
+
 **How it showed.** A mount lapsed while a file had staged writes, and rejoined. Until their descriptor was closed, every change of that file's attributes on that mount failed with `EIO`.
 
 **Cause.** Such a change is [part of the file's commit](attributes-overtake-their-bytes.md), and writes from an earlier life can never be committed.

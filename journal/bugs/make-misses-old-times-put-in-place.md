@@ -1,5 +1,7 @@
 # `make` missed a late change whose times cannot be moved
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in d3f39ebc.
+
 **How it showed.** A directory was renamed into place, a link was swapped, or a file arrived with a chosen time, and the mount stalled. Another built
 from the old source. After the resumption `make` had nothing to do.
 

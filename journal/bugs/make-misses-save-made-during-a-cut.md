@@ -1,5 +1,7 @@
 # A save that was made again looked older than what was built from the old bytes
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A file was saved, in place or by rename, on a mount that stalled. Another mount built from the old bytes. The save then
 took effect with its first time, and `make` said for ever that there was nothing to do.
 

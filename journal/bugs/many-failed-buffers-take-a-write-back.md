@@ -1,5 +1,7 @@
 # A write was taken back because its buffer could not be looked at
 
+**Found by** a developer who was working on related bugs, and first recorded in 811d7592.
+
 **How it showed.** Eighteen programs wrote from mappings of a mount that stalled and died. Each call returned 2 MiB, and two of the files were
 empty after the programs' `exec`. While such looks were stuck, the user's other large writes took 2 s for each MiB.
 

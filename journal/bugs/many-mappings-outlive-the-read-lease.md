@@ -1,5 +1,7 @@
 # With thousands of mapped files, some pages outlived the read lease
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 431e07f4.
+
 **How it showed.** A mount with 6,000 mapped files was cut off. When another mount's close returned, 3,861 of them still had their pages.
 
 **Cause.** [Revoking](stale-pages-after-stall.md) started a thread for each file, and only about 1,000 start in the 200 ms that it has.

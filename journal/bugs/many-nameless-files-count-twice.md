@@ -1,5 +1,7 @@
 # Removed files that two mounts held counted twice
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 198b881d.
+
 **How it showed.** Two mounts had the same 128 files open when they were removed. `df` showed half as much again as the files held.
 
 **Cause.** A reservation [lists nameless files by inode](quota-evaded-by-reading-on-another-mount.md), but only the 64 largest, and has one sum for the rest.

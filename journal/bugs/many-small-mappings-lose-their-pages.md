@@ -1,5 +1,7 @@
 # A hundred small mappings lost their pages again and again
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A program mapped 110 files of 1 MiB for writing, and touched them at random. It managed 18,000 touches in 10 s, where it had managed 5 million.
 
 **Cause.** All pages were [dropped to make room](huge-mapping-overwrites-other-mounts-bytes.md) once the twins took 88 MiB. That was meant to take 1.5 GiB of pages, most of them hashed. But each

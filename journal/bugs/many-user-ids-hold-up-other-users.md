@@ -1,5 +1,7 @@
 # Somebody with many user ids could hold up others' closes
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** Six ids kept a hundred writes stalled each. Another user's `close` beside their own `write` then never returned.
 
 **Cause.** Such a close waits for a thread that takes the file's lock. Each id had a share of those, and four shares were all that there were.

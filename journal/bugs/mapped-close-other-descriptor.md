@@ -1,5 +1,7 @@
 # A close after mapped stores committed nothing
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program stored through a mapping, unmapped it and closed the file. If another descriptor had mapped the file since,
 other mounts saw the old bytes, and a crash lost the new ones.
 

@@ -1,5 +1,7 @@
 # A rewrite through a mapping overwrote another mount's bytes with zeros
 
+**Found by** a developer who was working on related bugs, and first recorded in 665900a5.
+
 **How it showed.** A file was emptied, extended and stored to. Another mount wrote and synced a byte elsewhere in the page, and the commit made it zero.
 
 **Cause.** Beyond a staged truncation, the bytes between stores were not tracked as filler. A linker's output has millions of such stretches, and there was no room for them.

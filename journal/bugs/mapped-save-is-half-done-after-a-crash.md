@@ -1,5 +1,7 @@
 # A save through a mapping was half done after a crash
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A program set a file's size, mapped it, and copied new text in. The mount died before any close or sync, and the file had 2 MiB of the new text and the rest of the old.
 
 **Cause.** A truncated file was [committed early](scattered-stores-after-a-truncation-overwrite.md) at 65,536 stretches of filler. One byte in 14 of a new text equals the old one by chance, and each

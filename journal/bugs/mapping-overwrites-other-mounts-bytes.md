@@ -1,5 +1,7 @@
 # A mapped page was written back whole, over another mount's bytes
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One mount stored into a page through a mapping, and another wrote and synced a different byte of it. That byte went back
 to what it had been.
 

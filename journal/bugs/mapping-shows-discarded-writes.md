@@ -1,5 +1,7 @@
 # A mapping went on showing writes that had been thrown away
 
+**Found by** a developer who was working on related bugs, and first recorded in 91188a0d.
+
 **How it showed.** A close failed in a long outage, and a mapping on its mount still showed the discarded bytes afterwards.
 
 **Cause.** Pages were dropped when the file's version changed. Staged writes have no version, so nothing changed when they went.

@@ -1,5 +1,7 @@
 # A mapping undid a synchronous write, or a punched hole
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A write with `O_WRONLY | O_SYNC` returned, and a mapping on the same mount that stored elsewhere in the page put the old
 bytes back. A hole was undone in the same way.
 

@@ -1,5 +1,7 @@
 # `tarn mount` behind a firewall lapsed every mount that was writing
 
+**Found by** a developer who was working on related bugs, and first recorded in 3ef38f7a.
+
 **How it showed.** A machine whose firewall rejects the mounts' ports mounted the volume. It suspended all the others, and they lost the writes to their open files.
 
 **Cause.** A starting mount took the steward's closed port for a crash, and then every other closed port for a dead mount.

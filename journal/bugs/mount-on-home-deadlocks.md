@@ -1,5 +1,7 @@
 # A mount on `$HOME` waited for itself
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With the keys in variables, mounting a volume on the home directory never returned if the volume had a fast log. A fork of
 a volume in another bucket mounted, and never answered.
 

@@ -1,5 +1,7 @@
 # `getcwd` and inotify showed a made-up name for a moved directory
 
+**Found by** a developer who was working on related bugs, and first recorded in e3799721.
+
 **How it showed.** `getcwd` gave a dash and 256 digits during every move that the daemon followed, and for good below a directory in a layer of overlayfs. A watch heard that name of a directory that had been moved and removed.
 
 **Cause.** Every node [arrived in its new parent](dot-dot-is-old-parent.md) under a made-up name, which the kernel keeps even once it has been dropped.

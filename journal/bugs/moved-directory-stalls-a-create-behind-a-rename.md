@@ -1,5 +1,7 @@
 # A create in a moved directory stalled behind a rename
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in f15676eb.
+
 **How it showed.** A program made and removed files in a watched directory, while another mount moved that directory to new parents and renamed files into it.
 A call then took 5 to 15 s, and sometimes failed with `ESTALE`. That began when nodes were made to follow their directories.
 

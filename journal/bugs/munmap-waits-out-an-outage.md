@@ -1,5 +1,7 @@
 # `munmap` waited out an outage
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a1e88428.
+
 **How it showed.** While the store did not answer, `munmap` of a page that had been stored to took as long as the outage, and kept its process from mapping memory or starting threads.
 
 **Cause.** The kernel writes the page back first. To find [its filler](mapping-overwrites-other-mounts-bytes.md), the daemon read the file, which needs a read lease.

@@ -1,5 +1,7 @@
 # A new steward that was cut off for a second suspended a healthy mount
 
+**Found by** a developer who was working on related bugs, and first recorded in d78aff18.
+
 **How it showed.** In the simulator, with seed 911005227. A read-only mount had joined the successor, and the only other writer was a moment behind.
 
 **Cause.** A successor gives a silent mount a shorter grace once another has answered, and relies on its quorum check to notice if it has been cut off since.

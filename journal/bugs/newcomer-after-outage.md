@@ -1,5 +1,7 @@
 # A mount that started as an outage ended suspended every healthy mount
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After 33 s without the store, a new mount was the first to reach it. It took a lock that a healthy mount held, and that mount lapsed.
 
 **Cause.** A newcomer took a head that was over 30 s old for an abandoned volume, and sealed every member without calling it. An outage ages the head too.

@@ -1,5 +1,7 @@
 # A mount that stalled as an outage ended lost its unsaved writes
 
+**Found by** a developer who was working on related bugs, and first recorded in b9a71fe7.
+
 **How it showed.** The store was down for 33 s. The only mount stalled for 5 s as it came back, and a new mount reached the store first. The stalled mount lapsed.
 
 **Cause.** [An earlier fix](newcomer-revives-a-zombie.md) had a newcomer that finds an old head give up every writer that does not answer in 1.5 s.

@@ -1,5 +1,7 @@
 # A newcomer gave a writer whose lease had run out another 30 s
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a300367f.
+
 **How it showed.** The only mount of a volume was cut off for 40 s, and another mounted after 35 s. The first came back, and its fsync succeeded.
 And if its machine had vanished, `tarn gc` freed none of the files that it had removed. The opposite happened too: a mount that was suspended
 before a long outage, and stalled as that ended, was given up after 1.5 s.

@@ -1,5 +1,7 @@
 # Some passwords in URLs were still shown
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 6157f82b.
+
 **How it showed.** An error quoted `http://user:12/secret@host`, or part of `user:secret://x@host`. The trace log held a password from `AWS_CONTAINER_CREDENTIALS_FULL_URI`.
 
 **Cause.** The first is also a proper URL of the host `user`, so [nothing was dropped from it](endpoint-password-is-logged.md). In the second, the password was taken for a scheme.

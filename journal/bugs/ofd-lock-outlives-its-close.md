@@ -1,5 +1,7 @@
 # An open-file-description lock outlived its file
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program locked byte 0 with `F_OFD_SETLK`, closed the file, opened it again and locked byte 1. About once in a thousand
 times, byte 0 stayed locked until the second descriptor was closed.
 

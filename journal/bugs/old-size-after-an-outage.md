@@ -1,5 +1,7 @@
 # A healthy mount had the old size after an fsync that had waited out an outage
 
+**Found by** a tester who was checking the promises, and first recorded in ea6a997b.
+
 **How it showed.** Once, in the promise check (`last-calls`, seed 336898): `sendfile` stopped at the old size 7 ms after another mount's fsync had returned.
 
 **Cause.** A mount needs a read lease to heed an alert. The commit came as the read leases ran out, and the steward gave up on the alert 1.6 s later, in the

@@ -1,5 +1,7 @@
 # Calls failed early that would have outlasted the trouble
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 35347606.
+
 **How it showed.** In an outage of 50 s, a script's first `mkdir` failed after 40 s, and its other 29 at once. So did the calls of two loops on one mount.
 And a program that had long been waiting for a lock got `EIO` from a brief stall of the steward, if its mount's writes had been refused a little earlier.
 

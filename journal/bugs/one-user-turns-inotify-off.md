@@ -1,5 +1,7 @@
 # One user could turn inotify off for everybody
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A user watched 2,000 local files, duplicated the descriptor 1,000 times and made one call on the mount. For minutes
 afterwards, nobody's new watch heard of other mounts' changes.
 

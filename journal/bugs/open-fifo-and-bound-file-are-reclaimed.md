@@ -1,5 +1,7 @@
 # What was held without a handle was reclaimed, and did not count
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** An open FIFO, a bind-mounted file, a working directory or an `O_PATH` descriptor gave `ESTALE` once it had lost its name
 and a compaction had run. And a user who reopened unlinked files through `O_PATH` descriptors kept 120 MB under a quota of 20 MB.
 

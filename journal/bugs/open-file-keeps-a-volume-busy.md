@@ -1,5 +1,7 @@
 # An open file made an idle volume swap its head ten times as often
 
+**Found by** a developer who was working on related bugs, and first recorded in 0103f74a.
+
 **How it showed.** An idle volume made a PUT every 0.6 s while a program had any file open for reading.
 
 **Cause.** [Pages last no longer than the read lease](stale-pages-after-stall.md), and a mount kept one for every such file. But `read` makes no pages, and most files never have any.

@@ -1,5 +1,7 @@
 # An open for writing failed with ESTALE while another mount was resuming
 
+**Found by** a developer who was working on related bugs, and first recorded in e0249bee.
+
 **How it showed.** A mount came back from a stall, and was storing its changes again. On another, opens of an unrelated file failed with `ESTALE`: 296 times
 while its directory's mode was being set in a loop, and once while the file was being replaced by renames.
 

@@ -1,5 +1,7 @@
 # Another mount's commits held up the commit of scattered stores
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf9d7346.
+
 **How it showed.** Two mounts stored to different bytes of the same pages. One kept committing, and the other's `fsync` took 11 to 26 s, or as long as the first went on. Before filler could be
 [refilled](scattered-stores-outnumber-a-commit.md), such stores were committed early, and it took 0.1 s.
 

@@ -1,5 +1,7 @@
 # `truncate` and `chown` gave `EIO` for a change that they had made
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 6a636669.
+
 **How it showed.** An outage began just before a `truncate` or a `chown` of a file that another mount had open. The call failed after 40 s, and yet every mount later saw the change.
 
 **Cause.** Both calls make their change, [wait for the other mounts' kernels](truncate-outruns-other-mounts-mappings.md), and then read the attributes again for their reply. The wait gave up quietly at the deadline, but that read failed.

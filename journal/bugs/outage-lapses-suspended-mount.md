@@ -1,5 +1,7 @@
 # An outage lapsed a mount that had been suspended just before it
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount stalled for two seconds, and the store went down for 35 s before it had resumed. It lapsed, with no conflict.
 
 **Cause.** The steward counted the outage against it while its own swap was still unanswered. And a newcomer that found the head old gave up every

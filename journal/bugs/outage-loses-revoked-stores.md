@@ -1,5 +1,7 @@
 # An outage of over 40 s lost stores through a mapping
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 431e07f4.
+
 **How it showed.** A program had stored to a mapping, and made no call during an outage of a minute. Afterwards its `msync` gave `EIO`, and a page's stores were gone.
 
 **Cause.** [Revoking](stale-pages-after-stall.md) has the kernel write every page back as an outage begins. A write-back that needed the store failed after 40 s, and the kernel keeps no

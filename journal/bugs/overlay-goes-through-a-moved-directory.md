@@ -1,5 +1,7 @@
 # overlayfs went through a directory that another mount had moved
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With Tarn as a lower layer, a file could be opened by its old path for about 20 ms after its directory had been moved and that synced.
 
 **Cause.** overlayfs checks permissions on its upper directory. So it used the lower layer's [cached name](../cached-names.md) without the GETATTR that guards it.

@@ -1,5 +1,7 @@
 # Any user could keep everybody's locks from following their directories
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in eab80db1.
+
 **How it showed.** After one `getxattr` of `user.overlay.opaque`, or a rootless overlay, the mount cached no names and followed no moves until it was unmounted. Another user's `flock` on a moved directory then got a second holder.
 
 **Cause.** Being [a layer of overlayfs](overlay-goes-through-a-moved-directory.md) was a state of the whole mount, and anybody's word was taken for it.

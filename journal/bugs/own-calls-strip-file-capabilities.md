@@ -1,5 +1,7 @@
 # The daemon's own calls removed a file's capabilities
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `cp -a` of a program such as `ping` lost its capabilities under a daemon in another pid namespace. So did any file that
 was closed by another thread than its writer.
 

@@ -1,5 +1,7 @@
 # A read of a program's own unlinked file gave `ESTALE`
 
+**Found by** a tester who was checking the promises, and first recorded in 0188449d.
+
 **How it showed.** A program had unlinked its open file, and its mount was away for over 30 s, after which the file may be reclaimed. A read gave `ESTALE`, which says that another mount
 removed the file, and that its name is worth another try.
 

@@ -1,5 +1,7 @@
 # A guard outlasted the steward though a mount had polled
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 71e3be2d.
+
 **How it showed.** The steward died, a mount with read-only keys showed a record by polling, and that mount ended before it found the next steward. An earlier write then moved the record.
 
 **Cause.** The writer still had [its guard](crash-fails-a-write-beside-appends.md), and so believed that it had heard of every read. A mount that polls takes no leases.

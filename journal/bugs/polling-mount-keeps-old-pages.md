@@ -1,5 +1,7 @@
 # A read-only mount with no steward kept old pages until its next call
 
+**Found by** a developer who was working on related bugs, and first recorded in efaa2ca8.
+
 **How it showed.** A writer mounted a paused volume, rewrote a file and left, between two of the reader's looks at the store. A mapping there showed the old bytes for as long as anybody watched.
 
 **Cause.** Only a steward's alert or welcome brought the kernel up to date, and this mount had met no steward.

@@ -1,5 +1,7 @@
 # Uncommitted overwrites went on counting as nothing
 
+**Found by** a developer who was working on related bugs, and first recorded in c14ed7f4.
+
 **How it showed.** A user overwrote a file on one mount without closing it, emptied it on another, and gave the room to a new file.
 Four rounds of that, and then the closes, left 60 MB under a quota of 20 MB.
 

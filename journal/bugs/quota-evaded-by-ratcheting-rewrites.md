@@ -1,5 +1,7 @@
 # A rewrite's leeway could be had again and again
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** A user emptied files on one mount while another gave their room to new ones, and then filled them all again in small steps,
 with a truncation of an idle file before each. That stored 45 MB under a quota of 20 MB.
 

@@ -1,5 +1,7 @@
 # A removed file that another mount held did not count
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** A user opened each file on one mount and removed it on another, and so kept any amount of data readable under a quota.
 
 **Cause.** Only the mount that removed a file, and those that wrote to it afterwards, charged for it. A reservation was one sum, so if readers

@@ -1,5 +1,7 @@
 # After racing appends, `sendfile` ended a record early
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Two mounts appended and synced, and in about 1% of rounds `sendfile` on one of them then stopped short, until the next
 `stat`.
 

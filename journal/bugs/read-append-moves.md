@@ -1,5 +1,7 @@
 # Appended bytes moved after a read had shown them
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** One mount staged a write at the end of a log, a second appended there, and a third read the record. The first mount's commit moved it all the same,
 if the file had been truncated meanwhile without losing the record, or if the reader was cut off as it read.
 

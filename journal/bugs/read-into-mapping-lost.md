@@ -1,5 +1,7 @@
 # A `read` into a mapping never reached the mapped file
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A `read` whose buffer was a shared mapping of a file on the mount returned its full count, and `fsync` succeeded, but
 that file had zeros. A second `mmap` of it during the read was enough.
 

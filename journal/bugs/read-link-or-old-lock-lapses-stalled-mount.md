@@ -1,5 +1,7 @@
 # A redo mistook which links and locks other mounts relied on
 
+**Found by** a developer who was working on related bugs, and first recorded in b9a71fe7.
+
 **How it showed.** A stalled mount lapsed over a swapped link that another had only listed, or a removed file that another had locked long before. And it missed a lock
 that was taken below a directory that it moved, or through a descriptor from before the stall, so that two programs held one exclusive lock.
 

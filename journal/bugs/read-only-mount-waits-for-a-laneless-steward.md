@@ -1,5 +1,7 @@
 # A read-only mount waited for a steward that could not write its lane
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in f720f27e.
+
 **How it showed.** In the simulator's seed 732008935, a listing on a read-only mount that no fault had touched took 18 s.
 
 **Cause.** The store took the steward's swaps of the head, but none of its segments. A read-only mount shows only what is durable, and cannot store

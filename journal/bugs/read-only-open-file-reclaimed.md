@@ -1,5 +1,7 @@
 # A file that was open on a read-only mount was reclaimed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A file was opened with read-only keys while the volume had no steward. A writer came, removed it and compacted, and reads gave `ESTALE`.
 So they did if there had been a steward at the open, and it compacted as it unmounted.
 

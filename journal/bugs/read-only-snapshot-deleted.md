@@ -1,5 +1,7 @@
 # A snapshot that is mounted with read-only keys breaks when it is deleted
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The snapshot was deleted and its parent cleaned up. Reads of bytes that the mount had not cached then gave `EIO`, and never wrong bytes.
 
 **Cause.** A mount keeps its snapshot by writing a pin (`volume/src/hold.rs`), which these keys cannot do.

@@ -1,5 +1,7 @@
 # A reader's `read` or `close` failed for another program's lost stores
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** A program stored to a mapping beyond the quota. The next `read` or `close` of that file on that mount failed with `EIO`, even through a read-only descriptor.
 
 **Cause.** The daemon recorded the loss, but also failed the kernel's write-back. The kernel keeps that error with the inode, and gives it to whoever comes first.

@@ -1,5 +1,7 @@
 # A mount could be suspended for a recall that was never sent
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Found by reading. A mount that joins keeps its leases, and its welcome is put off while the log's tail is too long for one message.
 
 **Cause.** Nothing is sent to a mount before its welcome. A recall in that time was dropped, but the steward still waited for its answer, and suspended the mount after 1.5 s.

@@ -1,5 +1,7 @@
 # A redo took an outage, or an earlier suspension, for a conflict
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Both were suspected from reading, and then shown in the simulator. A mount lapsed if the store went down for over 30 s just as it resumed.
 And it lapsed over an unsaved create, if an earlier suspension had lost nothing, another mount had changed that directory in between, and every other mount had died.
 

@@ -1,5 +1,7 @@
 # A redo lapsed over an old trace, and took the path of a stalled mount's lock
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 3ac9a453.
+
 **How it showed.** In the simulator. A mount lapsed over a lock that another had held during an earlier stall, and nobody had touched since. And a lock file was removed again
 while the mount that had locked it was briefly stalled too. That one came back with its lock, on a file that had no name.
 

@@ -1,5 +1,7 @@
 # After changes of steward, a redo missed three true conflicts
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 3ac9a453.
+
 **How it showed.** In the simulator, after [witnesses](steward-change-lapses-without-conflict.md) and [traces](shared-lock-lapses-stalled-mount.md) came in. A directory was moved again
 over a write that had been synced below it, or over a file that the last steward had open for writing. And a lost lock was taken again though another mount had held it.
 

@@ -1,5 +1,7 @@
 # A mount lapsed because the one that it was waiting for was itself waiting
 
+**Found by** a developer who was working on related bugs, and first recorded in ff1cdb78.
+
 **How it showed.** In the simulator. Two mounts stalled together, and the second had renamed a file that the first had not stored. Both came back, and the first
 [waited for a dead mount's lock](redo-misjudges-old-and-dormant-locks.md). The second lapsed after 5 s, though nothing conflicted.
 

@@ -1,5 +1,7 @@
 # A large file's uploads could be given up, or waited for without end
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After one refused PUT of a pack, or a signal during the commit that a lock call makes, every later fsync of the file failed although its bytes were still in memory.
 And in an outage, the close of a file of over 4 MiB never returned.
 

@@ -1,5 +1,7 @@
 # After a rejoin, a program went on writing under a lock that it had lost
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A script held `flock` on one file while it changed others. Its mount lapsed and rejoined, and it then overwrote and removed what the lock's next holder had written.
 
 **Cause.** A rejoin refused only old descriptors, and the locked file itself.

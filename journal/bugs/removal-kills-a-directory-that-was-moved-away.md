@@ -1,5 +1,7 @@
 # A living directory looked empty on one mount, for good
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in fbc5ca5d.
+
 **How it showed.** On one mount a directory listed nothing, and making a name in it gave `ENOENT`, while the other mounts saw its files. That followed either of two races:
 
 - This mount removed a name, or renamed over it, just after another had moved the directory away from it. That did no such harm before nodes followed their directories.

@@ -1,5 +1,7 @@
 # A rename to a moved directory's old name left its lock behind
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 058ba1fc.
+
 **How it showed.** One mount ran `mv build old`, and another then `mv new build`. On that second mount, a process inside the old directory was told that its path was deleted,
 and a second process could take a `flock` that the first held.
 

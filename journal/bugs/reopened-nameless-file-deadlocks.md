@@ -1,5 +1,7 @@
 # Opening a file that had no name could stop its whole mount
 
+**Found by** a developer who was working on related bugs, and first recorded in 19349852.
+
 **How it showed.** On a volume with a quota, one thread closed an unlinked file that it had written, while another opened it for writing
 through `/proc/self/fd`. Within seconds the mount answered nothing any more. It came with charging such files for as long as they are held.
 

@@ -1,5 +1,7 @@
 # Stores that were repeated after a failed fsync were not saved
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** An fsync reported that a commit had been refused. The program stored the same bytes to its mapping again, and a later
 fsync succeeded without them.
 

@@ -1,5 +1,7 @@
 # A change that was made again came between the two halves of an open
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in d3f39ebc.
+
 **How it showed.** A mount ran `rm out` or `mv dir dir.old`, and stalled. Another began to open `dir/out`, and the first came back between the
 lookup and the open. The write, fsync and close succeeded, and the file was not at its path. A thousand other lookups in between had the same effect on a move.
 

@@ -1,5 +1,7 @@
 # A move that was made again came in the middle of a path
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in d3f39ebc.
+
 **How it showed.** A mount ran `mv dir dir.old; mkdir dir`, and stalled. Another began to create `dir/out`, and the first came back after the kernel had
 passed `dir`. The write and the close succeeded, and the file was in `dir.old`.
 

@@ -1,5 +1,7 @@
 # A removal that was made again took a file that was written after it
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount ran `rm out` or `mv dir dir.old`, and stalled before storing that. Another then opened the old file, wrote and
 synced it. The first came back, made its change again, and the file was gone from its path with no error anywhere.
 

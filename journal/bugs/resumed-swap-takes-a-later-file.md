@@ -1,5 +1,7 @@
 # A change that was made again took a link that had been written through, or a file that was locked
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in d3f39ebc.
+
 **How it showed.** A mount swapped a symbolic link and stalled. Another wrote and closed a file through the old link, and after the resumption
 it was not at that path. Or the mount removed a lock file, another locked it as flock(1) does, and after the resumption a third program got the same lock.
 

@@ -1,5 +1,7 @@
 # A thread with a reused id lost a `read` into a mapping
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** A thread without a mapping read from the mount and ended. A later one with the same id read into a mapping, whose pages
 were dropped meanwhile, and the file never got the bytes.
 

@@ -1,5 +1,7 @@
 # After 65,536 rewrites, two rewrites mixed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** A rewrite stayed uncommitted while another mount rewrote the file exactly 65,536 times. Its commit kept the tail of the last of those.
 
 **Cause.** A file's version counts rewrites in 16 bits, so the last one passed for plain writes, which outlast a truncation. Its extents do not tell the two apart.

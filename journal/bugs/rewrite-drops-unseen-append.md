@@ -1,5 +1,7 @@
 # A rewrite dropped an append that the daemon could not tell from a write
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** One mount had a rewrite staged. Under a daemon in another pid namespace, a second mount emptied the file and then confirmed a write with `RWF_APPEND`. The first mount's close succeeded and dropped it.
 
 **Cause.** A rewrite replaces a rival whole, but for what has been appended to it. Writes that may have been appends bore the same mark as a rewrite's own appends, and went with those.

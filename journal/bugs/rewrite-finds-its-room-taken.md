@@ -1,5 +1,7 @@
 # A rewrite found its room taken, and left its file short
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** On a nearly full volume, `command > file` failed with `EDQUOT` if another program wrote in between. And a user who raced
 rewrites on one mount against new files on another got further over the quota with each race.
 

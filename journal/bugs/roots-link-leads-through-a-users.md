@@ -1,5 +1,7 @@
 # Root still followed a user's links: behind its own, and in an export
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 10504812.
+
 **How it showed.** If the path of the log, the pid file or the cache had a link of root's that pointed into a user's directory, that user again chose which file
 root wrote. And by a link at or above the target of root's export, a user came to own any empty directory, with their own files in it.
 

@@ -1,5 +1,7 @@
 # `RWF_APPEND` overwrote another mount's append
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A write with `RWF_APPEND` replaced a record that another mount had appended and closed, and its own close succeeded. That happened through
 io_uring, under a daemon in a container, straight after a plain write, and in the later pieces of a large call.
 

@@ -1,5 +1,7 @@
 # Stores that changed no byte left the file's old time
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** A program wrote an output through a mapping, with the bytes that it had already. Its time stayed, so `make` would run
 that program for ever.
 

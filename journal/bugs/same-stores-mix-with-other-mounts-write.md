@@ -1,5 +1,7 @@
 # A mapping's record can mix with another mount's (open)
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** A mapping stored `mmmm` over `m.m.`, and another mount wrote and synced `wwww` there, with no lock between them. The file
 ended as `wmwm`. When pages were written back whole, it ended as `mmmm`.
 

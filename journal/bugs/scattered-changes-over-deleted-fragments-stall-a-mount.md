@@ -1,5 +1,7 @@
 # Scattered changes over deleted fragments stalled a mount
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in e0b7e1ea.
+
 **How it showed.** A mount had made tens of thousands of separate stores or writes to a fragmented file of 200 KB, and another then replaced those fragments. The first mount's next `read` or commit
 kept its daemon busy for up to 73 s. It was suspended, and lapsed. For writes that was always so. For stores it began when filler was kept over so many fragments.
 

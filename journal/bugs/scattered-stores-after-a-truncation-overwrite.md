@@ -1,5 +1,7 @@
 # Scattered stores to a shortened file overwrote another mount's bytes
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** After an `ftruncate`, a mapping made 40,000 separate stores. A byte that another mount wrote and synced between two of them was put back.
 
 **Cause.** A file with a staged truncation was never [committed to make room for filler](scattered-stores-overwrite-other-mounts-bytes.md), lest a rewrite be seen half

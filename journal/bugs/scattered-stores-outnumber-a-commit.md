@@ -1,5 +1,7 @@
 # Filler could only give way by leaving fragments
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A mapping had made very many separate stores. Then another mount's bytes between them were replaced by old ones, a killed `write` beside them was torn, and `munmap` waited out an outage.
 And after a truncation, a `read` could show zeros where the commit kept a rival rewrite's bytes.
 

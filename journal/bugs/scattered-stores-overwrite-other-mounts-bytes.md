@@ -1,5 +1,7 @@
 # Many scattered stores overwrote another mount's bytes, and filled the daemon's memory
 
+**Found by** a developer who was working on related bugs, and first recorded in 7397132f.
+
 **How it showed.** After 16,384 separate stores to a file, whole pages replaced another mount's writes again. And with a store to every
 other byte of 1,000 open files, 15 MiB of them took 335 MiB of the daemon's memory.
 

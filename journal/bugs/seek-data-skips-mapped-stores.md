@@ -1,5 +1,7 @@
 # `cp` copied zeros in place of mapped stores
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program filled a sparse file through a mapping and kept it mapped. `cp` on the same mount made a copy of zeros, and
 succeeded.
 

@@ -1,5 +1,7 @@
 # Serving the end of a log failed the next append
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 42a06e8b.
+
 **How it showed.** Under a daemon in another pid namespace, a program appended 1,000 bytes to a log, and sent them with `sendfile`. Its next `write`
 gave `EINTR`, every second time in a loop. A mapping of the log did the same. C's `fwrite` does not try again, and so loses that record.
 

@@ -1,5 +1,7 @@
 # `O_CREAT` gave `ESTALE` to the members of a group
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Users of one group, on three mounts, kept making and removing one lock file. Some of their opens failed with `ESTALE`.
 
 **Cause.** If another mount makes the name after the kernel has looked, the kernel checks nothing on the file that the daemon then opens. The

@@ -1,5 +1,7 @@
 # A stalled mount lapsed over a lock that did not conflict with its own
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount took a shared lock, and stalled before storing that. Another took a shared lock on the same file. The first lapsed.
 
 **Cause.** A lost change of locks was made again only if nobody had touched the file's list, since a conflicting lock might have come and gone.

@@ -1,5 +1,7 @@
 # A write that had stopped at a bad address was taken back as killed
 
+**Found by** a developer who was working on related bugs, and first recorded in 811d7592.
+
 **How it showed.** A `write` of 4 MiB from a mapping of a 2 MiB file returned 2 MiB. Its program then called `exec`, or its thread ended before the
 program did, and the file was empty.
 

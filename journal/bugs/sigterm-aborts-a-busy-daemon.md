@@ -1,5 +1,7 @@
 # A busy daemon aborted after SIGTERM
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The daemon saved everything, and then panicked and died of SIGABRT.
 
 **Cause.** It shut its runtime down while the threads that read the kernel's requests still polled them, and a timer panics if it

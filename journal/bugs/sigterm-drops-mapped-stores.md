@@ -1,5 +1,7 @@
 # SIGTERM dropped stores through a mapping
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The daemon logged that it had saved everything, and exited with 0. Stores that a program had made through a mapping were
 gone.
 

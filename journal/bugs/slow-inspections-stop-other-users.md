@@ -1,5 +1,7 @@
 # While a lock was lost, one user could keep all the others from writing
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 4fdcbf61.
+
 **How it showed.** After a rejoin, a user with no lock made 300 calls from a process with a hundred ancestors and 900 descriptors in each. Another user's `mkdir` gave `EIO` after 10 s.
 
 **Cause.** [While a lock is lost](rejoined-program-writes-under-a-lost-lock.md), each caller's descriptors and its ancestors' are looked at, by four threads for everybody. A caller whose turn

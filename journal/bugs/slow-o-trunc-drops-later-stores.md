@@ -1,5 +1,7 @@
 # A slow open with `O_TRUNC` lost stores that came after its truncation
 
+**Found by** a developer who was working on related bugs, and first recorded in ffe44331.
+
 **How it showed.** An open with `O_TRUNC` was waiting for a page that was being read from a slow store. Another program wrote to the emptied
 file, and stored over those bytes through a mapping. Its fsync succeeded, and the file had the write but not the stores. It came with [the fix
 for write-backs that undid such an open](write-back-undoes-o-trunc.md).

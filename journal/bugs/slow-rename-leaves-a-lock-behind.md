@@ -1,5 +1,7 @@
 # Slow renames left a moved directory's lock behind
 
+**Found by** a tester who was checking the promises, and first recorded in 3afb4233.
+
 **How it showed.** A program swapped a link on a slow store. Another mount moved an unrelated directory, and its `flock` then had two holders.
 
 **Cause.** [Such a swap waits for the store](make-misses-old-times-put-in-place.md), and holds its parents' locks and the kernel's one rename lock meanwhile. [The move](dot-dot-is-old-parent.md) can only try to take those.

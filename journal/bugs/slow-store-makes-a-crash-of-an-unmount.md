@@ -1,5 +1,7 @@
 # On a slow store, unmounting the steward was taken for a crash
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 6e8265ca.
+
 **How it showed.** With requests of 3.5 to 4 s, `tarn umount` of the steward returned in 2 s, and logged that no other mount could reach the store. The others' calls then waited for 37 s, of the 40 s that they have.
 With a fast log, the last mount to leave could be one that was still recovering, and its `tarn umount` failed.
 

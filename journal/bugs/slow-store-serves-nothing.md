@@ -1,5 +1,7 @@
 # A store that took 1.7 s over every request served no call
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Even `stat` on a lone mount failed with `EIO` after 40 s. So did `sendfile`, and nobody replaced a steward that had died.
 
 **Cause.** A read lease ended 1.6 s after its swap was sent, so it had run out when the swap returned. And a read of the head was given up after 1.5 s.

@@ -1,5 +1,7 @@
 # A waiting `ftruncate` kept a mapping stale
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mapping on a healthy mount showed old bytes after another mount's close, while an `ftruncate` there waited behind a
 slow upload.
 

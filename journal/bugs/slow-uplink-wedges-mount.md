@@ -1,5 +1,7 @@
 # On a slow uplink, uploads started again for ever
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Seven closes of 3.8 MiB at once on 8 Mbit/s failed, and the mount never saved anything again (`slow-uplink-wedges-mount`). On 16 Mbit/s, a copy of
 100 MiB never ended, and an import failed (`slow-uplink-never-stores-packs`).
 

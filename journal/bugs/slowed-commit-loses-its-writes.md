@@ -1,5 +1,7 @@
 # A commit that waited for a checkpoint lost its writes
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 1842873d.
+
 **How it showed.** After 160 MiB had been replaced through a mapping, 2 MiB of the file had its old bytes, though `msync` and `close` had
 succeeded. Plain files of under 4 MiB came out empty in the same way, once they were written faster than checkpoints took them. It came with
 [the bound on the backlog](checkpoint-backlog-stalls-resume.md).

@@ -1,5 +1,7 @@
 # Small writes to many open files piled up behind their uploads
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in e36614df.
+
 **How it showed.** The test that writes 60 kB to each of 7,000 open files came to its limit of 350 MiB. With a store that takes 20 to 50 ms, the same writes
 took 350 to 370 MiB, where they had taken 235 to 265.
 

@@ -1,5 +1,7 @@
 # A short outage cost a mounted snapshot its protection
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount of a snapshot was cut off for 33 s. The snapshot was deleted 10 s later, and reads failed with `EIO`.
 
 **Cause.** The mount paused for 20 s after a renewal of its pin that had failed, too, so the pin grew old enough to pass for a

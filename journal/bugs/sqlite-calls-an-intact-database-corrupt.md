@@ -1,5 +1,7 @@
 # SQLite called an intact database corrupt
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 9dd3a1b3.
+
 **How it showed.** A transaction on a mount that lapsed gave `SQLITE_CORRUPT`, "database disk image is malformed". So did a query that was half-way through
 when an outage of over 40 s began, or when its daemon got SIGTERM. Many programs answer that code by deleting the database and starting afresh, which succeeds once the store is back
 or the mount has rejoined.

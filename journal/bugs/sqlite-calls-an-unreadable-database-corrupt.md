@@ -1,5 +1,7 @@
 # SQLite still called an intact database corrupt
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ac505d0d.
+
 **How it showed.** A query gave `SQLITE_CORRUPT` as soon as the store refused the mount's keys. So did `ATTACH` on a lapsed mount, while another connection believed that it had the lock.
 
 **Cause.** [The first fix](sqlite-calls-an-intact-database-corrupt.md) replaced `EIO` only after a lapse or in an outage, and only on a descriptor that had been locked. A refusal is neither, and a new connection reads the header first.

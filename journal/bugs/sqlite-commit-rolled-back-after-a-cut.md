@@ -1,5 +1,7 @@
 # A commit that SQLite had confirmed was rolled back
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** SQLite committed a row and exited with 0. Its mount was cut off or killed within a second, another mount read the
 database, and the row was gone.
 

@@ -1,5 +1,7 @@
 # A link that had been given up could mark batches as offered
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Found by reading, and never seen. The mount would later have given up keys without offering the batches that had written them.
 
 **Cause.** Building a join marks batches as offered. Giving a link up aborts its task, but a task that is running goes on to its next wait.

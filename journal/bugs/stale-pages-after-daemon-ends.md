@@ -1,5 +1,7 @@
 # Mappings went on showing old bytes while their daemon was paused, and for good once it had ended
 
+**Found by** a tester who was checking the promises, and first recorded in 66b542f1.
+
 **How it showed.** After SIGSTOP, SIGTERM or SIGKILL, a mapping and `sendfile` gave a file's old bytes though another mount had rewritten and closed it.
 
 **Cause.** Only a notification can [take a mapped page away](stale-pages-after-stall.md), only the daemon sent any, and the kernel keeps the pages when the connection ends.

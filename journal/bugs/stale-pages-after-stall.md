@@ -1,5 +1,7 @@
 # A mount that was cut off went on showing its kernel's old pages
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After another mount's close, a mapping and `sendfile` on a mount that was cut off or paused gave the old bytes.
 
 **Cause.** Only an alert dropped pages, and nobody waits for a silent mount beyond its read lease. An idle mount had no read lease at all.

@@ -1,5 +1,7 @@
 # Stalled callers took the threads that other users needed
 
+**Found by** a developer who was working on related bugs, and first recorded in cc48e41e.
+
 **How it showed.** Under a daemon in a container, a user whose `getdents` had stalled could make another user's `stat` fail with `ESTALE`, with one id against the directory's owner and with eight against anybody.
 With four ids and stalled writes, another user's `write` after the close of a duplicate gave `EINTR`.
 

@@ -1,5 +1,7 @@
 # Two kinds of thread were not shared out among users
 
+**Found by** a developer who was working on related bugs, and first recorded in a348e050.
+
 **How it showed.** Under a daemon in a container, a user kept a directory locked, changed its group on another mount, and opened it 600 times. Another user's `stat` then failed
 with `ESTALE`. And a user's stalled writes to 140 files that another mount had resized held up another user's close for good.
 

@@ -1,5 +1,7 @@
 # Locked directories could keep the daemon from dropping anybody's pages
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a3a14e1f.
+
 **How it showed.** Under a daemon in a container, a user kept 600 directories locked with `getdents` calls that had stalled, and looked a name up in each.
 Another user's file could then not be saved on one mount and read on this one.
 

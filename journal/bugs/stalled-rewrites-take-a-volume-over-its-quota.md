@@ -1,5 +1,7 @@
 # A stalled mount's room was given out twice
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ea4be821.
+
 **How it showed.** A program emptied files with `O_TRUNC`, and its mount stalled. Another mount gave their room to new files, and the rewrites then had it too.
 Each stall added a quota. The same went for writes that were staged when the mount stalled.
 

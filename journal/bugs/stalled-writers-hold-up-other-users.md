@@ -1,5 +1,7 @@
 # One user could take all the threads that others' calls need
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 777c8680.
+
 **How it showed.** A user kept 600 appends stalled half-way. Another user's `close`, made during their own large `write`, then never returned.
 
 **Cause.** The daemon has a thread wait for the kernel's lock on each such file, and the limit of 512 was for all users together.

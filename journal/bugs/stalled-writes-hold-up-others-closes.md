@@ -1,5 +1,7 @@
 # One user's stalled writes held up everybody's closes
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in fb9a38bd.
+
 **How it showed.** A user stalled 550 `writev` calls on a buffer that could not be read, and closed each file meanwhile. Another user's close of another file then waited for as long as they did.
 
 **Cause.** Each such close takes a thread that waits for the file's lock, and all users shared the 512 of those. Shares by the user that `/proc` shows

@@ -1,5 +1,7 @@
 # Stalled writes took every thread that can wait for an open file's lock
 
+**Found by** a developer who was working on related bugs, and first recorded in cc48e41e.
+
 **How it showed.** Under a daemon in a container, nine user ids kept 64 writes stalled each. Another user's `stat` of an open file gave `ESTALE`, if this mount had set its attributes and another had changed them since.
 
 **Cause.** The proof that the kernel has taken the reply to a SETATTR was a call that takes the file's lock, and a thread that waits for a stalled write [cannot be called back](stalled-callers-take-the-threads.md).

@@ -1,5 +1,7 @@
 # A steward that kept stalling took the store for slow
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 398b2027.
+
 **How it showed.** In the simulator. The steward's process was paused again and again, for over a second each time, while the other mount was idle. The head got format 8 on a healthy store, and
 when the steward stalled for good, the other mount waited for 4.9 s.
 

@@ -1,5 +1,7 @@
 # A racing `stat` made a mapping's zeros get lost
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 13437da5.
+
 **How it showed.** On one mount, a program extended a file with `write` and stored zeros over the new bytes through a mapping, while other
 threads called `fstat`. The zeros never reached the file, and nothing reported an error. A random test found it within seconds. It came
 with [the fix for zeroed appends](fallocate-zeroes-mapped-append.md).

@@ -1,5 +1,7 @@
 # A `stat` waited for the whole of a `cp`
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A `stat` of a file that `cp` was filling waited until it had finished, or failed with `ESTALE`.
 
 **Cause.** One COPY_FILE_RANGE can copy 4 GiB, and the kernel takes none of the target's attributes until it is answered. A `stat` that saw

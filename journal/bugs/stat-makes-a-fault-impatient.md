@@ -1,5 +1,7 @@
 # A `stat` as an outage began brought `SIGBUS` to a program that had the file mapped
 
+**Found by** a developer who was working on related bugs, and first recorded in 0e3906cc.
+
 **How it showed.** One process called `fstat` on a file every 20 ms, and another touched its mapping, with `MADV_RANDOM`, during an outage of 93 s. That one got `SIGBUS`,
 and could not be killed while it waited.
 

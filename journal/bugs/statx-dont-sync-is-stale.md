@@ -1,5 +1,7 @@
 # `statx` with `AT_STATX_DONT_SYNC` shows old attributes
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** On a descriptor, it showed the mode from before another mount's `chmod` and fsync.
 
 **Cause.** The flag tells the kernel to answer from what it has, and `statx(2)` warns that the answer may then be inaccurate.

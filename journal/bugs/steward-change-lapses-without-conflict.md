@@ -1,5 +1,7 @@
 # A change of steward lapsed a stalled mount that had no conflict
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A mount stalled with an unsaved create, or an unsaved move of a directory, and the steward changed before it was back. It lapsed. A pause of all
 the mounts at once did that too, to three of twelve in the checker's `long-stalls` with seed 754291.
 

@@ -1,5 +1,7 @@
 # After one outage of the fast log, a steward never asked for a successor again
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The log was down for everybody for ten seconds. Later the steward alone lost it, and another mount died. A healthy mount waited 40 s for the dead one's files, and got `EIO`.
 
 **Cause.** Each mount was nominated once for as long as its link lasted. During the first outage none could accept.

@@ -1,5 +1,7 @@
 # A steward's unmount went round in circles for a minute
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Two other mounts accepted their nominations, but their swaps of the head never arrived. The steward named one, took the office back, named the other, and so on.
 
 **Cause.** It gave up only if there was exactly one candidate.

@@ -1,5 +1,7 @@
 # Permissions were checked against what another mount had since changed
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** In a sticky directory, a user replaced or removed root's new files in half of all races. A former owner made root's
 file set-user-id with `fchmod`, and a user gave a file to a group that they were not in. A directory still changed after `chmod` had closed it.
 

@@ -1,5 +1,7 @@
 # A call that was sent back to the kernel could be checked against the old owner again
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 0119eaac.
+
 **How it showed.** Root of a user namespace sent several renames at once through io_uring. In a sticky directory, they moved a directory that
 another mount had just given to root, 93 times in 100. And a user with a hidden `CAP_FOWNER` always got `ESTALE` from the first removal of what had been theirs.
 

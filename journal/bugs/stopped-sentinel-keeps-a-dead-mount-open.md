@@ -1,5 +1,7 @@
 # A sentinel that had been stopped kept a dead mount from failing
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a873fb3a.
+
 **How it showed.** A daemon and its sentinel were stopped, as by `kill -STOP $(pidof tarn)`, and the daemon was then killed. Every call on the mount hung, and the directory could not be mounted again.
 
 **Cause.** The sentinel [now holds the connection](stale-pages-after-daemon-ends.md), so that ends only when the sentinel acts. The signal that told it of the death did not wake it.

@@ -1,5 +1,7 @@
 # After one loss, a mapping's stores were refused until every other mapper had synced
 
+**Found by** a developer who was working on related bugs, and first recorded in ffe44331.
+
 **How it showed.** A file had lost writes. A program that stored to its mapping before every fsync got `EIO` from each, for as long as another had the file mapped and made no fsync.
 
 **Cause.** A handle that has lost writes refuses more until an fsync through it has said so. That went for written-back pages too, which come through whichever handle was mapped last.

@@ -1,5 +1,7 @@
 # Renames that were queued behind a swap of a link waited beyond their deadline
 
+**Found by** a tester who was checking the promises, and first recorded in 8bb4d1ed.
+
 **How it showed.** In an outage of 50 s, a rename took 49.8 s.
 
 **Cause.** A swap [waits until it is stored](make-misses-old-times-put-in-place.md), under the kernel's locks, and succeeds even if that wait runs out. Only a request that failed made those

@@ -1,5 +1,7 @@
 # `sendfile` shows the wrong record after `O_SYNC` is switched to `O_APPEND` (open)
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A descriptor was opened with `O_WRONLY | O_SYNC`, and given `O_APPEND` by `fcntl`. While it raced another mount's appends, `sendfile` on its mount showed
 20 pages that the file never had. `read` and the stored file were right.
 

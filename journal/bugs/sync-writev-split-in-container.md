@@ -1,5 +1,7 @@
 # A synchronous `writev` was committed in parts
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** Under a daemon in another pid namespace, a `writev` of 1,000 small buffers with `O_APPEND` and `O_DSYNC` returned its
 full count, but had another mount's appends inside it.
 

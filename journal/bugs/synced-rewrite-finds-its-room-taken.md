@@ -1,5 +1,7 @@
 # A synced rewrite found its room taken
 
+**Found by** a developer who was working on related bugs, and first recorded in b5c85e7d.
+
 **How it showed.** A program opened a file with `O_TRUNC` and synced it. Another took the room, and a rewrite of the same size got `EDQUOT`, which left the file empty.
 
 **Cause.** An `fsync` before the first new write [ended the file's claim to its room](synced-truncation-leaves-a-file-empty.md). That was a guess at what the program meant.

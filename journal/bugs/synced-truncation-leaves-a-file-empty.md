@@ -1,5 +1,7 @@
 # A synced truncation gave up its room, and left its file empty
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 198b881d.
+
 **How it showed.** On a volume that was a little over its quota, a program called `ftruncate`, `fsync` and `write`. The write was no larger than the old
 contents, and failed with `EDQUOT`. That came with [the lending of room](rewrite-finds-its-room-taken.md).
 

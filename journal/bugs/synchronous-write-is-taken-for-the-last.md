@@ -1,5 +1,7 @@
 # A large synchronous write was taken for the rest of the one before it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in ccd48835.
+
 **How it showed.** A synchronous `write` of 4 MiB stopped at a bad address. The next call had the same arguments, and failed with `EINTR`. If the address had gone bad only while the first was being saved,
 the second returned its full count, though its first pieces were not written and the rest went to the wrong offset.
 

@@ -1,5 +1,7 @@
 # A user made the daemon start threads until it aborted
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program without privileges dropped thousands of handles of one file while a long `write` held that file's
 lock. The daemon started a thread for each, and with 17,500 of them it ran out of memory mappings and aborted.
 

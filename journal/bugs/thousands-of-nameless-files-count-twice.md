@@ -1,5 +1,7 @@
 # Removed files counted twice, or not at all
 
+**Found by** a developer who was working on related bugs, and first recorded in 0f87a226.
+
 **How it showed.** Beyond the 1,024 largest, a removed file counted against the quota once for each mount that held it. One that only a read-only mount held did not count,
 so a user could keep any amount readable.
 

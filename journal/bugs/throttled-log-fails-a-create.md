@@ -1,5 +1,7 @@
 # Starting a fast log gave up on a throttling store
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 2f2adc3d.
+
 **How it showed.** While the log's store throttled for 8 s, `tarn create --log` and `tarn move-log --to` failed.
 
 **Cause.** Their first request to the log had the patience of 4 s that is meant for a wrong address, even though the store was answering.

@@ -1,5 +1,7 @@
 # Some mounts gave up on a throttling store
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** While the store throttled for 8 s, a plain mount waited, but mounts of snapshots, read-only mounts and mounts
 of names with an `@` failed.
 

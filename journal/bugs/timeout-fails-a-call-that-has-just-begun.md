@@ -1,5 +1,7 @@
 # In an outage, a call failed at once because another's time had just run out
 
+**Found by** a developer who was working on related bugs, and first recorded in d37c70c5.
+
 **How it showed.** A `stat` began as another thread's `stat` timed out, and failed after 0.1 s, though the store was back 3 s later.
 
 **Cause.** A request that may have been queued in the kernel behind one that has just failed [shares its deadline](calls-wait-beyond-40-s.md). Every request for a directory's attributes was taken for one.

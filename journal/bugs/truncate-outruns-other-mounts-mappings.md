@@ -1,5 +1,7 @@
 # `truncate` returned before other mounts' kernels knew the size
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in 6de35ef6.
+
 **How it showed.** One mount extended a file with `truncate`. A mapping on another then got `SIGBUS` within the new size, and `sendfile` stopped at the old end.
 
 **Cause.** A truncation by name is a commit of its own, and no close follows it. It did not wait for the other mounts to tell their kernels.

@@ -1,5 +1,7 @@
 # After 65,536 truncations, a write overwrote a later append
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** A write stayed uncommitted while another mount truncated the file 65,536 times, which took 10 s, and then appended. The write's commit replaced the start of that record.
 
 **Cause.** A commit looked for appends before the old end only if the file's count of truncations had changed, and that count has 16 bits.

@@ -1,5 +1,7 @@
 # A commit destroyed what another mount had confirmed after its calls
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** With no fault, closing a file that had been opened with `O_TRUNC` erased what another mount had since written and fsynced. A plain write, or an append
 that `fallocate` had pinned, overwrote a later append. And a mount with a staged truncation did not show the appends that its commit would keep.
 

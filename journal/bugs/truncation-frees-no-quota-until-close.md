@@ -1,5 +1,7 @@
 # A truncation through a descriptor freed no room until its commit
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A program emptied its log with `ftruncate` and kept it open. Writes to other files still failed with `EDQUOT`.
 
 **Cause.** The truncation is only staged, and the tallies count what is committed. The same goes for holes and for `O_TRUNC`.

@@ -1,5 +1,7 @@
 # A truncation keeps the rest of a page that another mount stores to (open)
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 55047e79.
+
 **How it showed.** One mount cut a file at 1,000 bytes. Another stored to its first 900 through a mapping, and committed first. The file ended with 4,096 bytes.
 
 **Cause.** A truncation keeps what others write after the call. A mapped page is committed whole, and nothing in the store tells its stores from its filler.

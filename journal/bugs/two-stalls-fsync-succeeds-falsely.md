@@ -1,5 +1,7 @@
 # A mount went on without another's change that it had shown
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** One mount had seen another's unsaved change, and both stalled before either had stored it. If that change was a rename or a
 truncation, fsync succeeded on a file that lacked it. If it was a create, close failed though the maker came back. And if the mount had built
 on the change, it lapsed with no conflict.

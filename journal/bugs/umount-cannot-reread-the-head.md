@@ -1,5 +1,7 @@
 # An unmount that could not read the head again overlooked a stranded chunk
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 2f2adc3d.
+
 **How it showed.** The last mount closed a volume with a chunk that was [stranded](fork-lacks-a-stranded-chunk.md) in the fast log. Its next read of the head failed, and
 `tarn umount` succeeded. The unmount of a read-only mount of that volume then failed, though it had left nothing there.
 

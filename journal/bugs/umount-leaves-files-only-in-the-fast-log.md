@@ -1,5 +1,7 @@
 # An unmount succeeded with files that were only in the fast log
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** The last mount was unmounted while the main bucket was failing. `tarn umount` succeeded, and the paused volume
 depended on its log's zone for as long as nobody mounted it.
 

@@ -1,5 +1,7 @@
 # In a copied mount namespace, `tarn umount` took a bind mount for the daemon's own
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in e2439cf3.
+
 **How it showed.** Under `unshare --mount`, `tarn umount` of a whole bind mount stopped the daemon, and a program on the daemon's own mount lost a rewrite.
 
 **Cause.** The earliest row of the mount table was taken for the daemon's mount. But a copied namespace has its rows in the order of the tree.

@@ -1,5 +1,7 @@
 # `tarn umount` of a bind mount stopped the volume
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** `tarn umount` on an idle bind mount succeeded, and programs on the daemon's own mount got `ENOTCONN` and lost a
 rewrite.
 

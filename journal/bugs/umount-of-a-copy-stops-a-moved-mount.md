@@ -1,5 +1,7 @@
 # In a copied mount namespace, `tarn umount` stopped a daemon whose mount had moved and was in use
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 1ba3702f.
+
 **How it showed.** After `mount --move`, or a rename of a directory above the mount, the command succeeded, and a program on the daemon's own mount lost the rewrite that it had not closed.
 
 **Cause.** The daemon [looks whether its mount has gone](umount-of-a-namespaces-only-bind.md), but looked only where it had put it.

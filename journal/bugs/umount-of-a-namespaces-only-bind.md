@@ -1,5 +1,7 @@
 # In another mount namespace, `tarn umount` stopped a daemon whose own mount was in use
 
+**Found by** a developer who was working on related bugs, and first recorded in 93d07b0a.
+
 **How it showed.** A container showed a volume only through a bind mount, or a copied namespace showed it on the daemon's own directory. `tarn umount` there
 succeeded, and programs on the daemon's mount got errors, and lost rewrites that they had not closed.
 

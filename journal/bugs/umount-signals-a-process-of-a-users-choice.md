@@ -1,5 +1,7 @@
 # `tarn umount` signalled a process of a user's choice
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A user put a mount of their own over a workspace, and a symbolic link where its control socket would be. Root's
 `tarn umount` stopped another volume's daemon, left the workspace mounted, and reported success.
 

@@ -1,5 +1,7 @@
 # `tarn umount` refused a mount that the kernel had copied
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 4c3fbd1f.
+
 **How it showed.** Below a shared directory that is bound on itself or elsewhere, `tarn umount` could say "is a bind mount" of the very directory that the daemon was started on.
 
 **Cause.** The [check for bind mounts](umount-of-a-bind-mount-stops-the-volume.md) took the earliest row of the mount table for the daemon's own. Propagation makes several rows at once, in no useful order.

@@ -1,5 +1,7 @@
 # A lock was given up without a large write that was made under it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 35347606.
+
 **How it showed.** The store refused a mount's packs for 50 s, and nothing else. An unlock failed after 40 s, and the next holder found the file without the last one's 12 MiB.
 
 **Cause.** An unlock is held back only by an outage, and the wait for an upload did not say that it had run out. So its failure counted as that of a file which can never be saved.

@@ -1,5 +1,7 @@
 # Without privilege, a `link` into the root still stalled for 9 s
 
+**Found by** a developer who was working on related bugs, and first recorded in ad0c1648.
+
 **How it showed.** As [with privilege](link-in-root-deadlock.md) before, after another mount had changed the file's size.
 
 **Cause.** Such a daemon reaches a file by looking up a made-up name in the root, which needs the lock that the `link` holds.

@@ -1,5 +1,7 @@
 # Calls stalled for 9 s, and failed with `ESTALE`, for want of proof that an earlier reply had been taken
 
+**Found by** a developer who was working on related bugs, and first recorded in e3799721.
+
 **How it showed.** This mount set an inode's mode or times, and another then changed it. A `bind`, `mkdir`, `link` or `fsetxattr` then stalled, if the first caller had only computed since, or the daemon could not see its callers.
 
 **Cause.** The kernel takes the reply to a SETATTR or a LINK however late, so newer attributes must wait until it has. The proofs were a sleep of that caller, and the inode's lock changing hands. But the waiting call held that lock.

@@ -1,5 +1,7 @@
 # Every call failed in a directory whose new parent the daemon could not reach
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in eab80db1.
+
 **How it showed.** Another mount moved a working directory below one that a daemon without root may not search, or that another filesystem covered. From then on each call in it took seconds and gave `ESTALE`.
 With any daemon, so did `fstat` and `ls` once the new parent had been removed too, though at once.
 

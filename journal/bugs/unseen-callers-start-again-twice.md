@@ -1,5 +1,7 @@
 # A call that the daemon could not see was sent back twice
 
+**Found by** the history checker, and first recorded in 143511c8.
+
 **How it showed.** In the checker's `containers` scenario, one of five simultaneous removals of symbolic links gave `ESTALE`, just after another mount's stall.
 
 **Cause.** A call [starts again](resumed-move-overtakes-a-path.md) if a link that it may have followed has lost its name, but never twice in a row, since the kernel gives a second `ESTALE` to the program.

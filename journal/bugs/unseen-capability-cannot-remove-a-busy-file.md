@@ -1,5 +1,7 @@
 # A file that was being written could not be removed with a capability that the daemon cannot see
 
+**Found by** a developer who was working on related bugs, and first recorded in 16b257ec.
+
 **How it showed.** Under a daemon in a container, a user with `CAP_FOWNER` got `ESTALE` from removing such a file in a sticky directory.
 
 **Cause.** The call is [referred to the kernel](sticky-directory-yields-to-repeated-calls.md). That one's second verdict stood only while the inode's change

@@ -1,5 +1,7 @@
 # Under a daemon in a container, a `link` to a new file stalled for 9 s
 
+**Found by** a developer who was working on related bugs, and first recorded in a348e050.
+
 **How it showed.** This mount had made the file, and another had then changed its mode.
 
 **Cause.** The daemon could not see that the maker had taken the reply to its CREATE. It waited for the directory's lock as proof, which the `link` held.

@@ -1,5 +1,7 @@
 # Root of a user namespace could touch a file that it had lost
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 0119eaac.
+
 **How it showed.** Under a daemon in a container, `futimens` set the times of root's file to the present. The file had belonged to one of the ids
 of the caller's namespace when it was opened.
 

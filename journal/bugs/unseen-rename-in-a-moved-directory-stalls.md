@@ -1,5 +1,7 @@
 # Calls stalled for up to 15 s in a directory that another mount moved during a rename there
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in eab80db1.
+
 **How it showed.** Under a daemon in a container, each rename there took a second or more, the others queued behind it, and a few calls gave `ESTALE`. Under any daemon, a `mkdir` or `unlink` beside a rename took 8 s or more.
 
 **Cause.** [The move](dot-dot-is-old-parent.md) needs the mount's rename lock. A rename checks its directories while it holds that, and `fuse_permission` sends the same GETATTR as before a `..`. So a daemon that cannot see the

@@ -1,5 +1,7 @@
 # Under daemons in containers, two mounts' rewrites of one file failed each other
 
+**Found by** a tester, in [the hunt through the fixes](../hunt-through-the-fixes.md), and first recorded in dc605f75.
+
 **How it showed.** Two mounts ran `echo $$ > pid`, or `cc -c` with one output, at the same moment. One got `EINTR` from its write, which a shell does not repeat, or `EIO` from its close.
 ae38934 let the later commit win.
 

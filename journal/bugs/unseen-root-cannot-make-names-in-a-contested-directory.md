@@ -1,5 +1,7 @@
 # Under a daemon that could not see it, root's `mkdir`, `rmdir` and `link` lost races with a `chown`
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 83f21101.
+
 **How it showed.** Another mount kept changing the owner of the directory, or of the file to be linked. Over a third of root's calls gave `ESTALE`.
 
 **Cause.** An inode was [kept for a call's second try](unseen-root-loses-races.md) only if the call set its attributes. And a second try that needed any other lease, such as a name's,

@@ -1,5 +1,7 @@
 # Under a daemon that could not see it, root's `rename` and `link` lost races with a `chown` of their other inode
 
+**Found by** a developer who was working on related bugs, and first recorded in 95421bbe.
+
 **How it showed.** Another mount kept changing the owners of two directories, or of a directory and a file. One in twenty of root's moves from one to the other gave `ESTALE`, and a third of its links.
 
 **Cause.** Only [the inode that a call was sent back over](unseen-root-cannot-make-names-in-a-contested-directory.md) was kept for the second try. That try then met a change of the other one.

@@ -1,5 +1,7 @@
 # The daemon guessed at the rights of callers that it could not see
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 0119eaac.
+
 **How it showed.** Under a daemon in a container, after another mount's `chown`, user 0 without capabilities could still `fchmod` the file, and root of a user
 namespace could win a race to touch it. A caller with `CAP_FOWNER`, or a member of the group, was refused once. Under any daemon, so was the new owner.
 

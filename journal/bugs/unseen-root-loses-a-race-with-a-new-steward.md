@@ -1,5 +1,7 @@
 # Root's call gave `ESTALE` after a cut or the steward's death, under a daemon that could not see it
 
+**Found by** a developer who was working on related bugs, and first recorded in 49e4113c.
+
 **How it showed.** Another mount kept changing the owners of four directories, while root changed their modes. When the steward was killed, a `chmod` nearly always failed.
 
 **Cause.** Such a call spends much of its time waiting for the lease that [keeps its inode for the second try](unseen-root-loses-races.md). If the request was lost with the link to the steward, it counted as granted.

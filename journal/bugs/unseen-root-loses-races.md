@@ -1,5 +1,7 @@
 # Under a daemon that could not see it, root lost races, and then root of a namespace won them
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a43ff654.
+
 **How it showed.** Under a daemon in a container, root's `chown` gave `ESTALE` while other mounts kept changing the owner. So did its removal of a name that was being replaced in another user's sticky directory.
 After a first fix, root of a namespace that had user 0 and some others could take a file that had just gone to a user outside it.
 

@@ -1,5 +1,7 @@
 # Root was refused on a descriptor whose mount had not been told of a `chown`
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in a43ff654.
+
 **How it showed.** Under a daemon in a container, root's `fchmod`, `fchown` or `futimens` gave `ESTALE` once, at any time after another mount's `chown`. That took
 a FIFO, or a mount that was out of touch during the `chown`. Under any daemon, the kernel could then refuse the new owner.
 

@@ -1,5 +1,7 @@
 # Calls that could not be inspected failed where nothing was in doubt
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in fb9a38bd.
+
 **How it showed.** Under a daemon in another pid namespace, a program that made a file, lengthened it and truncated it again got `EINTR`, with no other
 mount about. Under a root daemon without `CAP_SYS_PTRACE`, a write at a file's old end got `EINTR` or `EIO` although the program had seen it grow.
 

@@ -1,5 +1,7 @@
 # Under a daemon in a container, a write failed after another mount had extended its file
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5b50a08d.
+
 **How it showed.** A program had its output redirected with `>`. Another mount added a line and closed the file. However much later the program next wrote, it got `EINTR`,
 which shells and stdio do not repeat. ae38934 gave no error.
 

@@ -1,5 +1,7 @@
 # Under daemons in containers, the later of two plain writes at the end of a file fails (open)
 
+**Found by** a tester who was checking the promises, and first recorded in a442557c.
+
 **How it showed.** Two mounts wrote the same range at the end of a file, and the later close gave `EIO`. The checker's `contained-logs` can meet this when several mounts first write an empty file.
 
 **Cause.** Such a write is [in doubt](rwf-append-overwrites.md), and replaces none of another mount's bytes.

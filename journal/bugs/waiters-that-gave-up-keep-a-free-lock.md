@@ -1,5 +1,7 @@
 # Waiters that had given up kept a free lock
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** After 64 programs had each waited for a lock and given up, `flock -w 5` timed out although nobody held the lock.
 
 **Cause.** A wait that was interrupted kept its place in the stored queue. The next waiter left the lock to each such place for a quarter of a second.

@@ -1,5 +1,7 @@
 # A `fallocate` that was held up kept the kernel at an old size
 
+**Found by** a developer who was working on related bugs, and first recorded in ad0c1648.
+
 **How it showed.** While a `fallocate` waited for an upload, `sendfile` on its mount stopped at the size from before another mount's close.
 
 **Cause.** The kernel takes no size from a reply while a call may be changing it, and a close waits for an alert for only a few seconds. An alert that waited for

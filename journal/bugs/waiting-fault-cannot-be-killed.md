@@ -1,5 +1,7 @@
 # A program whose fault waited out an outage could not be killed
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 431e07f4.
+
 **How it showed.** A program that had used `MADV_RANDOM`, as databases do, outlived `SIGKILL` for as long as the store was down.
 
 **Cause.** A fault on a [revoked](stale-pages-after-stall.md) page waits without limit. Without read-ahead, the program's own thread sends the READ, and no signal frees it once the daemon has that.

@@ -1,5 +1,7 @@
 # A fault that waited out an outage held up `fsync` and `read`
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 9fbeeeb7.
+
 **How it showed.** In an outage of 55 s, an `fsync` and a `read` of a mapped file waited to its end, and not for 40 s (`waiting-fault-outwaits-deadline`).
 
 **Cause.** An `fsync` that has failed drops the file's pages, and so waited for the one that the fault had locked. The `read` waited for the `fsync`'s lock on the file.

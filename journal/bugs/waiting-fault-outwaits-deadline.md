@@ -1,5 +1,7 @@
 # A `write` from a mapping waited for the whole of an outage
 
+**Found by** a tester who was checking the promises, and first recorded in ecb61d41.
+
 **How it showed.** In an outage of 55 s, a `write` whose buffer was a mapping waited for 53 s, and so did a `sendfile` of the same page.
 
 **Cause.** A fault on a [revoked](stale-pages-after-stall.md) page waits without limit, to spare its program `SIGBUS`. But the kernel made this fault inside a call, which can simply fail.

@@ -1,5 +1,7 @@
 # A rename that waited for a lease left a moved directory's lock behind
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in b4bc6e5d.
+
 **How it showed.** Another mount moved a directory, and a program here entered it while an unrelated rename between two other directories was waiting for a lease. The directory's `flock` then had two holders.
 
 **Cause.** [The move](dot-dot-is-old-parent.md) needs the kernel's one rename lock, and waits for it only if an open request accounts for it. Only a RENAME did. But a rename looks its names up under that lock too,

@@ -1,5 +1,7 @@
 # A program whose unlock waited out an outage could not be killed
 
+**Found by** a developer who was working on related bugs, and first recorded in cf934b27.
+
 **How it showed.** It was still there 90 s after `SIGKILL`.
 
 **Cause.** [An explicit unlock has no deadline](failed-unlock-frees-a-lock-in-use.md), and no signal frees a thread whose request the daemon has read.

@@ -1,5 +1,7 @@
 # A long log could not be emptied beside its appender, nor have a hole punched in it
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 198b881d.
+
 **How it showed.** A truncation of over 262,144 fragments gave `EIO` at its close if another mount appended first. A hole over as many gave `EFBIG`.
 
 **Cause.** A [wholesale truncation](fragmented-file-cannot-be-emptied.md) cannot note the chunks in its way, so it took any other commit for a conflict. Only truncations could be wholesale.

@@ -1,5 +1,7 @@
 # A write-back filled a file that had just been emptied
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in bf66863b.
+
 **How it showed.** A file was opened with `O_TRUNC` while the kernel was writing a mapping's pages back. Afterwards it had its old size, and
 some of its old pages.
 

@@ -1,5 +1,7 @@
 # On a mount that was cut off, a write waited for 46 s behind a later `sendfile`
 
+**Found by** a tester who was checking the promises, and first recorded in a878157c.
+
 **How it showed.** A write at the end of a file waited 6.4 s for [its guard](crash-fails-a-write-beside-appends.md), and was staged. Meanwhile a `sendfile` had asked for the same page, and the write returned only when that failed.
 
 **Cause.** A write returns once the kernel has dropped the pages beneath it. A READ keeps its pages locked, and had a deadline of its own. Any write that waits to see its file could meet this, with a guard or without.

@@ -1,5 +1,7 @@
 # A `write` that another thread's `exec` ended was torn
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in fb9a38bd.
+
 **How it showed.** One thread called `exec` while another was in a `write` of 256 MiB. The file kept the first megabyte or two.
 
 **Cause.** The thread that calls `exec` takes over the first thread's id, so the writer, or its process, seemed to be alive and its call to have returned.

@@ -1,5 +1,7 @@
 # A write left a program its privileges
 
+**Found by** the first hunt, at ae38934.
+
 **How it showed.** A user's bytes ended up in a set-user-id program of root's, or in one with capabilities. `tarn export` by root made it a real one.
 
 **Cause.** A write cleared the set-id bits only if the kernel had been told of them, and the capabilities only at a descriptor's first

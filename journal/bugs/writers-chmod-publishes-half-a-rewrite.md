@@ -1,5 +1,7 @@
 # A `chmod` that only took permissions away published half a rewrite
 
+**Found by** a reviewer who was trying to break earlier fixes, and first recorded in 5826feac.
+
 **How it showed.** A program made a file private between two writes of a rewrite, and other mounts saw the first part alone. Under a daemon that cannot see its callers, such a `chmod`
 failed with `EIO` if a lapse had lost the file's writes.
 
