@@ -1,4 +1,4 @@
-# A cut just before a short pause hides a poller (open)
+# A cut just before a short pause hid a poller
 
 **Found by** a tester of how files are written and read, in an attack on [the fix for an idle steward's pause](short-pause-of-an-idle-steward-fails-a-write.md), which brought it back. The case holds on a92076ba, and fails on 0c457dc2.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The steward takes a mount that it has heard within 1.5 s for idle until the pause, and allows only 0.1 s for a heartbeat on its way. The mount had been counting since the cut.
 
-**Test.** `cut-before-a-short-pause-hides-a-poller`, which is expected to fail, and does in most runs. It holds without the cut, or without the pause.
+**Fix.** The steward counts from when it last heard from that mount. By itself that would fail a write after a pause of 1.5 s, since an idle mount is heard only once a second. So both sides now wait for that second too: 3.6 s in all (`POLLING_PATIENCE`).
+
+**Cost.** If the steward falls silent and nobody takes over, a read on such a mount that had been idle waits up to 1 s longer. That is within the documented 10 s. No new message.
+
+**Test.** `cut-before-a-short-pause-hides-a-poller`, which failed in most runs.

@@ -16,4 +16,4 @@ A pause of about 2.2 s or more still fails the write, and so does a shorter one 
 
 **Test.** `short-pause-of-an-idle-steward-fails-a-write`, and `short-pause-hides-no-poller` for the mount's side.
 
-**Attacked.** The first case fails on a92076ba, and the second on 0c457dc2. Both hold now. A read-only mount gave no stale answer in 36 random pauses and cuts of an idle volume, and one that had died failed no write. But [a cut just before the pause](cut-before-a-short-pause-hides-a-poller.md) now hides a poller.
+**Attacked.** The first case fails on a92076ba, and the second on 0c457dc2. Both hold now. A read-only mount gave no stale answer in 36 random pauses and cuts of an idle volume, and one that had died failed no write. But [a cut just before the pause](cut-before-a-short-pause-hides-a-poller.md) hid a poller, and its fix has replaced these counts.

@@ -10,7 +10,7 @@ use crate::MountError;
 use crate::head::Versioned;
 use crate::timing::{
     EXCHANGE, FIRST_CONTACT, FLUSH, HEARTBEAT, HICCUP, IDLE_HEARTBEAT, IDLE_RENEWAL, LEASE,
-    PATIENCE, READ_LEASE, RESPITE, TRIP,
+    PATIENCE, POLLING_PATIENCE, READ_LEASE, RESPITE, TRIP,
 };
 
 /// The store's clock counts whole seconds.
@@ -202,7 +202,7 @@ impl Watch {
         let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
         let read_lease = |seen: &Sighting| seen.current.head.long_read_lease().max(READ_LEASE);
         self.sighting.as_ref().is_some_and(|seen| stood(seen) > read_lease(seen) + FLUSH)
-            && self.wanting_since(facts).is_none_or(|since| now - since > READ_LEASE + FLUSH)
+            && self.wanting_since(facts).is_none_or(|since| now - since > POLLING_PATIENCE)
     }
 
     /// For a read-only mount: whether the steward answers heartbeats, but has for a long time

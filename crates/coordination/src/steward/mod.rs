@@ -214,7 +214,6 @@ impl Steward {
 
     /// Takes in `events`, and does whatever has become due. An error ends the term.
     fn handle(&mut self, facts: Facts, events: impl IntoIterator<Item = Event>) -> Result<(), End> {
-        let last_awake = self.now;
         Facts {
             now: self.now,
             is_cut_off_from_log: self.is_cut_off_from_log,
@@ -224,7 +223,7 @@ impl Steward {
             // This process was paused, so the silence of that time must not count against the other
             // mounts.
             self.renewal.woke(self.now);
-            self.note_possible_poller(last_awake);
+            self.note_possible_poller();
         }
         // The pause may have begun with the longest nap of `next_check`.
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {

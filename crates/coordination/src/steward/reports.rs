@@ -12,7 +12,7 @@ use super::Steward;
 use super::peer::{Peer, Standing};
 use super::peers::Peers;
 use crate::message::{Message, ReportId, ToMount};
-use crate::timing::{FLUSH, MOMENT, READ_LEASE};
+use crate::timing::{FLUSH, MOMENT, POLLING_PATIENCE, READ_LEASE};
 
 /// Enough for a lease's length of a thousand reports a second.
 const KEPT_BYTES_MAX: usize = 512 << 10;
@@ -72,13 +72,11 @@ impl Reports {
 impl Steward {
     /// After a pause: a mount with read-only keys may have given up on this steward meanwhile, and read any file
     /// by polling. It may never come back to say which.
-    pub(super) fn note_possible_poller(&mut self, last_awake: Moment) {
+    pub(super) fn note_possible_poller(&mut self) {
         let is_silent = |peer: &&Peer| !peer.may_store && self.now - peer.heard_at > READ_LEASE;
         let silent = self.peers.iter().filter(is_silent).map(|peer| {
-            let was_idle = peer.standing == Standing::Present
-                && !peer.is_in_use()
-                && !peer.is_silent(last_awake);
-            let wanting_since = if was_idle { last_awake } else { Moment::default() };
+            let was_idle = peer.standing == Standing::Present && !peer.is_in_use();
+            let wanting_since = if was_idle { peer.heard_at } else { Moment::default() };
             Poller { writer: peer.record.writer, wanting_since, woke_at: self.now }
         });
         let first = silent.chain(self.reports.poller.take()).min_by_key(|it| it.wanting_since);
@@ -93,9 +91,10 @@ impl Steward {
     pub(super) fn report_polling(&mut self) {
         let renewed_at = self.renewal.renewed_at();
         self.reports.poller.take_if(|it| renewed_at >= it.woke_at);
-        // As in `Watch::nobody_took_over`, but a heartbeat may have been on its way when the pause began.
+        // As in `Watch::nobody_took_over`, but the last heartbeat took time to arrive.
         let has_waited = |it: &mut Poller| {
-            (self.now - renewed_at).min(self.now - it.wanting_since + MOMENT) > READ_LEASE + FLUSH
+            self.now - renewed_at > READ_LEASE + FLUSH
+                && self.now - it.wanting_since + MOMENT > POLLING_PATIENCE
         };
         if let Some(Poller { writer, .. }) = self.reports.poller.take_if(has_waited) {
             let keys = vec![Key::everything()];

@@ -1,8 +1,4 @@
-"""A record that a mount with read-only keys has shown changes its offset, if that mount is cut off from an idle steward about a second before the steward pauses for 2 s.
-
-Cause: the steward takes a mount that it has heard within 1.5 s for idle until the pause, and counts the 2.6 s from then (`note_possible_poller` in `steward/reports.rs`). That mount has counted since the cut.
-Possible fix: count from when the steward last heard from it.
-"""
+"""If a mount with read-only keys shows a record, that record keeps its offset, even if the mount was cut off from an idle steward about a second before the steward paused for 2 s."""
 import subprocess
 import sys
 import time
