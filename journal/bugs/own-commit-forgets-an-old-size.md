@@ -6,10 +6,10 @@
 
 **Cause.** A commit clears `shown_ends`, since those sizes allowed for what it moves itself. They did not allow for what another mount's later commit moves.
 
-**Fix.** It keeps them, as of the counts that it has left, unless it truncates the file or ends it in a plain write. After either, no append that they included can move.
+**Fix.** It keeps them, as of the counts that it has left, unless it cuts them off or ends the file in a plain write. At first any truncation dropped them, in the mistaken belief that no append could move after one.
 
 **Cost.** After another mount's move, a deliberate overwrite of a record fails at those sizes too.
 
 **Test.** `own-commit-forgets-an-old-size`.
 
-**Attacked.** The case fails on a92076ba and holds now. After a move, `>`, `>>`, `1<>`, `cp`, `sed -i`, `shred` and `dd conv=notrunc` from the start all succeed, and so does a write after a read, a mapping or a `sendfile` of that place through the same descriptor. The cost has [a case](deliberate-overwrite-of-an-append-fails.md). Appends [can still move after a truncation](trimmed-log-forgets-an-old-size.md) that leaves them.
+**Attacked.** The case fails on a92076ba and holds now. After a move, `>`, `>>`, `1<>`, `cp`, `sed -i`, `shred` and `dd conv=notrunc` from the start all succeed, and so does a write after a read, a mapping or a `sendfile` of that place through the same descriptor. The cost has [a case](deliberate-overwrite-of-an-append-fails.md). Appends [can still move after a truncation](trimmed-log-forgets-an-old-size.md) that leaves them, which is mended.

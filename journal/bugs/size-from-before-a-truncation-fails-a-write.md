@@ -6,7 +6,7 @@
 
 **Cause.** `check_end` takes out the overtaken sizes before it drops those that predate a truncation, and `OldEnds::add` gives them the file's present version.
 
-**Fix.** To drop those sizes first would lose a record that the truncation itself has moved. So the file says which came last: a truncation that moves nothing sets its count of moves to zero, and zero overtakes no size.
+**Fix.** To drop those sizes first would lose a record that the truncation itself has moved. So the file says which came last: a truncation that [empties it](trimmed-log-forgets-an-old-size.md) and moves nothing sets its count of moves to zero, and zero overtakes no size.
 
 **Cost.** That [field](../../docs/format.md) changes its meaning a little, and needs no conversion. A size from before a truncation still counts if appends have been moved since, and the mount has not looked in between.
 

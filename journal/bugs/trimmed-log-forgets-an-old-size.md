@@ -1,4 +1,4 @@
-# Trimming a log makes a mount forget an old size (open)
+# Trimming a log made a mount forget an old size
 
 **Found by** a tester of how files are written and read, in an attack on [the fix for a mount's own commits](own-commit-forgets-an-old-size.md). It is not a regression.
 
@@ -6,4 +6,9 @@
 
 **Cause.** Any truncation voids all the sizes that have been shown, even those below the cut. But the appends that it leaves can have moved, or can still move.
 
-**Test.** `trimmed-log-forgets-an-old-size`, which is expected to fail.
+**Fix.** A truncation voids only the sizes that lie beyond the file's end when the mount next looks. Only one that empties the file sets its count of moves to zero, which voids all that have been overtaken.
+
+**Cost.** None in a file whose appends have not been moved since it was last emptied. In others, [a deliberate overwrite of a record fails](deliberate-overwrite-of-an-append-fails.md) at more sizes:
+those that a truncation has left or the file has grown back to, and another mount's trim counts as a move. A false `EIO` is the lesser harm, since the other is a silent overwrite.
+
+**Test.** `trimmed-log-forgets-an-old-size`.

@@ -6,7 +6,7 @@
 //! Those counts wrap. A rewrite has no other sign of a rival, so the count of rewrites carries over into the
 //! device number, which a regular file does not otherwise use. The rest of that counts the *edits*: the commits
 //! that did more than add to the file's end. Its highest bits count those among them that have moved appends,
-//! since the last truncation that moved none. That count skips zero when it wraps.
+//! since the last commit that emptied the file and moved none. That count skips zero when it wraps.
 
 use tarn_format::Attributes;
 
@@ -37,7 +37,7 @@ pub(crate) fn count_edit(file: &mut Attributes) {
 }
 
 /// Whether a commit may have moved appends in `file` since it had this `version` and these [`edits`].
-/// Moves do not count once a later commit has truncated the file.
+/// Moves do not count once a later commit has emptied the file.
 pub(crate) fn may_have_moved(version: u64, edits_then: u32, file: &Attributes) -> bool {
     // Each move is an edit, so it takes this many to bring the count of moves round again.
     let may_have_wrapped =
@@ -45,6 +45,10 @@ pub(crate) fn may_have_moved(version: u64, edits_then: u32, file: &Attributes) -
     let moves = file.device & MOVES;
     moves != 0
         && (moves != edits_then & MOVES || may_have_wrapped || is_truncated(version, file.version))
+}
+
+pub(crate) fn has_moves(file: &Attributes) -> bool {
+    file.device & MOVES != 0
 }
 
 pub(crate) fn count_move(file: &mut Attributes) {

@@ -34,7 +34,7 @@ pub(crate) struct End {
 #[derive(Default)]
 pub(crate) struct OldEnds {
     sizes: BTreeSet<u64>,
-    /// The file's version after the last of those moves. They mean nothing after a later truncation.
+    /// The file's version after the last of those moves. They mean nothing once a later truncation has cut them off.
     version: u64,
 }
 
@@ -57,10 +57,12 @@ impl End {
         !self.is_firm && lineage::may_have_moved(self.version, self.edits, committed)
     }
 
-    /// Notes that no move has overtaken this end as of `later`. False if a truncation has made it meaningless.
+    /// Notes that no move has overtaken this end as of `later`. False if a truncation has cut it off.
     fn catch_up(&mut self, later: &Self) -> bool {
-        self.edits = later.edits;
-        !lineage::is_truncated(self.version, later.version)
+        let is_cut_off =
+            lineage::is_truncated(self.version, later.version) && self.size > later.size;
+        (self.version, self.edits) = (later.version, later.edits);
+        !is_cut_off
     }
 }
 
@@ -94,7 +96,8 @@ impl OldEnds {
 
     fn forget_if_truncated(&mut self, committed: &Attributes) {
         if lineage::is_truncated(self.version, committed.version) {
-            self.sizes.clear();
+            // Without moves the file has been emptied, whatever its size is by now.
+            self.sizes.retain(|&size| lineage::has_moves(committed) && size <= committed.size);
         }
     }
 }

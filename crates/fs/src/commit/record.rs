@@ -105,7 +105,7 @@ pub(super) fn write_record(
     }
     if !merge.moved.is_empty() {
         lineage::count_move(&mut attributes);
-    } else if staged.cut.is_some() {
+    } else if staged.cut == Some(0) {
         lineage::forget_moves(&mut attributes);
     }
     lineage::advance(

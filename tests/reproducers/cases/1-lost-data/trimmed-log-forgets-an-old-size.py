@@ -1,8 +1,6 @@
-"""A program that seeks to the end of a log and writes replaces part of a closed record that has moved there, if the log's last bytes have been cut off in between, before the move or after it.
+"""A program that seeks to the end of a log and writes replaces no closed record that has moved there, even if the log's last bytes have been cut off in between, before the move or after it.
 
-The control leaves the truncation out, and its write is refused.
-Cause: any truncation voids all the sizes that a mount has shown (`catch_up` and `forget_if_truncated` in `fs/src/old_ends.rs`, and `lineage::forget_moves`), even those below the cut.
-Possible fix: mark the extents that have moved, and keep the sizes that a truncation has left inside the file.
+The control leaves the truncation out.
 """
 import contextlib
 import os
