@@ -1,9 +1,14 @@
-# `make` misses an edit behind an output that a redo has dated afresh
+# `make` misses an edit behind an output that a redo has dated afresh (partly open)
 
-**Found by** a tester of [the fix for stalled readers](resumed-commit-moves-an-append-whose-reader-stalled.md).
+**Found by** a tester of [an attempted fix for stalled readers](resumed-commit-moves-an-append-whose-reader-stalled.md).
 
 **How it showed.** A mount with deferred closes built an output, edited its source and stalled. An idle mount stalled too. The output came back newer than the edit, and `make` left it for good.
 
-**Cause.** `Meanwhile::redate` moves only the files that may have been read, and so past this mount's own later saves. It has always done so after a listing of the directory, or a read of the old output. Since that fix, it is enough that a suspended mount held the directory's attributes, as any does that has walked through it.
+**Cause.** `Meanwhile::redate` moves only the files that may have been read, and so past this mount's own later saves. It has always done so after a listing of the directory, or a read of the old output. With that fix, it was enough that a suspended mount held the directory's attributes, as any does that has walked through it.
 
-**Test.** `make-misses-an-edit-behind-a-redated-output`. If the idle mount does not stall, it holds.
+**Fix.** That fix is undone, so an idle mount's stall dates nothing afresh. The bug that it cured is open again.
+
+**Still open** after a listing, or a read of the old output. Once a redo has dated one file afresh, it could do so for all its later saves. That was considered and not tried, since it moves outputs that nobody has read
+past other mounts' edits of their sources, which `make` would then miss instead.
+
+**Test.** `make-misses-an-edit-behind-a-redated-output`, and `make-misses-an-edit-after-a-listing`, which is expected to fail. Without the listing, it holds.

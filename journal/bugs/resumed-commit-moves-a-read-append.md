@@ -12,4 +12,4 @@
 
 **Test.** `resumed-commit-moves-a-read-append`. With no stall, the read shows the record in its final place.
 
-**Attacked.** With a reader on a third mount, on a read-only one and on one that leaves, with a descriptor that was already open, with `sendfile`, and with the steward as the writer. All hold, and with no reader, or only a `stat`, nothing lapses. The bug remained [if the reader's mount stalled or died](resumed-commit-moves-an-append-whose-reader-stalled.md), which is fixed too.
+**Attacked.** With a reader on a third mount, on a read-only one and on one that leaves, with a descriptor that was already open, with `sendfile`, and with the steward as the writer. All hold, and with no reader, or only a `stat`, nothing lapses. The bug remains [if the reader's mount stalls or dies](resumed-commit-moves-an-append-whose-reader-stalled.md).

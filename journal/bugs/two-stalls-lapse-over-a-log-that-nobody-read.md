@@ -1,9 +1,13 @@
 # Two stalls lapse a mount over a log that nobody has read
 
-**Found by** a tester of [the fix for stalled readers](resumed-commit-moves-an-append-whose-reader-stalled.md).
+**Found by** a tester of [an attempted fix for stalled readers](resumed-commit-moves-an-append-whose-reader-stalled.md).
 
 **How it showed.** A mount stalled in a close that moved another's append. A third read a different file, or listed the directory, and stalled too. The first then lapsed, and its close failed.
 
-**Cause.** A lease comes with the free keys around it (`Claim` in `lease.rs`), and `Redo::note_unheard` takes all that a suspended mount held to have been read. This came with that fix.
+**Cause.** A lease comes with the free keys around it (`Claim` in `lease.rs`), and that fix took all that a suspended mount held to have been read.
 
-**Test.** `two-stalls-lapse-over-a-log-that-nobody-read`. If the reader does not stall, it holds.
+**Fix.** That fix is undone.
+
+**Cost.** The bug that it cured is open again.
+
+**Test.** `two-stalls-lapse-over-a-log-that-nobody-read`.

@@ -155,7 +155,6 @@ impl Shared {
                 let keys = if reader == writer.id { &[] } else { &keys[..] };
                 let held = if may_have_polled { &Holdings::default() } else { &session.holdings };
                 self.in_use.note_unheard(keys, held);
-                writer.outbox.redo.note_unheard(keys);
             }
             ToMount::HandingOver => state.reporting.note_handover(),
             ToMount::GarbageCollected { succeeded } => {

@@ -143,8 +143,7 @@ impl Shared {
         if writer.is_suspended {
             writer.resume(&mut state.view, &welcome, &self.in_use.locked());
         }
-        let has_missed_this_term = has_missed && welcome.next_report.number > 0;
-        if writer.outbox.redo.is_pending() && (!welcome.knows_reads || has_missed_this_term) {
+        if writer.outbox.redo.is_pending() && !welcome.knows_reads {
             writer.outbox.redo.meanwhile.note_unknown_reads();
         }
         state.view.add_previews(welcome.previews);

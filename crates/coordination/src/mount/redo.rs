@@ -21,10 +21,8 @@ use tarn_format::{
 use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
 use super::record::Record;
-use super::shown::is_among;
 use super::view::View;
 use crate::lease::Lease;
-use crate::message::Use;
 
 /// One writer's transactions that are not durable.
 #[derive(Default)]
@@ -159,15 +157,6 @@ impl Redo {
     /// Whether all the steps are taken, and the steward has yet to be told.
     pub(super) fn is_unreported(&self) -> bool {
         self.resumed_after.is_some() && !self.is_pending()
-    }
-
-    /// Takes the inodes whose attributes are among `keys`, which are in order, to have been read during the absence.
-    /// A mount that held them has lost its leases without reporting its reads.
-    pub(super) fn note_unheard(&mut self, keys: &[KeyRange]) {
-        if self.resumed_after.is_some() {
-            let inodes = self.keys().map(Key::ino).filter(|ino| is_among(*ino, keys));
-            self.meanwhile.note_uses(inodes.map(|ino| (ino, Use::Read)).collect());
-        }
     }
 
     pub(super) fn end_absence(&mut self) {

@@ -91,11 +91,14 @@ impl Heard {
         keys: &[KeyRange],
         held: &Holdings,
     ) {
-        let is_unheard =
-            |ino: &Ino| is_among(*ino, keys) && !held.covers(&guard_of(*ino), Mode::Exclusive);
+        let is_among = |ino: &Ino| {
+            let key = Key::first_of(*ino);
+            keys.get(keys.partition_point(|it| it.end <= key)).is_some_and(|it| it.contains(&key))
+                && !held.covers(&guard_of(*ino), Mode::Exclusive)
+        };
         self.hearing.0 += 1;
         self.current.clear();
-        self.unheard.extend(open.filter(is_unheard).map(|ino| (ino, self.hearing)));
+        self.unheard.extend(open.filter(is_among).map(|ino| (ino, self.hearing)));
     }
 
     pub(super) fn forget(&mut self, ino: Ino) {
@@ -103,12 +106,6 @@ impl Heard {
         self.current.remove(&ino);
         self.unheard.remove(&ino);
     }
-}
-
-/// Whether the attributes of `ino` are among `keys`, which are in order.
-pub(super) fn is_among(ino: Ino, keys: &[KeyRange]) -> bool {
-    let key = Key::first_of(ino);
-    keys.get(keys.partition_point(|it| it.end <= key)).is_some_and(|it| it.contains(&key))
 }
 
 impl Guards {

@@ -6,8 +6,7 @@
 //!
 //! A use is reported before the lease under which it was made is given back. So the absent writer has
 //! heard of it by the time that it is granted the inode. A mount that is cut off loses its leases without
-//! a word. So whatever it held counts as read (`Redo::note_unheard`), and
-//! an open for writing also waits until the steward has heard of it. A steward can take
+//! a word, so an open for writing also waits until the steward has heard of it. A steward can take
 //! that word with it, so the open then stores a *marker*, which is an empty batch. Either
 //! the other mounts hear of that, and of the open before it, or the next steward finds it in the lane.
 //!

@@ -1,8 +1,4 @@
-"""`make` misses an edit for good, if a mount with deferred closes builds, edits the source and stalls, and an idle mount stalls too.
-
-The idle mount's leases count as reads (`Redo::note_unheard`), so the redo dates the new output afresh. The later edit keeps its time, and so looks older.
-A listing of the directory, or a read of the old output, does the same. Once a redo has dated one file afresh, it could do so for all that it saves later.
-"""
+"""`make` must see an edit that a mount with deferred closes made just after a build, though that mount then stalls, and an idle one stalls too."""
 import os
 import subprocess
 import threading

@@ -1,4 +1,8 @@
-"""An append that a read has shown must not move under a close that succeeds, even if the closing mount stalls, and the mount that reads then stalls too."""
+"""An append that a read has shown moves, if one mount stalls in the middle of a close, and the mount that reads then stalls or dies.
+
+A read is reported to an absent writer only when its mount writes, leaves or gives back the lease (`mount/uses.rs`). One that loses its leases says nothing, and the redo
+takes the file for unread. Taking all that a suspended mount held to have been read was tried, and lapsed mounts for nothing.
+"""
 import contextlib
 import os
 import threading

@@ -1,8 +1,4 @@
-"""A mount that stalls in a close which moves appends lapses, if another mount stalls after reading a different file. Nobody has read the log, and that mount has never looked at it.
-
-The steward widens a lease to the inodes around it, and `Redo::note_unheard` takes all that a suspended mount held to have been read.
-While a writer is absent, leases could be kept to the inodes that were asked for.
-"""
+"""A mount that stalls in a close which moves appends must not lapse because another stalls too, if that one has only read a different file."""
 import contextlib
 import os
 import threading

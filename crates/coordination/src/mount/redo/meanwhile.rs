@@ -17,7 +17,7 @@ use crate::mount::record::Record;
 #[derive(Default)]
 pub(in crate::mount) struct Meanwhile {
     uses: BTreeSet<(Ino, Use)>,
-    /// Whether a steward that knew of some reads has gone, or word that some were lost has itself been missed.
+    /// Whether a steward that knew of some reads has gone.
     has_unknown_reads: bool,
     /// The inodes that have been made again. Nobody else can have used them.
     remade: BTreeSet<Ino>,
