@@ -352,7 +352,7 @@ impl Client {
             }
             // This includes what the adapter goes on with once the program has had its error.
             Call::Unlock(ino, owner) => loop {
-                match filesystem.locks.unlock(*ino, whole_file(*owner), Author::Writer).await {
+                match filesystem.locks.unlock(*ino, whole_file(*owner)).await {
                     Some(unlocked) => break unlocked.map(done),
                     None => filesystem.outlast_outage().await,
                 }
