@@ -1,4 +1,4 @@
-# Dot-file locks lose commits after `setuid` (open)
+# Dot-file locks lose commits after `setuid`
 
 **Found by** a tester of how locks hand files over.
 
@@ -7,4 +7,10 @@ fault and no error (promise 56). It came back with 363dc6bf, which [keeps strang
 
 **Cause.** `hand_over_guarded_database` compares the caller's present user with the file's mode, and with the user who opened it. It does not ask whether the caller's process did.
 
-**Test.** `dot-file-locks-lose-commits-after-setuid`, which is expected to fail.
+**Fix.** It also accepts a process that has opened the database for writing, and not closed it since. That process could commit it anyway.
+
+**Cost.** One more read of `/proc`, for a caller who would have been refused.
+
+**Still open.** A daemon in another pid namespace cannot tell that process from a stranger. It could accept the directory's owner, but that was not tried.
+
+**Test.** `dot-file-locks-lose-commits-after-setuid`. `unseen-dot-file-locks-lose-commits-after-setuid` is expected to fail.

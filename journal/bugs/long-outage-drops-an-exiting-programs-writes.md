@@ -1,4 +1,4 @@
-# A long outage drops the writes of a program that exits (open)
+# A long outage drops the writes of a program that exits
 
 **Found by** the author of [the fix for exits](exit-frees-a-lock-before-unattributed-changes.md), and traced further by its tester.
 
@@ -16,4 +16,12 @@ A file that was written and locked through one descriptor was safe, and so was S
 
 **Cause.** A release waits out an outage only if no close of its handle has failed, since that is taken to have reported the loss. The kernel discards the errors of an exit's closes.
 
-**Test.** `long-outage-drops-an-exiting-programs-writes`, which is expected to fail.
+**Fix.** A close that fails to a thread which is exiting, or being killed, does not count as a report. So the release keeps the writes until the outage is over, as it does [a mapping's last stores](outage-loses-stores-at-the-last-unmapping.md).
+Nor does that close undo an earlier report, so writes that have failed to a living program [still end with their descriptor](failed-close-writes-come-back.md).
+
+**Cost.** The writes stay in memory for as long as the outage lasts. A failed close reads `/proc` twice.
+
+**Still open.** The kernel also discards the errors of the closes that `exec` makes, and a daemon in another pid namespace cannot tell an exit from a `close`. Making every release wait would cover both, but would commit,
+however much later, writes that a program was told had failed. That was not tried.
+
+**Test.** `long-outage-drops-an-exiting-programs-writes` and `exit-revives-a-failed-closes-writes`. `long-outage-drops-writes-at-an-unseen-exit-or-an-exec` is expected to fail.

@@ -18,7 +18,7 @@ pub(super) struct Holders {
     /// By their names as owners of locks.
     writers: BTreeSet<u64>,
     /// The user who opened it.
-    pub(super) user: u32,
+    user: u32,
 }
 
 impl Holders {
@@ -51,6 +51,12 @@ impl Holders {
     /// Whether the process that locks as `owner`, and whose first thread is `leader`, is one of them.
     pub(super) fn include(&self, owner: u64, leader: Thread) -> bool {
         self.leaders.contains(&leader) || self.writers.contains(&owner)
+    }
+
+    /// Whether `caller` is the user who opened the handle, or is one of them, whatever user it has become.
+    pub(super) fn include_caller(&self, caller: Caller) -> bool {
+        caller.user == self.user
+            || caller.thread.leader().is_some_and(|leader| self.leaders.contains(&leader))
     }
 
     /// Whether the process of `caller`, whose first thread is `leader`, has opened the handle or may have inherited it.

@@ -189,7 +189,7 @@ impl Locks {
         let database = self.files.writers().into_iter().find(|file| {
             file.ino == ino
                 && file.has_read_header.load(Ordering::Relaxed)
-                && (may_write || file.holders.lock().user == caller.user)
+                && (may_write || file.holders.lock().include_caller(caller))
         });
         let Some(database) = database else { return Ok(None) };
         self.cache.write_back(ino).await?;

@@ -48,7 +48,7 @@ pub(super) struct OpenFile {
     pub(super) opened_after: u64,
     /// Whether the handle is in the queue of [`Logs`](super::logs::Logs).
     pub(super) is_commit_due: AtomicBool,
-    /// Whether its last close failed to commit, so that its program knows of the loss.
+    /// Whether a close has told its program that it failed to commit, and none has committed since.
     pub(super) has_close_failed: AtomicBool,
     /// The reply to the CREATE that gave the handle, until a request shows that the kernel has taken it.
     pub(super) created_by: Mutex<Option<Sending>>,

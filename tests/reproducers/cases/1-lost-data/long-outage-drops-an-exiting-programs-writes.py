@@ -1,10 +1,6 @@
-"""If a program ends some seconds into an outage that lasts for another 80 to 160 s, its writes to files that it left open are thrown away, and no call fails.
+"""If a program ends some seconds into a long outage, its writes to files that it left open are committed once the store is back, since nobody hears that its closes failed.
 
-Its status is 0, and so is that of `tarn umount`. The next holder of its lock finds the old bytes. SQLite loses a commit in WAL mode with `synchronous=NORMAL`,
-and with `synchronous=OFF` it loses its journal, and so keeps half a transaction. All of that holds in an outage of 60 s.
-
-A release outlasts an outage only if no close has failed, since that is taken to have reported the loss. But nobody hears of the closes that an exit makes.
-Those could leave `has_close_failed` unset, or a release could always wait.
+The next holder of its lock finds them. SQLite keeps a commit in WAL mode with `synchronous=NORMAL`, and rolls an unfinished transaction back with `synchronous=OFF`.
 """
 import contextlib
 import fcntl

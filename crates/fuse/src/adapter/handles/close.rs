@@ -35,7 +35,10 @@ impl Handles {
             }
             false => Ok(()),
         };
-        file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
+        // A program that is ending never hears of a failure, so that leaves the writes to the release.
+        if committed.is_ok() || !(thread.is_exiting() || thread.is_being_killed()) {
+            file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
+        }
         let unlocked = self.locks.unlock_at_close(&file, lock_owner, caller).await;
         committed.and(unlocked).and(caught_up)?;
         if is_in_batch {

@@ -1,0 +1,13 @@
+"""Under daemons in another pid namespace, SQLite with `unix-dotfile` locks and `synchronous=OFF` loses commits if its programs open the database and then become a user who could not.
+
+Such a daemon cannot tell them from strangers, whose removal of `NAME.lock` must not commit the file. The control is programs that stay root.
+"""
+from dot_file_locks import ROWS, rows_kept
+
+
+def run(rig):
+    rig.start(latency="5")
+    mounts = [rig.mount(name, prefix=rig.container()) for name in "ab"]
+    assert rows_kept(mounts, 0) == ROWS, "the control failed"
+    kept = rows_kept(mounts, 1000)
+    rig.expect(kept == ROWS, f"{kept} of {ROWS} committed rows were kept")
