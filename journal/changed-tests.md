@@ -305,3 +305,11 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | `readers-unlock-publishes-half-a-rewrite`, `rival-waiters-overtake-a-late-commit` and `polling-mount-awaits-a-late-commit-for-good` left the list (272ad6b2) | **Stricter.** Only their docstrings changed. Each fails on eea4a4d9, and must now hold. The first went back on the list when [its fix was undone](bugs/unlock-keeps-its-holders-rewrite-back.md), on this reviewer's advice. |
+
+## When every unlock began to commit again, and more calls kept their deadlines
+
+| Change | Verdict |
+| --- | --- |
+| `unlock-commits-only-a-rewrite-that-it-may-guard` was removed (61ccac7d) | **Rightly removed.** Four of its seven checks demanded that an unlock commit nothing, against the promise that every unlock commits. Of the other three, `unlock-keeps-its-holders-rewrite-back` covers the holder's own exclusive and shared lock on a read-only descriptor, and a parent's lock for its child. |
+| `readers-unlock-publishes-half-a-rewrite` went back on the list, and `unlock-keeps-its-holders-rewrite-back` left it (61ccac7d) | **Weaker in the one, stricter in the other**, and both are declared. Only their docstrings changed. The second fails at 0c4e73fe. |
+| Seven cases left the list (b4905699, 2649f920, a6065429) | **Stricter.** Only their docstrings changed. Each fails on 3f2acc65, and must now hold. |

@@ -15,3 +15,6 @@ So it did a directory that a rename moves or replaces, a rename's new parent, an
 **Cost.** A call on such an inode [can fail early](timeout-fails-a-call-that-has-just-begun.md), as one on its parent could already.
 
 **Test.** `call-behind-an-rmdir-outwaits-deadline`, `call-on-a-renames-target-outwaits-deadline` and `call-behind-a-copy-outwaits-deadline`. `call-on-a-replaced-directory-outwaits-deadline` held before the directories of a rename were noted, so it only guards.
+
+**Attacked.** The three cases fail on 3f2acc65. In a cut of 53 s, `mkdir`, a listing, `fsetxattr`, `futimens`, `fchmod` and `fsync` were queued behind an `rmdir` or a directory's move, and writes, truncations and a copy behind a copy.
+All ended within 41.2 s, where nearly all had waited out the cut.

@@ -11,3 +11,5 @@
 **Cost.** None beyond that of the earlier fix.
 
 **Test.** `copy-between-files-outwaits-deadline`.
+
+**Attacked.** The case fails on 3f2acc65. A copy of 9 MB, and one into a set-id file, ended after 40 s, as did a truncation and a write behind the first. They took 50 s before.

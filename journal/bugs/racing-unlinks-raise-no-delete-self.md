@@ -15,3 +15,6 @@ If the kernel has raised `DELETE_SELF` itself, the watch has ended and gets noth
 **What is left.** By reading: a file that is open just then is left to the kernel, since its event is not due until the close. So is one whose watch the daemon had yet to find. Either can still miss the event after this race.
 
 **Test.** `racing-unlinks-raise-no-delete-self`. It is a race: without the fix, 4 of 355 files raised nothing.
+
+**Attacked.** The case fails on 3f2acc65. No event came too early, with a third name, an open file or an `O_PATH` descriptor. The fix also mends a loss that took no race: the two removals a second apart, with no watch on the directory.
+What it leaves [takes no race either](cached-name-keeps-delete-self-back.md), and nor does [an older loss for an open file](open-file-raises-no-delete-self.md).

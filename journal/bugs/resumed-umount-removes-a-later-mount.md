@@ -11,3 +11,5 @@
 **Cost.** One `statx` for each try. The bug remains before Linux 6.8, which reuses ids, and where the kernel refuses that `statx`, as it does on another user's mount without `allow_other`.
 
 **Test.** `resumed-umount-removes-a-later-mount`.
+
+**Attacked.** The case fails on 3f2acc65. The new check did not mistake a mount that stayed busy for another.

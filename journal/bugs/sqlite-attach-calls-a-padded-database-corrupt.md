@@ -11,3 +11,5 @@
 **Cost.** Another program whose first read is of 100 bytes is taken for SQLite at more sizes of file, as it was before the fix for `tar`.
 
 **Test.** `sqlite-attach-calls-a-padded-database-corrupt`.
+
+**Attacked.** The case fails on 3f2acc65, and holds now. The change was otherwise only read.

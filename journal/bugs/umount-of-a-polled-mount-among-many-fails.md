@@ -12,3 +12,6 @@ That alone was not enough: even with nothing but a `poll` between them, only 2 p
 **Cost.** A few thousand cheap system calls at most for each try at a busy mount.
 
 **Test.** `umount-of-a-polled-mount-among-many-fails`.
+
+**Attacked.** The case fails on 3f2acc65. A mount that was busy, dead, bound onto itself, named by a link or had another inside it was treated as before, and the filesystem beneath was still spared.
+One that two programs polled was removed, which failed before. Giving up on a busy mount takes 0.3 s of processor time, against 0.04 s.

@@ -10,3 +10,5 @@ The same happened with a child of another user, with a downgrade, with an `fcntl
 **Fix.** It was undone, with its test `unlock-commits-only-a-rewrite-that-it-may-guard`. Every unlock commits again.
 
 **Test.** `unlock-keeps-its-holders-rewrite-back`.
+
+**Attacked.** The case fails at 0c4e73fe in all five ways, and holds now. The code of locks is again just what it was before 272ad6b2, and the other half of that commit still holds its test.

@@ -12,3 +12,5 @@ With random timing and a store that took 1 ms or less, that happened in 4 of 86 
 **Cost.** Beside such a writer, a read-only mount that polls can show old pages for 1.6 s, [as beside any that is at work](stale-pages-beside-a-silent-steward.md).
 
 **Test.** `waking-steward-holds-up-a-writer-twice`, and `stale-pages-beside-an-idle-writer` for the wait that must remain.
+
+**Attacked.** The case fails on 3f2acc65. The cost is real, and one lookup by the rejoining writer is enough: a polling mount's mapping then showed old bytes for 1.3 s after the steward's close, and for none before the fix.
