@@ -313,3 +313,11 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | `unlock-commits-only-a-rewrite-that-it-may-guard` was removed (61ccac7d) | **Rightly removed.** Four of its seven checks demanded that an unlock commit nothing, against the promise that every unlock commits. Of the other three, `unlock-keeps-its-holders-rewrite-back` covers the holder's own exclusive and shared lock on a read-only descriptor, and a parent's lock for its child. |
 | `readers-unlock-publishes-half-a-rewrite` went back on the list, and `unlock-keeps-its-holders-rewrite-back` left it (61ccac7d) | **Weaker in the one, stricter in the other**, and both are declared. Only their docstrings changed. The second fails at 0c4e73fe. |
 | Seven cases left the list (b4905699, 2649f920, a6065429) | **Stricter.** Only their docstrings changed. Each fails on 3f2acc65, and must now hold. |
+
+## When an exit's writes began to outlast an outage, and old sizes a trim
+
+| Change | Verdict |
+| --- | --- |
+| `long-outage-drops-an-exiting-programs-writes`, `dot-file-locks-lose-commits-after-setuid` (3bd738d7) and `trimmed-log-forgets-an-old-size` (e0189402) left the list | **Stricter.** Each fails on 3f2acc65, and must now hold. The second's helpers moved to `dot_file_locks.py` word for word, and its `run` is unchanged. |
+| `cut-before-a-short-pause-hides-a-poller` left the list (deb20983) | **Stricter.** Only its docstring changed, and it fails on 3f2acc65. It now holds because the mount does not poll so soon, as does `short-pause-hides-no-poller`. |
+| `resumed-commit-moves-an-append-whose-reader-stalled` went back on the list, and `two-stalls-lapse-over-a-log-that-nobody-read` and `make-misses-an-edit-behind-a-redated-output` left it (99ba9ff1) | **Looser for the first, and rightly**: its fix was undone, and the known issues say so. **Stricter** for the others, which fail on 3f2acc65. Only docstrings changed. |

@@ -11,3 +11,6 @@
 **Cost.** If the steward falls silent and nobody takes over, a read on such a mount that had been idle waits up to 1 s longer. That is within the documented 10 s. No new message.
 
 **Test.** `cut-before-a-short-pause-hides-a-poller`, which failed in most runs.
+
+**Attacked.** No shown record moved in 96 random cuts and pauses of 2 to 4.5 s in all, of which 39 lasted long enough for the read to be answered. A read that began 1.7 s into the steward's pause took about 1 s longer than before, and at most 5.3 s.
+This case and `short-pause-hides-no-poller` now end before the mount may poll, so they test its patience and not the steward's report.

@@ -14,3 +14,6 @@ fault and no error (promise 56). It came back with 363dc6bf, which [keeps strang
 **Still open.** A daemon in another pid namespace cannot tell that process from a stranger. It could accept the directory's owner, but that was not tried.
 
 **Test.** `dot-file-locks-lose-commits-after-setuid`. `unseen-dot-file-locks-lose-commits-after-setuid` is expected to fail.
+
+**Attacked.** The case fails on 3f2acc65 and holds now. So it does with `seteuid`, with transactions in other threads, after a child has run another program, and after the process has closed a second open of the file.
+A child that [inherits the connection](forked-dot-file-locks-lose-commits-after-setuid.md) still loses rows.

@@ -25,3 +25,6 @@ Nor does that close undo an earlier report, so writes that have failed to a livi
 however much later, writes that a program was told had failed. That was not tried.
 
 **Test.** `long-outage-drops-an-exiting-programs-writes` and `exit-revives-a-failed-closes-writes`. `long-outage-drops-writes-at-an-unseen-exit-or-an-exec` is expected to fail.
+
+**Attacked.** In outages of 100 and 175 s, the next holder on another mount found the writes in all 28 scenes: `flock` and `fcntl`, a lock file opened first or last, and an exit, a second thread, `abort`, `SIGKILL` or `SIGTERM`, also amid a `close`.
+On 3f2acc65 the longer outage lost them. The kept writes never replaced a later, synced write, from either mount. If their mount is cut off as the outage ends, a reader that takes no lock still finds the old bytes, as it did before.

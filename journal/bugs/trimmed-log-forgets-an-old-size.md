@@ -12,3 +12,7 @@
 those that a truncation has left or the file has grown back to, and another mount's trim counts as a move. A false `EIO` is the lesser harm, since the other is a silent overwrite.
 
 **Test.** `trimmed-log-forgets-an-old-size`.
+
+**Attacked.** The case fails on 3f2acc65 and holds now. An open descriptor replaced no record in 64 scenes: each of four mounts trimmed the log once or twice, grew it or truncated it to its own size, before the move or after it.
+In 3,400 random appends, truncations and overwrites on three mounts, in files with no move since they were last emptied, no call failed. A size that was shown of a closed file is still
+[forgotten when a later one is](write-at-an-older-size-meets-a-moved-append.md), with or without a truncation.

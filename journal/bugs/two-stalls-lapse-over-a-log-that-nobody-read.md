@@ -11,3 +11,5 @@
 **Cost.** The bug that it cured is open again.
 
 **Test.** `two-stalls-lapse-over-a-log-that-nobody-read`.
+
+**Attacked.** Nothing of the undone fix is left in the code, and the rest of its commit stands. This case and `make-misses-an-edit-behind-a-redated-output` fail on 3f2acc65 and hold now. The reopened bug shows again, and is listed.

@@ -19,13 +19,13 @@ database.close()
 """
 
 
-def rows_kept(places, user):
+def rows_kept(places, user, program=WRITER):
     home = places[0] / f"of-{user}"
     home.mkdir()
     os.chown(home, user, user)
     with contextlib.closing(sqlite3.connect(home / "data")) as database:
         database.execute("create table rows(number)")
-    writers = [start(WRITER, place / home.name / "data", user) for place in places]
+    writers = [start(program, place / home.name / "data", user) for place in places]
     for number in range(ROWS):
         writer = writers[number % 2]
         writer.stdin.write(b"\n")
