@@ -270,6 +270,34 @@ A release build, fresh seeds, each run once, with nothing allowed. Two ran at on
 | 36, 65 and 66 | [`each-new-steward-restarts-a-redos-wait`](bugs/each-new-steward-restarts-a-redos-wait.md), found here. The listings lacked that mount's unsaved renames, until it had redone them. |
 | 67, in `overlaps` | A `write` to an open log on that mount took 57 s of the same wait, of which the mount was paused for 9. Why it outlasted its deadline was not traced. |
 
+## Runs at 9533e632
+
+A release build, fresh seeds, each run once, with nothing allowed and the judge unchanged. Up to five ran at once, at a load average of 50 to 180, but the check itself never lagged. No run lost confirmed data.
+
+| Profile | Seed | Operations | Broken at the root |
+| --- | --- | ---: | --- |
+| `mixed` | 382958 | 388,469 | 67, two unlocks; 47, once |
+| `load` | 939154 | 500,853 | none; 2,157 changes and 347 fsyncs a second |
+| `overlaps` | 614044 | 196,360 | none |
+| `aimed` | 763556 | 165,549 | none |
+| `last-calls` | 826968 | 198,473 | none |
+| `rough` | 662666 | 284,910 | none |
+| `fast-log` | 574293 | 241,364 | 67, two stores to a mapping |
+| `flags` | 621809 | 261,490 | none |
+| `relay`, 33 faults | 234772 | 57,346 calls | none |
+
+| Root | Reproducer |
+| --- | --- |
+| 67, for unlocks | `unlock-outwaits-deadline`. They waited for 50 s, in a cut and in an outage of that length. |
+| 67, for stores | The waiting fault of `sendfile-behind-a-waiting-fault-outwaits-deadline`. Both waited for 49 s, to the end of an outage. |
+| 47, and so 79 | [`ENOEXEC` on a dead mount](bugs/exec-enoexec-on-a-dead-mount.md), which has no reproducer. The daemon was killed during the call's 3 ms. |
+
+**65 held without the slack.** One killed steward held the others up for at most 2.0 s, in `load` and in `fast-log`. The longest wait for any one fault was 2.45 s, for a steward that was cut off.
+Where two faults overlapped, and 5 s is promised, it was 3.1 s with a killed steward and 3.3 s with a paused one.
+
+**67 held only within the slack in `overlaps`.** An outage of 40 s began 0.8 s into a pause of the steward. Calls of every kind that were waiting for that steward did not fail at 40 s, but were answered as the outage ended,
+after up to 41.0 s. Why was not traced.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
