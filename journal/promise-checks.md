@@ -298,6 +298,19 @@ Where two faults overlapped, and 5 s is promised, it was 3.1 s with a killed ste
 **67 held only within the slack in `overlaps`.** An outage of 40 s began 0.8 s into a pause of the steward. Calls of every kind that were waiting for that steward did not fail at 40 s, but were answered as the outage ended,
 after up to 41.0 s. Why was not traced.
 
+## Runs at b3f5f688
+
+A release build, fresh seeds, each run once, with nothing allowed and the judge unchanged. All three ran at once on a busy machine, but the check itself never lagged. No run lost confirmed data, and no daemon crashed.
+
+| Profile | Seed | Operations | Broken at the root |
+| --- | --- | ---: | --- |
+| `mixed` | 971970 | 382,445 | 67, one unlock |
+| `load` | 260140 | 492,513 | none; 2,110 changes and 312 fsyncs a second before its faults |
+| `overlaps` | 990711 | 202,459 | none, but 67 held only within the slack (40.3 s) |
+
+The unlock is `unlock-outwaits-deadline`, which still fails on this build. It began 0.7 s into an outage of 50 s, and succeeded 0.4 s after its end.
+In `overlaps`, the other mounts' longest call during a pause took 3.5 s.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
