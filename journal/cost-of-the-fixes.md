@@ -6,17 +6,18 @@ Each bug's file has its own cost, and this one has the sum.
 ## The main job
 
 These are cold rounds of `tarn-bench resume --mounts 1,25 --resumes 1 --cold-only`. The two builds took turns, three times each, on an otherwise
-idle virtual machine of 32 cores. Each set has more of the fixes than the one before. The last has all but a few of [the later fixes](#the-later-fixes) below.
+idle virtual machine of 32 cores. Each set has more of the fixes than the one before. The last has all of [the later fixes](#the-later-fixes) below.
 
-| Seconds: median (worst) | ae38934 | 1d336bd | ae38934, again | 0eb4483 | ae38934, again | eb2fe79 | ae38934, again | ba031be2 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| The whole wait, 1 mount | 25.7 (25.8) | 26.0 (26.2) | 25.6 (25.7) | 27.1 (27.1) | 25.5 (25.7) | 26.7 (27.0) | 26.0 (30.6) | 27.6 (31.2) |
-| The whole wait, 25 mounts | 20.8 (21.2) | 21.5 (21.9) | 20.8 (21.6) | 21.5 (22.1) | 21.1 (21.4) | 22.3 (22.4) | 21.5 (21.6) | 23.1 (23.3) |
-| The daemons' processor time, 1 mount | 9.92 (10.2) | 10.8 (11.3) | 10.0 (10.1) | 12.0 (13.2) | 9.57 (9.75) | 11.7 (11.7) | 10.8 (18.2) | 13.1 (21.0) |
-| The daemons' processor time, 25 mounts | 16.7 (17.4) | 19.7 (20.0) | 16.9 (18.5) | 18.7 (21.3) | 15.8 (16.2) | 19.6 (21.3) | 17.4 (20.5) | 22.8 (23.0) |
+| Seconds: median (worst) | ae38934 | 1d336bd | ae38934, again | 0eb4483 | ae38934, again | eb2fe79 | ae38934, again | ba031be2 | ae38934, again | b3f5f688 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The whole wait, 1 mount | 25.7 (25.8) | 26.0 (26.2) | 25.6 (25.7) | 27.1 (27.1) | 25.5 (25.7) | 26.7 (27.0) | 26.0 (30.6) | 27.6 (31.2) | 25.7 (25.7) | 26.8 (27.0) |
+| The whole wait, 25 mounts | 20.8 (21.2) | 21.5 (21.9) | 20.8 (21.6) | 21.5 (22.1) | 21.1 (21.4) | 22.3 (22.4) | 21.5 (21.6) | 23.1 (23.3) | 20.8 (21.6) | 23.2 (25.7) |
+| The daemons' processor time, 1 mount | 9.92 (10.2) | 10.8 (11.3) | 10.0 (10.1) | 12.0 (13.2) | 9.57 (9.75) | 11.7 (11.7) | 10.8 (18.2) | 13.1 (21.0) | 9.94 (10.5) | 11.6 (12.1) |
+| The daemons' processor time, 25 mounts | 16.7 (17.4) | 19.7 (20.0) | 16.9 (18.5) | 18.7 (21.3) | 15.8 (16.2) | 19.6 (21.3) | 17.4 (20.5) | 22.8 (23.0) | 16.1 (18.8) | 24.8 (33.1) |
 
 The number of PUTs is within 5% of what it was. In the second set the hypervisor kept 0eb4483's runs waiting for longer (20 to 89 processor-seconds a run, against 1 to 26),
-so some of that difference is the machine's. Its least disturbed run took 25.5 and 21.5 s. In the last set, the third pair of runs had a busier host. Three runs give no p99.
+so some of that difference is the machine's. Its least disturbed run took 25.5 and 21.5 s. In the last two sets, the third pair of runs had a busier host, and so had b3f5f688's second run.
+Its least disturbed run took 26.6 and 22.2 s, and 11.6 and 20.1 s of processor time. Three runs give no p99.
 
 ## What the main job does not show
 

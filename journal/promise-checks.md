@@ -338,7 +338,7 @@ At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from
 
 - At 3f50d1d8 the simulator passes 6,000 seeds from 720105000, and 2,000 with a fast log from 730105000. `long-stalls` now passes with seed 754291. `full-load` with that seed was first stopped after nine minutes on a busy machine, before its verdict. Left to finish, it passed, with 3.6 million operations in 834 s.
 - Volumes that ae38934 and d77f543 wrote, unmounted or crashed, mount and read right at 3f50d1d8, and mixed versions refuse each other.
-- The 191 generic tests of xfstests that pass at ae38934 also pass at d77f543, 8bb95c55 and 3f50d1d8. Test 306 needs its remount to allow devices, on every build.
+- The 191 generic tests of xfstests that pass at ae38934 also pass at d77f543, 8bb95c55, 3f50d1d8, 0c457dc2 and b3f5f688. Test 306 needs its remount to allow devices, on every build.
 - `containers` and `contained-logs` can still fail, by `unseen-writes-at-the-end-fail`.
 
 ## Rules that changed

@@ -31,7 +31,7 @@ But the cost is common under that load: over half of the programs that entered t
 
 **Attacked under load.** On a machine with three or four tasks for each processor, `repeated-moves-leave-a-lock-behind` failed about one run in five, with guards and before them, since an open by name gave `ESTALE`. No lock had two holders.
 In two traced failures the daemon's only `ESTALE` came from `give_way_to_rival`, for stand-ins. It turned those back even while a restart was due, so a call whose second try met the next move failed.
-Such a call now goes ahead under a guard. The case then held in 30 runs of 30 under that load, where it had failed 5 of 28. The cost is that for 2 s after a restart, an open by name can get a guarded node, and be [refused a free lock](left-behind-program-cannot-open-its-directory.md).
+Such a call now goes ahead under a guard. The case then held in 30 runs of 30 under that load, where it had failed 5 of 28. Two later tries did not provoke the failure on either build. The cost is that for 2 s after a restart, an open by name can get a guarded node, and be [refused a free lock](left-behind-program-cannot-open-its-directory.md).
 
 **Attacked again.** `repeated-moves-leave-a-lock-behind` held in 142 runs of 142, of which 92 had six or more tasks for each processor. But so did 64 runs on 3f2acc65 beside them, so that load did not provoke the old failure.
 Three programs that locked a moving directory by name never held it together, and no open failed. With both parents busy and one idle descriptor, 35 of 938 tries at the free lock were refused, against 7 of 660 before this last change.

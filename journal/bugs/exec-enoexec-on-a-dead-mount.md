@@ -11,4 +11,4 @@ The mount was dead each time, and none of the 52,000 calls before the kills fail
 
 **Why no fix is possible.** A cached page does not spare that read a request: `fuse_cache_read_iter` (`fs/fuse/file.c`) first asks for the file's attributes, which are never cached. A dead daemon cannot answer, and the kernel chooses the error.
 
-**Test.** That test now takes `ENOEXEC` for the daemon's death only if it has killed the daemon and a `stat` of the mount then fails as on a dead one. Otherwise the error still fails it.
+**Test.** `exec-enoexec-on-a-dead-mount`, which is expected to fail. The first test now takes `ENOEXEC` for the daemon's death only if it has killed the daemon and a `stat` of the mount then fails as on a dead one. Otherwise the error still fails it.
