@@ -11,9 +11,9 @@ fault and no error (promise 56). It came back with 363dc6bf, which [keeps strang
 
 **Cost.** One more read of `/proc`, for a caller who would have been refused.
 
-**Still open.** A daemon in another pid namespace cannot tell that process from a stranger. It could accept the directory's owner, but that was not tried.
+**What was left.** A daemon in another pid namespace could not tell that process from a stranger. It now [goes by the user who has written](forked-dot-file-locks-lose-commits-after-setuid.md).
 
-**Test.** `dot-file-locks-lose-commits-after-setuid`. `unseen-dot-file-locks-lose-commits-after-setuid` is expected to fail.
+**Test.** `dot-file-locks-lose-commits-after-setuid`.
 
 **Attacked.** The case fails on 3f2acc65 and holds now. So it does with `seteuid`, with transactions in other threads, after a child has run another program, and after the process has closed a second open of the file.
-A child that [inherits the connection](forked-dot-file-locks-lose-commits-after-setuid.md) still loses rows.
+A child that [inherits the connection](forked-dot-file-locks-lose-commits-after-setuid.md) lost rows until that later fix.

@@ -17,4 +17,4 @@ A commit that failed also failed the removal, and after a lapse it failed every 
 **Test.** `strangers-lock-directory-commits-a-private-file`, `lock-directory-hands-its-file-over` and `failed-commit-leaves-a-lock-directory`.
 
 **Attacked.** Real SQLite kept every row between two mounts, seen and unseen, with new and existing databases, `ATTACH`, `VACUUM`, mappings, a shared cache, pages of 512 bytes, a symbolic link, and a user whose right came from a further group.
-It [lost rows after `setuid`](dot-file-locks-lose-commits-after-setuid.md), a regression that remains under a daemon in another pid namespace.
+It [lost rows after `setuid`](dot-file-locks-lose-commits-after-setuid.md), a regression that has since been fixed.

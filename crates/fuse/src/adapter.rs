@@ -123,10 +123,10 @@ impl Adapter {
         self.files.get(handle).is_ok_and(|file| file.access.writes)
     }
 
-    /// Notes that the process which locks as `owner` is writing through `handle`.
-    pub(crate) fn note_writer(&self, handle: Handle, owner: u64) {
+    /// Notes that the process which locks as `owner` is writing through `handle`, as `user`.
+    pub(crate) fn note_writer(&self, handle: Handle, owner: u64, user: u32) {
         if let Ok(file) = self.files.get(handle) {
-            file.holders.lock().note_write(owner);
+            file.holders.lock().note_write(owner, user);
         }
     }
 

@@ -194,7 +194,7 @@ impl Dispatcher {
                     request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 if write_flags & FUSE_WRITE_LOCKOWNER != 0 {
-                    adapter.note_writer(Handle(fh), lock_owner);
+                    adapter.note_writer(Handle(fh), lock_owner, caller.user);
                 }
                 let write = Write {
                     caller,

@@ -19,15 +19,19 @@ pub(super) struct Holders {
     writers: BTreeSet<u64>,
     /// The user who opened it.
     user: u32,
+    /// The user who last wrote through it, or else opened it.
+    writing_user: u32,
 }
 
 impl Holders {
     pub(super) fn new(opener: Option<Thread>, user: u32) -> Self {
-        Self { opener, leaders: opener.into_iter().collect(), writers: BTreeSet::new(), user }
+        let leaders = opener.into_iter().collect();
+        Self { opener, leaders, writers: BTreeSet::new(), user, writing_user: user }
     }
 
-    pub(super) fn note_write(&mut self, owner: u64) {
+    pub(super) fn note_write(&mut self, owner: u64, user: u32) {
         self.writers.insert(owner);
+        self.writing_user = user;
     }
 
     /// Notes a truncation, a hole or a copy. Those name only their thread.
@@ -53,9 +57,9 @@ impl Holders {
         self.leaders.contains(&leader) || self.writers.contains(&owner)
     }
 
-    /// Whether `caller` is the user who opened the handle, or is one of them, whatever user it has become.
+    /// Whether `caller` is the user who opened the handle or last wrote through it, or is one of them, whatever user it has become.
     pub(super) fn include_caller(&self, caller: Caller) -> bool {
-        caller.user == self.user
+        [self.user, self.writing_user].contains(&caller.user)
             || caller.thread.leader().is_some_and(|leader| self.leaders.contains(&leader))
     }
 

@@ -1,8 +1,6 @@
-"""SQLite with `unix-dotfile` locks and `synchronous=OFF` loses commits if its programs open the database, fork, and go on in a child that becomes a user who could not open it.
+"""SQLite with `unix-dotfile` locks and `synchronous=OFF` keeps its commits if its programs open the database, fork, and go on in a child that becomes a user who could not open it.
 
 The controls are a local disk, and children that stay root.
-Cause: `Holders::include_caller` knows the process that opened the file, but not one that has inherited it, and the removal of `NAME.lock` names no owner of locks.
-Possible fix: note the process of each new writer too.
 """
 from dot_file_locks import ROWS, WRITER, rows_kept
 

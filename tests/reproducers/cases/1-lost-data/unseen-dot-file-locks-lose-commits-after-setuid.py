@@ -1,6 +1,6 @@
-"""Under daemons in another pid namespace, SQLite with `unix-dotfile` locks and `synchronous=OFF` loses commits if its programs open the database and then become a user who could not.
+"""Under daemons in another pid namespace, SQLite with `unix-dotfile` locks and `synchronous=OFF` keeps its commits if its programs open the database and then become a user who could not.
 
-Such a daemon cannot tell them from strangers, whose removal of `NAME.lock` must not commit the file. The control is programs that stay root.
+The control is programs that stay root.
 """
 from dot_file_locks import ROWS, rows_kept
 
