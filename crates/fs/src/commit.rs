@@ -167,13 +167,29 @@ impl Commits {
     }
 
     /// From now on no truncation is committed, nor any write that is staged with one. Call it before
-    /// cutting programs off: one that has emptied a file could not fill it again.
+    /// cutting programs off: one that has emptied a file could not fill it again. Rewrites whose programs
+    /// have already let go of them are spared.
     pub fn abandon_rewrites(&self) {
         self.are_rewrites_abandoned.store(true, Ordering::SeqCst);
     }
 
-    pub(crate) fn is_abandoned(&self, staged: &Staged) -> bool {
-        staged.cut.is_some() && self.are_rewrites_abandoned.load(Ordering::SeqCst)
+    /// Notes that `open` is being released, unless that may be because its program was cut off.
+    pub(crate) fn note_finished(&self, open: &OpenHandle) {
+        if !self.are_rewrites_abandoned.load(Ordering::SeqCst) {
+            open.is_finished.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn is_abandoned(&self, file: &OpenFile) -> bool {
+        self.are_rewrites_abandoned.load(Ordering::SeqCst)
+            && !self.are_owners_finished(file)
+            && file.staged.lock().cut.is_some()
+    }
+
+    fn are_owners_finished(&self, file: &OpenFile) -> bool {
+        let mut owners = self.context.open.handles_of(file.ino);
+        owners.retain(|open| open.has_staged());
+        !owners.is_empty() && owners.iter().all(|open| open.is_finished.load(Ordering::Relaxed))
     }
 
     /// Commits `ino`'s staged writes, whoever made them. The caller sees to it that no `write()` call
@@ -227,10 +243,8 @@ impl Commits {
     }
 
     async fn commit_or_refuse(&self, file: &OpenFile, step: &Step<'_>) -> Result<()> {
-        let life = match &*file.staged.lock() {
-            staged if self.is_abandoned(staged) => return Err(Errno(libc::EIO)),
-            staged => staged.life,
-        };
+        require(!self.is_abandoned(file), libc::EIO)?;
+        let life = file.staged.lock().life;
         self.context.require_writer(life)?;
         let (mut refills, mut attempts, mut reservation) = (0, 0, None);
         let committed = loop {

@@ -268,6 +268,9 @@ impl Handles {
     /// `false`. Try again after [`Filesystem::outlast_outage`](crate::Filesystem::outlast_outage).
     pub async fn try_release(&self, handle: Handle, outlasts_outage: bool) -> bool {
         let Ok(open) = self.context.open.handle(handle) else { return true };
+        if outlasts_outage {
+            self.commits.note_finished(&open);
+        }
         // Stores through a mapping can arrive after the last close.
         let has_staged = open.has_staged();
         let committed = if has_staged { self.commits.commit(handle).await } else { Ok(()) };

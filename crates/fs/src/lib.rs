@@ -180,7 +180,7 @@ impl Filesystem {
         self.context.mount.begin_unmounting();
         let mut committed = Ok(());
         for file in self.context.open.files() {
-            if self.commits.is_abandoned(&file.staged.lock()) {
+            if self.commits.is_abandoned(&file) {
                 tracing::warn!("inode {} was being rewritten, and keeps its old bytes", file.ino);
             } else {
                 committed = committed.and(self.commits.commit_file(&file).await);

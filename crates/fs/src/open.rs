@@ -62,6 +62,8 @@ pub(crate) struct OpenHandle {
     pub(crate) is_directory: bool,
     /// Whether it was opened with `O_TRUNC`.
     pub(crate) is_rewriter: AtomicBool,
+    /// Whether its program has let go of it, and left its writes to the release.
+    pub(crate) is_finished: AtomicBool,
     /// The round in which it last wrote; 0 if it never did.
     pub(crate) wrote_in: AtomicU64,
     /// If it can be mapped for writing, the number of fills that came before it was opened.
@@ -207,6 +209,7 @@ impl OpenFiles {
             file: file.clone(),
             is_directory: stat.attributes.kind == Kind::Directory,
             is_rewriter: AtomicBool::new(false),
+            is_finished: AtomicBool::new(false),
             life,
             wrote_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
