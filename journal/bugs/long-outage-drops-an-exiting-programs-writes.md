@@ -21,10 +21,9 @@ Nor does that close undo an earlier report, so writes that have failed to a livi
 
 **Cost.** The writes stay in memory for as long as the outage lasts. A failed close reads `/proc` twice.
 
-**Still open.** The kernel also discards the errors of the closes that `exec` makes, and a daemon in another pid namespace cannot tell an exit from a `close`. Making every release wait would cover both, but would commit,
-however much later, writes that a program was told had failed. That was not tried.
+**What was left.** The closes of `exec`, and exits that the daemon cannot see, have [an entry of their own](long-outage-drops-writes-at-an-unseen-exit-or-an-exec.md).
 
-**Test.** `long-outage-drops-an-exiting-programs-writes` and `exit-revives-a-failed-closes-writes`. `long-outage-drops-writes-at-an-unseen-exit-or-an-exec` is expected to fail.
+**Test.** `long-outage-drops-an-exiting-programs-writes` and `exit-revives-a-failed-closes-writes`.
 
 **Attacked.** In outages of 100 and 175 s, the next holder on another mount found the writes in all 28 scenes: `flock` and `fcntl`, a lock file opened first or last, and an exit, a second thread, `abort`, `SIGKILL` or `SIGTERM`, also amid a `close`.
 On 3f2acc65 the longer outage lost them. The kept writes never replaced a later, synced write, from either mount. If their mount is cut off as the outage ends, a reader that takes no lock still finds the old bytes, as it did before.

@@ -117,6 +117,21 @@ impl Thread {
         self.read("status").is_some_and(|status| field(&status, "FDSize:") == Some("0"))
     }
 
+    /// Whether it is seen to have a program's code mapped. It has none while an exit or `exec` closes its files.
+    fn has_code(self) -> bool {
+        let Some(status) = self.read("status") else { return false };
+        ["VmExe:", "VmLib:"].iter().any(|name| field(&status, name).is_some_and(|it| it != "0 kB"))
+    }
+
+    /// Whether it is seen to be in `close`, which returns the outcome of the FLUSH that it waits for. The kernel
+    /// discards that in an exit, `exec`, `dup2` and `close_range`.
+    pub(crate) async fn will_hear_of_flush(self) -> bool {
+        // This must come first, since a look at its call would block in `exec`.
+        self.has_code()
+            && !self.is_being_killed()
+            && self.waiting_call().await.is_some_and(|call| call.number == libc::SYS_close)
+    }
+
     /// Returns if it is seen to be killed. The kernel's INTERRUPT is no sign of that, since it comes for any signal.
     pub(crate) async fn killed(self) {
         loop {

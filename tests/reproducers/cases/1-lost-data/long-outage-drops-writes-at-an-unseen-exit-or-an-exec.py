@@ -1,6 +1,6 @@
-"""A long outage throws away the writes to a file that is closed by `exec`, or by an exit under a daemon in another pid namespace. No call fails.
+"""A long outage keeps the writes to a file that is closed by `exec`, or by an exit under a daemon in another pid namespace.
 
-The kernel discards the errors of those closes, but the daemon takes them for reported, as it would those of `close`.
+The kernel discards the errors of those closes, so nobody hears of them.
 """
 import time
 

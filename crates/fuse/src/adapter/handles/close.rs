@@ -35,8 +35,8 @@ impl Handles {
             }
             false => Ok(()),
         };
-        // A program that is ending never hears of a failure, so that leaves the writes to the release.
-        if committed.is_ok() || !(thread.is_exiting() || thread.is_being_killed()) {
+        // A failure that its program may never hear of leaves the writes to the release.
+        if committed.is_ok() || thread.will_hear_of_flush().await {
             file.has_close_failed.store(committed.is_err(), Ordering::Relaxed);
         }
         let unlocked = self.locks.unlock_at_close(&file, lock_owner, caller).await;
