@@ -321,3 +321,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | `long-outage-drops-an-exiting-programs-writes`, `dot-file-locks-lose-commits-after-setuid` (3bd738d7) and `trimmed-log-forgets-an-old-size` (e0189402) left the list | **Stricter.** Each fails on 3f2acc65, and must now hold. The second's helpers moved to `dot_file_locks.py` word for word, and its `run` is unchanged. |
 | `cut-before-a-short-pause-hides-a-poller` left the list (deb20983) | **Stricter.** Only its docstring changed, and it fails on 3f2acc65. It now holds because the mount does not poll so soon, as does `short-pause-hides-no-poller`. |
 | `resumed-commit-moves-an-append-whose-reader-stalled` went back on the list, and `two-stalls-lapse-over-a-log-that-nobody-read` and `make-misses-an-edit-behind-a-redated-output` left it (99ba9ff1) | **Looser for the first, and rightly**: its fix was undone, and the known issues say so. **Stricter** for the others, which fail on 3f2acc65. Only docstrings changed. |
+
+## When a cut and a deferred close stopped excusing old pages
+
+| Change | Verdict |
+| --- | --- |
+| The history checker no longer excuses a mapping or a blind `sendfile` beside a deferred close, and on a mount that is cut off excuses only one that finds nothing (8c1dcc48) | **Stricter.** Every read that is set aside now was set aside before: the terms for pauses and stalls, and the 3 s, are unchanged. The old test moved from a cut to a pause, and fails if another mount's pause is let in. The new one fails if a cut excuses old bytes, or nothing. The move left one gap in the tests, though not in the rule: all 55 still pass if *another* mount's cut, or one long past, excuses an empty read. No test has a deferred close beside such a read. |
