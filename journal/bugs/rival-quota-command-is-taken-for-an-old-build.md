@@ -12,4 +12,4 @@
 
 **Test.** `rival-quota-command-is-taken-for-an-old-build`.
 
-**Attacked.** The case fails on 36ff6e0c and holds at eea4a4d9. With a third command, [the false reason remains](two-rival-quota-commands-are-taken-for-an-old-build.md). And a command now counts again for as long as a rival keeps removing the quota, without a word: 50 s in one run.
+**Attacked.** The case fails on 36ff6e0c and holds at eea4a4d9. With a third command, [the false reason remained](two-rival-quota-commands-are-taken-for-an-old-build.md). And a command now counts again for as long as a rival keeps removing the quota, without a word: 50 s in one run.

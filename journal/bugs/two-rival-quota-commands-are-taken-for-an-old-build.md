@@ -1,4 +1,4 @@
-# `tarn quota` still blamed an old build if it had two rivals (open)
+# `tarn quota` still blamed an old build if it had two rivals
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `count` blames the steward [if there is a record that has not been counted](rival-quota-command-is-taken-for-an-old-build.md). That record can be the third command's, made after the compaction.
 
-**Not fixed.** Counting again before blaming the steward would only make it rarer, since the rivals can do the same again. The command needs to tell its own record from a later one, or to ask the steward.
+**Fix.** The steward is never blamed. Quotas came in version 11 of the protocol, and a mount joins only a steward of its own version, so every steward that the command can meet knows of them.
+If the volume has not been counted, a rival is the reason, and the command begins again.
 
-**Test.** `two-rival-quota-commands-are-taken-for-an-old-build`, which is expected to fail.
+**Cost.** Another count, in that race alone.
+
+**Test.** `two-rival-quota-commands-are-taken-for-an-old-build`.

@@ -127,11 +127,6 @@ impl Quotas {
         Ok(count.map(Count::space))
     }
 
-    /// Whether there is a quota, even one that has not been counted.
-    pub async fn is_set(&self) -> Result<bool> {
-        Ok(self.context.mount.glimpse(usage::quota).await?.is_some())
-    }
-
     /// Sets the quota, or removes it, and waits until that is durable. A volume that had none is
     /// counted by the next compaction. Until then [`Self::space`] cannot be trusted, so set no limit before.
     pub async fn set(&self, quota: Option<Quota>) -> Result<()> {

@@ -102,20 +102,14 @@ async fn set(filesystem: &Filesystem, args: &Args, is_counted: bool) -> Result<b
     Ok(set != Some(Quota::default()))
 }
 
-/// Has a compaction count all that came before the mounts began to tally their changes.
+/// Has a compaction count all that came before the mounts began to tally their changes. If a rival
+/// removes the quota meanwhile, nothing is counted, and [`set`] begins again.
 async fn count(filesystem: &Filesystem) -> Result<(), Failure> {
     // What other mounts did just before is soon stored. Anything later is left for the next compaction.
     if filesystem.status().await?.mounts.len() > 1 {
         tokio::time::sleep(Timing::READ_LEASE).await;
     }
-    filesystem.collect_garbage().await.map_err(unfinished)?;
-    let is_counted = filesystem.quotas.space().await.map_err(unfinished)?.is_some();
-    // If a rival has removed the quota, there was nothing to count, and `set` begins again.
-    if is_counted || !filesystem.quotas.is_set().await.map_err(unfinished)? {
-        return Ok(());
-    }
-    Err(Failure::new("its steward is a build that knows nothing of quotas")
-        .hint("Upgrade its mounts, or wait until it is paused."))
+    filesystem.collect_garbage().await.map_err(unfinished)
 }
 
 fn unfinished(_: Errno) -> Failure {

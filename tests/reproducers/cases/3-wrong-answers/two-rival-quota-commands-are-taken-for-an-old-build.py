@@ -1,8 +1,5 @@
 """One `tarn quota` sets a volume's first limit. A second removes the quota before it is counted, and a third then begins to set another.
-The first fails, and says that the steward is a build that knows nothing of quotas.
-
-Cause: `count` finds the third command's record, which came too late for its compaction, and takes it for its own.
-Fix: ask the steward whether it knows of quotas, or count again before blaming it.
+The first must succeed.
 """
 import threading
 import time
