@@ -1,4 +1,4 @@
-# `make` misses a file in a directory that was made for one moved aside
+# `make` missed a file in a directory that was made for one moved aside
 
 **Found by** a tester of [the fix for remade directories](make-misses-a-file-in-a-remade-directory.md).
 
@@ -6,4 +6,9 @@
 
 **Cause.** `Meanwhile::as_others_know` finds the old directory, but `stale_names` has only the names that a lost change has touched. The old source keeps its name, so nothing connects the read of it with the new file. The bug is older than that fix.
 
-**Test.** `make-misses-a-file-in-a-directory-made-for-one-moved-aside`. If the old tree is removed instead, it holds.
+**Fix.** For each name that it gives in such a directory, the redo looks up its *namesake* in the old one (`Meanwhile::namesakes`). A file is dated afresh if its namesake has been read, and a directory
+stands in for its namesake, so this goes to any depth. A link that has been read is followed, in the tree as the redo has left it so far.
+
+**Cost.** One lookup for each such name, in a redo alone. An output whose namesake was only read is now dated afresh too, as it is when the old tree is removed.
+
+**Test.** `make-misses-a-file-in-a-directory-made-for-one-moved-aside` and `make-misses-a-file-in-a-tree-that-replaces-another`. The second has links, deeper trees, and the files that must keep their times.

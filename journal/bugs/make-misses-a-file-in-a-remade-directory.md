@@ -12,4 +12,4 @@
 
 **Test.** `make-misses-a-file-in-a-remade-directory`.
 
-**Attacked.** With a tree that is remade twice, one that is moved aside and then removed, a source that is moved out first, and a save by rename. All hold. The bug remains [if the old tree is only moved aside](make-misses-a-file-in-a-directory-made-for-one-moved-aside.md).
+**Attacked.** With a tree that is remade twice, one that is moved aside and then removed, a source that is moved out first, and a save by rename. All hold. The bug remained [if the old tree is only moved aside](make-misses-a-file-in-a-directory-made-for-one-moved-aside.md).

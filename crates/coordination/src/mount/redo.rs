@@ -20,6 +20,7 @@ use tarn_format::{
 
 use self::locks::locks_of;
 use self::meanwhile::Meanwhile;
+pub(super) use self::meanwhile::Namesakes;
 use super::record::Record;
 use super::view::View;
 use crate::lease::Lease;
@@ -221,13 +222,13 @@ impl Redo {
     }
 
     /// Returns the files whose bytes the step may have changed, if there was a step to take.
-    pub(super) fn finish_step(&mut self) -> Option<Vec<Ino>> {
+    pub(super) fn finish_step(&mut self, namesakes: &Namesakes) -> Option<Vec<Ino>> {
         let step = self.pending.pop_front()?;
         if self.pending.is_empty() {
             self.tallies.clear();
         }
         let Step::Repeat(change) = step else { return Some(Vec::new()) };
-        self.meanwhile.note_redone(&change);
+        self.meanwhile.note_redone(&change, namesakes);
         if change.lock_change().is_none() {
             tracing::trace!("made a lost change again");
         }

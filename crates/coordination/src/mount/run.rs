@@ -292,7 +292,9 @@ impl Shared {
             tracing::trace!(writer = writer.id.0, sequence, "made a change");
         }
         // While a step is pending, the transaction can only have been that step.
-        if let Some(files) = succeeded.then(|| writer.outbox.redo.finish_step()).flatten() {
+        if let Some(files) =
+            succeeded.then(|| writer.outbox.redo.finish_step(&effects.namesakes)).flatten()
+        {
             writer.changed_files.extend(files);
             if !writer.outbox.redo.is_pending() {
                 tracing::info!("this mount has made again all that it had not stored");

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use super::holdings::{Holdings, Tenure};
 use super::in_use::{Registry, Stake};
 use super::record::Record;
+use super::redo::Namesakes;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
@@ -70,6 +71,8 @@ pub(super) struct Effects {
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Option<Ino>,
     pub(super) uses: Vec<(Ino, Use)>,
+    /// Found only by a step of a redo.
+    pub(super) namesakes: Namesakes,
     pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,

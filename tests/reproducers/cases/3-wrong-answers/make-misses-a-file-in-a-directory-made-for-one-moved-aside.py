@@ -1,8 +1,4 @@
-"""`make` misses a new source for good, if a mount moves a tree aside, makes its directories again, saves the source there, and stalls.
-
-`Meanwhile::as_others_know` finds the old directory, but the old name counts as read only if a lost change has removed it, and here it stays. The same happens
-if the directory takes the place of a link. The redo could look the name up in the old directory.
-"""
+"""`make` builds again if a mount moves a tree aside, makes its directory again, saves a new source there, and stalls."""
 import shutil
 import subprocess
 import threading

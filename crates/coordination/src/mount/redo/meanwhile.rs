@@ -10,9 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Time, Value};
 
 use super::Change;
+use super::ties::destinations;
 use super::times::postpone;
 use crate::message::Use;
 use crate::mount::record::Record;
+use crate::mount::transaction::{Incomplete, Transaction};
+
+/// For the names that a change gives, the inodes to which their paths led on other mounts.
+pub(in crate::mount) type Namesakes = BTreeMap<Key, Ino>;
 
 #[derive(Default)]
 pub(in crate::mount) struct Meanwhile {
@@ -23,9 +28,9 @@ pub(in crate::mount) struct Meanwhile {
     remade: BTreeSet<Ino>,
     /// The names under which others have read what is no longer there.
     stale_names: BTreeSet<Key>,
-    /// The first directory that has been taken from each name.
-    vacated: BTreeMap<Key, Ino>,
-    /// For each directory that has been put under such a name, that first one.
+    /// The first directory or link that has been taken from each name.
+    vacated: BTreeMap<Key, Entry>,
+    /// The namesake of each directory that has been given a name.
     predecessors: BTreeMap<Ino, Ino>,
     /// The inodes whose times may differ from those that the later changes found.
     redated: BTreeSet<Ino>,
@@ -93,9 +98,43 @@ impl Meanwhile {
         self.redated.contains(&ino)
     }
 
+    /// The namesakes in `change`. A tree that was only moved aside still has its names, so those are looked up.
+    pub(super) fn namesakes(
+        &self,
+        change: &Change,
+        reader: &mut Transaction<'_>,
+    ) -> Result<Namesakes, Incomplete> {
+        let mut namesakes = Namesakes::new();
+        for (name, old, new) in change.names() {
+            let Some(new) = new else { continue };
+            let known = self.as_others_know(name);
+            let former = match self.vacated.get(&known) {
+                // A lease would make this a premise, and the change does not depend on it.
+                None if known != *name => reader.glimpse(&known)?.or(old),
+                vacated => vacated.copied().or(old),
+            };
+            let namesake = match former {
+                Some(Entry { ino: link, kind: Kind::Symlink })
+                    if new.kind == Kind::Directory && self.may_have_been_read(link) =>
+                {
+                    destinations(known.ino(), link, reader)?.pop()
+                }
+                former => former.map(|it| it.ino),
+            };
+            namesakes.extend(namesake.map(|ino| (name.clone(), ino)));
+        }
+        Ok(namesakes)
+    }
+
     /// Dates from `now` the files that `change` would otherwise make look too old.
-    pub(super) fn redate(&self, change: &Change, record: &mut Record, now: Time) {
-        for ino in self.outdated_by(change) {
+    pub(super) fn redate(
+        &self,
+        change: &Change,
+        namesakes: &Namesakes,
+        record: &mut Record,
+        now: Time,
+    ) {
+        for ino in self.outdated_by(change, namesakes) {
             record.edit_attributes(ino, |attributes| {
                 let changed = postpone(attributes.changed, now);
                 attributes.modified = if attributes.changed < now { changed } else { now };
@@ -104,30 +143,31 @@ impl Meanwhile {
         }
     }
 
-    pub(super) fn note_redone(&mut self, change: &Change) {
+    pub(super) fn note_redone(&mut self, change: &Change, namesakes: &Namesakes) {
         let outdated: Vec<_> =
-            self.outdated_by(change).chain(self.busy_directories_of(change)).collect();
+            self.outdated_by(change, namesakes).chain(self.busy_directories_of(change)).collect();
         self.redated.extend(outdated);
-        let stale: Vec<_> = self.stale_names_of(change).collect();
+        let stale: Vec<_> = self.stale_names_of(change, namesakes).collect();
         for (name, successor) in stale {
             self.stale_names.insert(name.clone());
             self.uses.extend(successor.map(|file| (file, Use::Read)));
         }
-        let directory =
-            |entry: Option<Entry>| Some(entry.filter(|it| it.kind == Kind::Directory)?.ino);
         for (name, old, new) in change.names() {
-            let name = self.as_others_know(name);
-            if let Some(old) = directory(old) {
-                self.vacated.entry(name.clone()).or_insert(old);
+            if let Some(old) = old
+                && matches!(old.kind, Kind::Directory | Kind::Symlink)
+                && !self.remade.contains(&old.ino)
+            {
+                self.vacated.entry(self.as_others_know(name)).or_insert(old);
             }
-            self.predecessors.extend(directory(new).zip(self.vacated.get(&name).copied()));
+            let directory = new.filter(|it| it.kind == Kind::Directory).map(|it| it.ino);
+            self.predecessors.extend(directory.zip(namesakes.get(name).copied()));
         }
         let keys = change.record.changes.keys();
         let inodes = keys.filter(|key| key.part() == Some(Part::Attributes));
         self.remade.extend(inodes.filter(|key| change.found(key).is_none()).map(Key::ino));
     }
 
-    fn outdated_by(&self, change: &Change) -> impl Iterator<Item = Ino> {
+    fn outdated_by(&self, change: &Change, namesakes: &Namesakes) -> impl Iterator<Item = Ino> {
         change.record.dated.iter().copied().filter(|&ino| {
             let key = Key::first_of(ino);
             let stamp = |bytes: &bytes::Bytes| {
@@ -137,7 +177,9 @@ impl Meanwhile {
             let is_rewritten =
                 change.found(&key).is_some_and(|it| stamp(it) != after.and_then(stamp));
             (is_rewritten && self.may_have_been_read(ino))
-                || self.stale_names_of(change).any(|(_, successor)| successor == Some(ino))
+                || self
+                    .stale_names_of(change, namesakes)
+                    .any(|(_, successor)| successor == Some(ino))
         })
     }
 
@@ -145,13 +187,16 @@ impl Meanwhile {
     fn stale_names_of<'a>(
         &self,
         change: &'a Change,
+        namesakes: &Namesakes,
     ) -> impl Iterator<Item = (&'a Key, Option<Ino>)> {
-        let stale = change.names().filter(|(name, old, _)| {
+        let stale = change.names().filter(|(name, old, new)| {
             // That a name is absent is learnt by listing its directory.
             let seen = old.map_or(name.ino(), |entry| entry.ino);
+            let namesake = namesakes.get(name).filter(|it| new.is_some_and(|new| new.ino != **it));
             self.stale_names.contains(name)
                 || self.stale_names.contains(&self.as_others_know(name))
                 || self.may_have_been_read(seen)
+                || namesake.is_some_and(|it| self.may_have_been_read(*it))
         });
         stale.map(|(name, _, new)| (name, new.filter(|it| it.kind == Kind::File).map(|it| it.ino)))
     }

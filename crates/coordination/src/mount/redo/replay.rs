@@ -182,7 +182,8 @@ impl Redo {
                 _ => {}
             }
         }
-        self.meanwhile.redate(change, &mut record, now);
+        reader.effects.namesakes = self.meanwhile.namesakes(change, reader)?;
+        self.meanwhile.redate(change, &reader.effects.namesakes, &mut record, now);
         // Names that others have changed since came after these times were set, and so must move them.
         for directory in self.meanwhile.busy_directories_of(change) {
             // This brings the changes of names that are not stored yet, and their tallies with them.

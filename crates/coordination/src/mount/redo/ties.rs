@@ -62,8 +62,8 @@ impl Meanwhile {
 }
 
 /// The inodes to which `link` in `directory` may lead. Where other mounts are mounted is not known, so
-/// any beginning of an absolute path may stand for the root.
-fn destinations(
+/// any beginning of an absolute path may stand for the root. The shortest such beginning comes last.
+pub(super) fn destinations(
     directory: Ino,
     link: Ino,
     reader: &mut Transaction<'_>,
