@@ -23,4 +23,4 @@ Each guard takes a thread, and keeps the mount busy for a moment after the last 
 No call failed, and no lock had two holders. Before, over a fifth of the opens from inside failed. Before the earlier fix, most grants had two holders.
 
 **Attacked again.** Daemons were killed, ended by SIGTERM and detached while they held a guard. Beside three programs that kept taking guards, they were killed, ended and paused, the store was paused, and those programs were killed.
-Nothing hung, and thousands of guards left no thread or descriptor behind. A plain `umount` was refused for 3 ms after the last close, and `tarn umount` was not. One user can [use up the guards of all](other-users-guards-leave-a-lock-two-holders.md).
+Nothing hung, and thousands of guards left no thread or descriptor behind. A plain `umount` was refused for 3 ms after the last close, and `tarn umount` was not. One user could [use up the guards of all](other-users-guards-leave-a-lock-two-holders.md).

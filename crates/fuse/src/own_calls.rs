@@ -25,7 +25,7 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 use tokio::time::timeout;
 
 use self::attempt::attempt;
-pub(crate) use self::directory_lock::Guard;
+pub(crate) use self::directory_lock::{Guard, GuardPermit};
 pub(crate) use self::target::{NAME_BYTES, Target, node_of, step};
 use crate::caller::Caller;
 use crate::dentry::NodeId;

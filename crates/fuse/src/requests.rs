@@ -256,7 +256,7 @@ impl Dispatcher {
 
             // Open directories.
             FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
-                let claim = adapter.namespace.claim(thread, node).await?;
+                let claim = adapter.namespace.claim(caller, node).await?;
                 adapter.cache.settle_owner(node, thread).await;
                 adapter.listings.open_directory(node, claim).await
             }),

@@ -11,8 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use super::Namespace;
 use super::moves::{Obstacle, Outcome, Route};
+use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
-use crate::own_calls::Guard;
+use crate::own_calls::{Guard, GuardPermit};
 use crate::threads::Thread;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -25,27 +26,33 @@ const LOANS_MAX: usize = 16;
 
 impl Namespace {
     /// Sees to it that `place` has a guard for `directory`. If none can be had, this fails while the rival is locked.
+    /// It always fails for a user who has too many.
     pub(super) async fn guard(
         &'static self,
-        caller: Thread,
+        caller: Caller,
         directory: NodeId,
         place: &OnceCell<Guard>,
     ) -> Result<()> {
-        // A name that has been lent must be taken back whoever is waiting.
         let guard = async || {
-            tokio::spawn(self.make_guard(caller, directory)).await.ok().flatten().ok_or(())
+            let permit = GuardPermit::try_take(caller).ok_or(Errno(libc::ENFILE))?;
+            // A name that has been lent must be taken back whoever is waiting.
+            let made = tokio::spawn(self.make_guard(caller.thread, directory, permit)).await;
+            made.ok().flatten().ok_or(Errno(libc::ESTALE))
         };
-        if place.get_or_try_init(guard).await.is_err()
-            && let Some(rival) = self.nodes.rival_of(directory)
-            && self.own_calls.is_locked(self.cache.target(rival), caller).await
-        {
-            return Err(Errno(libc::ESTALE));
-        }
-        Ok(())
+        let Err(error) = place.get_or_try_init(guard).await else { return Ok(()) };
+        let Some(rival) = self.nodes.rival_of(directory) else { return Ok(()) };
+        let is_refused = error == Errno(libc::ENFILE)
+            || self.own_calls.is_locked(self.cache.target(rival), caller.thread).await;
+        if is_refused { Err(error) } else { Ok(()) }
     }
 
-    async fn make_guard(&'static self, caller: Thread, directory: NodeId) -> Option<Guard> {
-        let try_guard = || self.own_calls.guard(self.cache.target(directory), caller);
+    async fn make_guard(
+        &'static self,
+        caller: Thread,
+        directory: NodeId,
+        permit: GuardPermit,
+    ) -> Option<Guard> {
+        let try_guard = || self.own_calls.guard(self.cache.target(directory), caller, &permit);
         let mut guard = try_guard().await;
         for _ in 0..TRIES_MAX {
             if guard.is_some() || self.nodes.rival_of(directory).is_none() {

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
+use crate::caller::Caller;
 use crate::dentry::NodeId;
 use crate::nodes::Claim;
 use crate::threads::Thread;
@@ -48,15 +49,15 @@ impl Namespace {
     /// Call this for each OPENDIR, and keep what it returns for as long as the handle.
     pub(crate) async fn claim(
         &'static self,
-        caller: Thread,
+        caller: Caller,
         directory: NodeId,
     ) -> Result<Option<Claim>> {
         // The daemon takes no locks, and nothing leads to a dead node but the inside of it.
-        if self.own_calls.node_of(caller).is_some() || self.nodes.is_dead(directory) {
+        if self.own_calls.node_of(caller.thread).is_some() || self.nodes.is_dead(directory) {
             return Ok(None);
         }
         if self.nodes.rival_of(directory).is_some() {
-            Box::pin(self.give_way_to_rival(caller, directory)).await?;
+            Box::pin(self.give_way_to_rival(caller.thread, directory)).await?;
         }
         let (claim, place) = self.nodes.claim(directory);
         match place {

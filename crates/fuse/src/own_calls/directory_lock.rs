@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::thread;
 use std::time::Duration;
@@ -10,10 +11,13 @@ use rustix::fs::{FlockOperation, Mode, OFlags, flock, openat};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{OwnCalls, Target};
+use crate::caller::Caller;
 use crate::threads::{Shares, Thread};
 
 /// The threads that hold such a lock, for as long as a user keeps a directory open.
-static SHARES: Shares = Shares::of(64);
+static SHARES: Shares<u32> = Shares::of(64);
+/// Those of all the callers that cannot be seen, whose many ids may be one user's.
+static POOLS: Shares = Shares::of(1024);
 /// Another call of ours may be about to let go of the lock, but nothing tells it from a program.
 const TRIES_MAX: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -21,15 +25,36 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// Keeps programs from locking a directory by one of its nodes, until it is dropped.
 pub(crate) struct Guard {
     _release: Sender<Infallible>,
-    _place: OwnedSemaphorePermit,
+    _permit: GuardPermit,
+}
+
+/// Counts a guard's thread against a user.
+#[derive(Clone)]
+pub(crate) struct GuardPermit {
+    _places: Arc<[OwnedSemaphorePermit; 2]>,
+}
+
+impl GuardPermit {
+    pub(crate) fn try_take(caller: Caller) -> Option<Self> {
+        let seen = caller.thread.process().map(|process| process.user);
+        let places = [SHARES.try_take_for(seen.unwrap_or(caller.user))?, POOLS.try_take_for(seen)?];
+        Some(Self { _places: Arc::new(places) })
+    }
 }
 
 impl OwnCalls {
-    /// Gives `None` if `directory` is out of reach or locked, or if the user has no thread left.
-    pub(crate) async fn guard(&'static self, directory: Target, caller: Thread) -> Option<Guard> {
-        let place = SHARES.try_take(caller)?;
+    /// Gives `None` if `directory` is out of reach or locked.
+    pub(crate) async fn guard(
+        &'static self,
+        directory: Target,
+        caller: Thread,
+        permit: &GuardPermit,
+    ) -> Option<Guard> {
         let make = |inode: BorrowedFd<'_>| hold(open(inode).filter(lock)?);
-        Some(Guard { _release: self.on_inode(directory, caller, make).await?, _place: place })
+        Some(Guard {
+            _release: self.on_inode(directory, caller, make).await?,
+            _permit: permit.clone(),
+        })
     }
 
     /// Whether a program is found to hold a lock on `directory`.

@@ -25,7 +25,7 @@ impl Shares {
 
     /// The same, if there is one now.
     pub(crate) fn try_take(&self, thread: Thread) -> Option<OwnedSemaphorePermit> {
-        self.share_of(thread.process().map(|process| process.user)).try_acquire_owned().ok()
+        self.try_take_for(thread.process().map(|process| process.user))
     }
 }
 
@@ -36,6 +36,10 @@ impl<Holder: Ord> Shares<Holder> {
 
     pub(crate) async fn take_for(&self, holder: Holder) -> OwnedSemaphorePermit {
         self.share_of(holder).acquire_owned().await.expect("a share is never closed")
+    }
+
+    pub(crate) fn try_take_for(&self, holder: Holder) -> Option<OwnedSemaphorePermit> {
+        self.share_of(holder).try_acquire_owned().ok()
     }
 
     fn share_of(&self, holder: Holder) -> Arc<Semaphore> {

@@ -1,8 +1,4 @@
-"""A moved directory's lock gets two holders under a daemon in a container, if another user keeps 64 directories open in which it has been left behind.
-
-Cause: each user has 64 guards, and callers that the daemon cannot see count as one user. With none left, the open goes ahead
-unless the first node is locked already (crates/fuse/src/namespace/guards.rs).
-Fix: hold all guards on one thread, so that they need no limit.
+"""A moved directory's lock has one holder under a daemon in a container, though another user keeps 64 directories open in which it has been left behind.
 """
 import fcntl
 import os
