@@ -1,0 +1,9 @@
+# SIGTERM leaves a moved mount behind (open)
+
+**Found by** a tester of the operator's tools, at 9335c3d8.
+
+**How it showed.** A directory above a mount point was renamed, and the daemon was sent SIGTERM. It saved everything and exited, and its mount stayed, dead, until `tarn umount`.
+
+**Cause.** As it ends, the daemon detaches its mount only if that is still the uppermost at the path on which it was started.
+
+**Test.** `sigterm-leaves-a-moved-mount-behind`, which is expected to fail.
