@@ -52,6 +52,8 @@ PROFILES = {
              "pause:shared:5 kill:steward clients flaky:10 outage:8",
     "rough": "pause:reader:6 pause:steward:6 pause:shared+reader:8 kill:reader term:reader walled:drop walled:reject slow:20:700 slow:20:1700 slow:20:1700&kill:steward "
              "last:killed_sqlite:kill last:killed_sqlite:pause last:killed_sqlite:cut quota:pause quota:cut quota:pause quota:cut",
+    "wires": "fray:steward:10:resets fray:shared:10:resets fray:apart+beside:10:resets fray:steward:10:loss fray:beside:10:loss fray:steward:10:large fray:apart:10:large "
+             "fray:steward:8:deaf fray:beside:8:mute fray:steward:8:pair stutter:steward:12 stutter:apart+beside:12 stutter:all:12 restart:3 restart:1&kill:steward",
     "races": "clients handover rest:30",
     "self-test": "kill:quiet kill:quiet kill:quiet kill:all outage:10 pause:apart:5 handover pause:shared+shared+shared+reader:35 clients "
                  "last:sqlite:kill last:unlock:kill last:fsync:kill last:removal:pause last:killed_sqlite:kill quota:pause",
@@ -397,6 +399,51 @@ class Run:
             hold(seconds)
             for node in nodes:
                 self.rig.heal(node.name)
+
+    def fray(self, whom, seconds, how):
+        """A network that fails in part. It excuses what a cut does."""
+        nodes = self.pick(whom)
+        other = f"10.200.0.{self.pick('beside')[0].number + 2}" if how == "pair" else None
+        inward, outward = {
+            "resets": ["tcp flags & (syn | rst) == 0 numgen random mod 100 < 2 reject with tcp reset"] * 2,
+            "loss": ["numgen random mod 100 < 15 drop"] * 2,
+            "large": ["meta length > 1200 drop"] * 2,  # as with a wrong MTU: heartbeats pass, and data does not
+            "deaf": ["drop", "accept"],
+            "mute": ["accept", "drop"],
+            "pair": [f"ip saddr {other} drop", f"ip daddr {other} drop"],
+        }[how]
+        with self.fault("cut", nodes + self.struck[-1:] * bool(other), what="both" if how in ("deaf", "mute") else "part", how=how) as hold:
+            for node in nodes:
+                sh(*self.rig.host(node.name), "nft", f"""table ip fray {{
+                    chain i {{ type filter hook input priority 0; iifname eth0 {inward}; }}
+                    chain o {{ type filter hook output priority 0; oifname eth0 {outward}; }}
+                }}""")
+            hold(seconds)
+            for node in nodes:
+                self.rig.heal(node.name)
+
+    def stutter(self, whom, seconds):
+        """Pauses of about the length that gets a mount suspended, with only moments between them."""
+        def shake(node):
+            while self.now() < end:
+                self.rig.pause(node.name)
+                time.sleep(self.random.uniform(.3, 2.6))
+                self.rig.resume(node.name)
+                time.sleep(self.random.uniform(.01, .5))
+        nodes, end = self.pick(whom), self.now() + float(seconds)
+        with self.fault("pause", nodes, how="stutter") as hold:
+            hold(0)
+            self.each(shake, nodes)
+
+    def restart(self, seconds):
+        """Kills the store, whose port then refuses connections, and starts it again."""
+        rig, address = self.rig, self.stores[0].removeprefix("http://")
+        with self.fault("outage", how="killed", commits=len(self.stores) == 1) as hold:
+            os.kill(rig.pids["store"], signal.SIGKILL)
+            hold(seconds)
+            store = subprocess.Popen([rig.binary, "store", "--dir", self.home / "store", "--listen", address, "--no-sync", "--latency-ms", "20-80"], stdout=subprocess.PIPE, env=rig.env)
+            rig.pids["store"] = store.pid
+            assert store.stdout.readline()
 
     def outage(self, seconds):
         stores, how = self.random.sample(self.stores, self.random.randint(1, len(self.stores))), self.random.choice(["down", "silent"])
