@@ -1,0 +1,10 @@
+# An export in a user namespace drops modes and times (open)
+
+**Found by** a tester of the operator's tools, at 9335c3d8.
+
+**How it showed.** A user who was not root ran `tarn export` in a user namespace that did not map the files' owner. It reported that every file lacked some attributes,
+and left each with mode 0600 and the present time. Outside the namespace the same user's export was complete.
+
+**Cause.** `chown` gives `EINVAL` for an id that is not mapped. The export takes only `EPERM`, `EACCES` and `EOPNOTSUPP` for refusals, and after any other error leaves the copy private.
+
+**Test.** `export-in-a-user-namespace-drops-modes-and-times`, which is expected to fail.
