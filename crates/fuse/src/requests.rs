@@ -194,7 +194,7 @@ impl Dispatcher {
                     request.take()?;
                 adapter.note_handle_used(Handle(fh));
                 if write_flags & FUSE_WRITE_LOCKOWNER != 0 {
-                    adapter.note_writer(Handle(fh), lock_owner);
+                    adapter.note_writer(Handle(fh), lock_owner, caller.user);
                 }
                 let write = Write {
                     caller,
@@ -256,7 +256,7 @@ impl Dispatcher {
 
             // Open directories.
             FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
-                let claim = adapter.namespace.claim(thread, node).await?;
+                let claim = adapter.namespace.claim(caller, node).await?;
                 adapter.cache.settle_owner(node, thread).await;
                 adapter.listings.open_directory(node, claim).await
             }),
