@@ -8,7 +8,7 @@
 
 **Fix.** That fix is undone, so an idle mount's stall dates nothing afresh. The bug that it cured is open again.
 
-**Still open** after a listing, or a read of the old output. Once a redo has dated one file afresh, it could do so for all its later saves. That was considered and not tried, since it moves outputs that nobody has read
-past other mounts' edits of their sources, which `make` would then miss instead.
+**Still open** after a listing, or a read of the old output. Once a redo has dated one file afresh, it could do so for all its later saves. A prototype of that made the case hold. But it moves outputs that nobody has read
+past other mounts' edits of their sources, which `make` then misses instead (`resumed-build-keeps-an-unread-output-old`), so it was dropped. The redo cannot tell a source from an output.
 
 **Test.** `make-misses-an-edit-behind-a-redated-output`, and `make-misses-an-edit-after-a-listing`, which is expected to fail. Without the listing, it holds.

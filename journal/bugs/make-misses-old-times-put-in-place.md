@@ -21,7 +21,7 @@ Programs use those pairs as locks, and each turn at such a lock now costs one PU
 
 **A call that gives way.** One that is [in the way of a directory's move](slow-rename-leaves-a-lock-behind.md) cannot wait for the store. It now offers its batch to the steward, and waits up to 0.1 s for an answer
 (`make-misses-a-swap-that-gave-way`). That does not cover the steward's own mount (`make-misses-a-stewards-swap-that-gave-way`, which is expected to fail), one that is cut off, or over 256 KiB of unsaved changes.
-Calling such a change a conflict, if its old name has been read, would cover them all. It has not been tried, since a mount would lose all its unsaved work for a mere read.
+Calling such a change a conflict, if its old name has been read, would cover them all. A prototype made the steward's case hold, and was dropped, since a mount then loses all its unsaved work for a mere read (`resumed-save-keeps-a-chosen-time` failed).
 
 **Test.** `make-misses-old-times-put-in-place`, and `resumed-move-keeps-an-old-output-old` for what the first attempt broke. The cases that need such a rename to be lost now defer their closes.
 

@@ -18,5 +18,7 @@ have failed a long-running database for good.
 
 **Still open.** A file that is opened after the suspension is not in doubt, though it may have been reached from a working directory below the lost name (`two-stalls-fsync-skips-a-rename-above-a-working-directory`).
 The daemon is not told where a walk began. Doubting all later opens would hold up every close on the mount for 30 s, and then fail them for good.
+A prototype of that made the case hold, and a new file in the root then got `EIO` after 30 s. Doubting only the files below the moved directory was not tried. It would still fail programs that had entered before the move,
+or by the old name afterwards, since they send the same requests.
 
 **Attacked.** With a directory that is moved twice, one that is moved into a new one, a chain of links, a hard link to a link, and a directory's fsync. All hold, and failed before. The fix brought two bugs, both since fixed: [a long-running database could still fail for good](lost-link-fails-an-older-descriptor-for-good.md), and [the doubts could take over 1 GiB](cut-multiplies-open-files-by-new-links.md).
