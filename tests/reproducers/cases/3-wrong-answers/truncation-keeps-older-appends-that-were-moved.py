@@ -1,0 +1,27 @@
+"""A file that is emptied keeps records from before that call, if another mount's commit has moved them behind an append of its own.
+
+Whatever lies beyond a new append is taken to have come after it, even if the truncation has seen it (`follows_append` in
+`baseline.rs`). The moved tail would have to leave such chunks out. In the control the other mount only writes.
+"""
+import os
+
+
+def emptied(a, b, name, appends):
+    (a / name).write_bytes(b"")
+    writer, log = os.open(b / name, os.O_WRONLY), os.open(b / name, os.O_WRONLY | os.O_APPEND)
+    os.pwrite(writer, b"header\n", 0)
+    with open(a / name, "ab") as file:
+        file.write(b"old\n")
+    emptier = os.open(a / name, os.O_WRONLY | os.O_TRUNC)
+    if appends:
+        os.write(log, b"new\n")
+    os.close(log), os.close(writer), os.close(emptier)
+    return (a / name).read_bytes()
+
+
+def run(rig):
+    rig.start(latency="5")
+    a, b = rig.mount("a"), rig.mount("b")
+    assert b"old" not in emptied(a, b, "control", appends=False), "the control failed"
+    found = emptied(a, b, "log", appends=True)
+    rig.expect(b"old" not in found, f"a record that was closed before the truncation outlived it: {found}")
