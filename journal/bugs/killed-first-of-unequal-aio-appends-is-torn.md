@@ -11,6 +11,10 @@
 **What is left.** From there on, the next piece may go on with the longer or begin the other, so nothing is taken back (`killed-batch-of-unequal-aio-appends-is-torn`, which now kills there). A kill of the
 longer just there sends the same requests as one after the shorter has ended, which must be kept. Further on, it may be possible to follow every order of the blocks until only one fits. That has not been tried.
 
+**A way that was probed, and not built.** The ring of completions shows whether a call has ended, even though it does not name its batch. We watched the ring's tail during batches of 32 and 64 MiB, in both orders, and it moved just where the first append ended.
+So the piece that follows the shorter's length could be told to be a sequel or a new call. That needs a third state for a piece, in which the savepoint outlives what may be the end of its call, and a new search of the batch at each such place.
+It must also read the events themselves, since another thread's completion would make a sequel look like a new call, and a finished append would then be taken back. We judged that too much to add safely at once.
+
 **Cost.** As for equal lengths, up to that point.
 
 **Test.** `killed-first-of-unequal-aio-appends-is-torn`.
