@@ -6,5 +6,11 @@
 A hole or a write at or beyond the append does the same as `fallocate`.
 
 **Cause.** Such a change gives the appends their offsets (`Staged::fit`), so a read does not commit them first. It reports only committed extents as shown (`plan` in `fs/src/read.rs`). They are then committed as appends, which may move.
+So are appends behind an uncommitted `ftruncate`.
 
-**Test.** `read-append-moves-after-a-change-beside-it`. Without the `fallocate`, the other mount's commit is refused and the record stays.
+**Fix.** A read notes how far it has shown such appends, and their commit reports that, as a read of committed ones would (`Staged::note_read`). To report it at the read would have fixed other mounts' appends
+at those offsets too, and so failed this very commit. To commit before the read would have published half a truncation.
+
+**Cost.** Such a commit takes the lease that a read of appends needs, and sends one message. The other mount's earlier write fails with `EIO`, as it does after any read.
+
+**Test.** `read-append-moves-after-a-change-beside-it` and `read-append-moves-after-a-truncation-before-it`.

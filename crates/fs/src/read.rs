@@ -322,6 +322,7 @@ impl Reads {
                 fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
             }
         }
+        staged.note_read(committed_size, &range);
         let is_floating = merge.is_unsettled(&range)
             || staged.has_floating_appends()
                 && range.end > range.start.max(staged.appends_start(committed_size));

@@ -50,6 +50,8 @@ pub(crate) struct Staged {
     /// Counted from the end of the file.
     pub(crate) appended: Pieces,
     appended_length: u64,
+    /// How far reads have shown appends that had their offsets. Other mounts hear of that with the commit.
+    shown_end: u64,
     /// `None` while nothing is staged.
     times: Option<Times>,
     /// The packs that were started for these writes, whether or not any of them is still used.
@@ -250,6 +252,23 @@ impl Staged {
     /// Whether another mount's commit could move the appends. A truncation fixes where they start.
     pub(crate) fn has_floating_appends(&self) -> bool {
         self.has_appends() && self.cut.is_none()
+    }
+
+    /// Notes a read of `range`. It commits floating appends first, but not those that have their offsets.
+    pub(crate) fn note_read(&mut self, committed_size: u64, range: &Range<u64>) {
+        let shows_appends = self.origins.overlapping(range).any(|(_, it)| *it == Origin::Append)
+            || self.cut.is_some()
+                && self.has_appends()
+                && range.end > self.appends_start(committed_size);
+        if shows_appends && !range.is_empty() {
+            self.shown_end = self.shown_end.max(range.end);
+        }
+    }
+
+    /// How far reads have shown appends that another mount's commit could otherwise move, if they have.
+    pub(crate) fn shown_end(&self, committed_size: u64) -> Option<u64> {
+        (self.shown_end > 0 && !self.is_rewrite())
+            .then(|| self.shown_end.min(self.size(committed_size)))
     }
 
     /// Makes ready for an `edit` that depends on where the file ends, and returns what it comes to.

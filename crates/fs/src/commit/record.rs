@@ -114,6 +114,9 @@ pub(super) fn write_record(
         staged.cut.is_some(),
         staged.is_rewrite() || file.rewriter.lock().is_some(),
     );
+    if let Some(end) = staged.shown_end(merge.base_size) {
+        transaction.note_shown(ino, lineage::of(attributes.version), end);
+    }
     inode::store(transaction, ino, &attributes);
     usage::tally(transaction, Usage::of(&attributes) - usage)?;
     Ok(Some(attributes))

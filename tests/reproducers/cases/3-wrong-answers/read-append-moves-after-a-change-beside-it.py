@@ -1,7 +1,6 @@
-"""A record that its own mount has read moves behind another mount's write, if a `fallocate` came before that read.
+"""A record that its own mount has read stays where it is, even if a `fallocate` had given it its offset before that read.
 
-Such a call gives uncommitted appends their offsets. A read then neither commits them nor says that it has shown them (`plan` in
-`read.rs`), though their chunks may still be moved. They could be committed as `Origin::Unsure`. In the control the other write is refused.
+The other mount's earlier write there is refused, as it is in the control.
 """
 import contextlib
 import os
