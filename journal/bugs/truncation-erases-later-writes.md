@@ -20,6 +20,6 @@ at the call too. A read of appended bytes that nobody has read sends one message
 
 **Attacked.** About 3,500 random scripts of writes, appends, truncations, holes, reads and closes on three mounts, with every commit checked, some under daemons in a container. Also writes made while
 cut off, killed writes beside appends, and volumes of the previous build. That found [appends that moved after a read](read-append-moves.md), [a count that wraps](truncation-count-wraps.md)
-and [a dropped append](rewrite-drops-unseen-append.md). A plain write over a mount's own uncommitted append moves with that append.
+and [a dropped append](rewrite-drops-unseen-append.md). A plain write over a mount's own uncommitted append [moved with that append](write-over-an-own-append-moves-with-it.md).
 
 **Changed test.** The simulator now dates a truncation from its staging, and not from its return. Read by somebody else, that is as strict: the date still lies within the call, and the reference still predicts one exact result from it.

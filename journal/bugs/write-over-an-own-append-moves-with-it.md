@@ -6,4 +6,8 @@
 
 **Cause.** The write leaves its range marked as an append (`origins` in `fs/src/staged.rs`), so the other commit does not see that appends are mixed with plain writes.
 
+**Fix.** What a write replaces of such an append is marked `Origin::Unsure`, which nothing may move (`Staged::mix_with_appends`).
+
+**Cost.** The other mount's commit fails with `EIO` if the record is in its way, as it does if the append was committed before the write.
+
 **Test.** `write-over-an-own-append-moves-with-it`. If the append is committed before the write, the other commit is refused.

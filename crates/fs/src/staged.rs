@@ -305,6 +305,7 @@ impl Staged {
         self.filler.remove(edit.replaces());
         match edit {
             Edit::Write(offset, data) => {
+                self.mix_with_appends(edit.replaces());
                 self.positioned.write(offset, data);
                 self.least_size = self.least_size.max(offset + data.len() as u64);
             }
@@ -320,6 +321,15 @@ impl Staged {
             }
         }
         self.times = Some(Times::written_at(now));
+    }
+
+    /// Notes a plain write of `range`. Where that replaces appends, its bytes must not move as they could have.
+    fn mix_with_appends(&mut self, range: Range<u64>) {
+        let appends = self.origins.overlapping(&range).filter(|(_, it)| **it == Origin::Append);
+        let common = appends.map(|(it, _)| it.start.max(range.start)..it.end.min(range.end));
+        for part in Vec::from_iter(common.filter(|it| !it.is_empty())) {
+            self.origins.insert(part, Origin::Unsure);
+        }
     }
 
     /// How many stretches of filler can be taken out. Each leaves one more piece, which must fit in the commit.

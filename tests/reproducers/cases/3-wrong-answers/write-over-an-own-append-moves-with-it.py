@@ -1,7 +1,6 @@
-"""A `pwrite` over its own mount's uncommitted append ends up at another offset, if another mount's earlier write is committed later.
+"""A `pwrite` over its own mount's uncommitted append stays at its offset, even if another mount's earlier write is committed later.
 
-Both closes succeed. The write stays marked as an append (`origins` in `staged.rs`), and so is moved with the record. Marking both
-`Origin::Unsure` would have the other commit refused, as it is in the control, which commits the append before the write.
+That commit is refused, as it is in the control, which commits the append before the write.
 """
 import contextlib
 import os
