@@ -7,4 +7,11 @@ After A's close the file still held `old`.
 
 **Cause.** `Baseline::arrivals` takes whatever lies beyond a new append to have come after it, even a chunk that the truncation has seen (`follows_append`). A moving commit puts its own appends ahead of older ones.
 
-**Test.** `truncation-keeps-older-appends-that-were-moved`. It holds if B does not append.
+**Fix.** If the file is being emptied, the merge leaves out every chunk that the truncation has met, and closes up the records that follow (`Merge::of`).
+
+**Cost.** Each merge copies its list of arrivals.
+
+**What is left.** After a truncation to any other size, a chunk that the mount has met may have lain before the cut, and must then be kept. The baseline does not say where it lay, so all are kept
+(`partial-truncation-keeps-older-appends-that-were-moved`, expected to fail). To note the truncation's chunks apart might do, and has not been tried.
+
+**Test.** `truncation-keeps-older-appends-that-were-moved` and `emptied-file-keeps-a-gap-for-moved-appends`.

@@ -85,6 +85,11 @@ impl Baseline {
         }
     }
 
+    /// Whether a change has found `chunk` in its way.
+    pub(crate) fn knows(&self, chunk: ChunkId) -> bool {
+        self.known.contains(&chunk)
+    }
+
     pub(crate) fn forget_arrivals(&mut self) {
         self.remembered = None;
     }

@@ -65,6 +65,10 @@ impl Merge {
         let written = written.map(|(start, piece)| start..start + piece.length());
         let reach = Reach { from, written, minds_writes: staged.has_failed };
         let arrivals = baseline.arrivals(transaction, (ino, committed), reach)?;
+        // Another mount's commit may have moved records that the file was emptied of behind an append of its own.
+        let is_outdated = |it: &&Located| staged.cut == Some(0) && baseline.knows(it.extent.chunk);
+        let (outdated, arrivals): (Vec<Located>, Vec<Located>) =
+            arrivals.iter().partition(is_outdated);
         let (hearing, is_same_lineage) = (baseline.hearing, baseline.shares_lineage(committed));
         let has_rival = staged.has_rival(committed);
 
@@ -103,9 +107,16 @@ impl Merge {
         merge.size = staged.size(merge.base_size).max(spared_end);
         if moves {
             let (old, new) = (merge.base_size, merge.size);
-            let moved = |it: &Located| Located { start: new.saturating_add(it.start - old), ..*it };
-            merge.moved = tail.iter().map(moved).collect();
-            merge.size = new.saturating_add(committed.size - old);
+            // The outdated records, which all lie behind the first of these, leave no gaps.
+            let (mut outdated, mut left_out) = (outdated.iter().peekable(), 0);
+            let mut place = |offset: u64| {
+                while let Some(it) = outdated.next_if(|it| it.start < offset) {
+                    left_out += u64::from(it.extent.length);
+                }
+                new.saturating_add(offset - old - left_out)
+            };
+            merge.moved = tail.iter().map(|it| Located { start: place(it.start), ..*it }).collect();
+            merge.size = place(committed.size);
         }
         for range in staged.misplaceable(merge.base_size) {
             merge.is_conflict |= merge.has_bytes_in(transaction, ino, staged, range)?;

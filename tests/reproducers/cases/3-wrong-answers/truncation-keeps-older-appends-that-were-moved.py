@@ -1,7 +1,6 @@
-"""A file that is emptied keeps records from before that call, if another mount's commit has moved them behind an append of its own.
+"""A file that is emptied keeps no record from before that call, even if another mount's commit has moved it behind an append of its own.
 
-Whatever lies beyond a new append is taken to have come after it, even if the truncation has seen it (`follows_append` in
-`baseline.rs`). The moved tail would have to leave such chunks out. In the control the other mount only writes.
+In the control the other mount only writes.
 """
 import os
 
