@@ -1,4 +1,4 @@
-# A cached name keeps `DELETE_SELF` back (open)
+# A cached name kept `DELETE_SELF` back
 
 **Found by** a tester of the fix for [racing unlinks](racing-unlinks-raise-no-delete-self.md). It is the same on 0c457dc2.
 
@@ -6,6 +6,13 @@
 Nor did one at the close, for an earlier watch on a file that was open throughout.
 
 **Cause.** The kernel still has the first name, which keeps the inode. The event came as soon as that name was looked up, and on time if this kernel had never seen it.
-`raise_own_deletions` has the name dropped only if the file was watched at the first removal, and is not open at the second.
+The replay had the name dropped only if the file was watched at the first removal, and was not open at the second.
 
-**Test.** `cached-name-keeps-delete-self-back`, which is expected to fail.
+**Fix.** Whenever a watched file is left with no name, by any mount, and the kernel still has it, its unused names are pruned (`finish_deletions` in `replay/follow.rs`). If it is open, that is done again after its last release.
+The kernel itself then raises the event, as it drops the last name.
+
+**Cost.** One `stat` and one or two notifications for each such file.
+
+**What is left.** By reading, and with no case: this mount's removal can come before the daemon has found the watch, and a closing thread can be kept from running for 50 ms between its RELEASE and letting go of the name.
+
+**Test.** `cached-name-keeps-delete-self-back`.

@@ -1,4 +1,4 @@
-# An open file that another mount removes raises no `DELETE_SELF` (open)
+# An open file that another mount removed raised no `DELETE_SELF`
 
 **Found by** a tester of the fix for [racing unlinks](racing-unlinks-raise-no-delete-self.md). It is the same on 0c457dc2.
 
@@ -6,4 +6,6 @@
 
 **Cause.** By reading: a name that is in use cannot be dropped when the removal is replayed, and nothing drops it at the close.
 
-**Test.** `open-file-raises-no-delete-self`, which is expected to fail.
+**Fix.** Its names are [pruned again after its last release](cached-name-keeps-delete-self-back.md).
+
+**Test.** `open-file-raises-no-delete-self`.

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use rustix::thread::{CapabilitySet, capabilities};
 use tarn_format::{Ino, Kind};
 use tarn_fs::{Stat, Tenure};
+use tokio::sync::Notify;
 
 pub(crate) use self::copy::{KernelCopy, Sending, Unconditional, UnconditionalReply, Unsent};
 pub(crate) use self::database_names::{
@@ -60,6 +61,8 @@ pub(crate) struct Nodes {
     /// Whether the kernel evicts a file only if it is told the file's names.
     needs_names: bool,
     keeps_last_names: bool,
+    /// Told of each release of a handle on a file.
+    released: Notify,
 }
 
 #[derive(Default)]
@@ -138,6 +141,7 @@ impl Nodes {
             has_had_layer: AtomicBool::new(false),
             needs_names,
             keeps_last_names,
+            released: Notify::new(),
         };
         nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes

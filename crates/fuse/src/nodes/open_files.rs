@@ -82,6 +82,12 @@ impl Nodes {
                 open.handles.is_empty()
             })
         });
+        self.released.notify_one();
+    }
+
+    /// Waits until a handle has been released since this last returned. Only one task may call it.
+    pub(crate) async fn await_release(&self) {
+        self.released.notified().await;
     }
 
     pub(crate) fn write_calls(&self, ino: Ino) -> Option<Arc<WriteCalls>> {

@@ -56,8 +56,12 @@ struct Follower {
     overtaken: HashSet<Link>,
     /// The watched files that have lost a name on another mount. The kernel may count a link too many for them.
     unlinked_elsewhere: HashSet<Ino>,
-    /// Those of them that have since lost one on this mount, in the round that is under way.
+    /// Those of them that have since lost one on this mount, and that have yet to be dealt with.
     unlinked_here_too: HashSet<Ino>,
+    /// The watched files that have lost a name anywhere, in the round that is under way.
+    unlinked: HashSet<Ino>,
+    /// Those that were left with none while they were open.
+    orphans: HashSet<Ino>,
 }
 
 /// Replays other mounts' changes for as long as the daemon lives. `device` is the mount's `major:minor`.
@@ -66,6 +70,7 @@ pub(crate) fn follow_changes(
     device: &str,
 ) -> impl Future<Output = ()> + use<> {
     let (table, watches, overtaken, unlinked_elsewhere, unlinked_here_too) = Default::default();
+    let (unlinked, orphans) = Default::default();
     let (batches, raised) = (Recent::new(BATCH_BYTES_MAX), Recent::new(CHANGES_MAX));
     let feed = replay.filesystem.changes.feed();
     Follower {
@@ -78,6 +83,8 @@ pub(crate) fn follow_changes(
         overtaken,
         unlinked_elsewhere,
         unlinked_here_too,
+        unlinked,
+        orphans,
     }
     .run(Lookout::new(&replay.callers, device))
 }
@@ -91,6 +98,7 @@ impl Follower {
                 tokio::select! {
                     batch = self.feed.next() => self.receive(batch),
                     () = lookout.await_suspects() => {}
+                    () = await_close(self.replay, &self.orphans) => {}
                 }
             }
             match self.table {
@@ -126,7 +134,7 @@ impl Follower {
             let changes = self.take_changes(applied_until, arrived).await;
             applied_until = arrived;
             self.raise(changes, self.watches.clone()).await;
-            self.raise_own_deletions().await;
+            self.finish_deletions().await;
             self.raised.forget_before(lookout.known_until());
         }
     }
@@ -146,6 +154,7 @@ impl Follower {
             self.batches.note_gap(Instant::now());
         }
         (self.raised, self.overtaken) = (Recent::new(CHANGES_MAX), HashSet::new());
+        self.orphans.clear();
     }
 
     /// Raises what new watches may have missed, without repeating it for the `earlier` ones.
@@ -237,6 +246,7 @@ impl Follower {
         if !is_unlink || entry.kind == Kind::Directory || !self.watches.has(entry.ino) {
             return;
         }
+        self.unlinked.insert(entry.ino);
         if !is_own {
             self.unlinked_elsewhere.insert(entry.ino);
         } else if self.unlinked_elsewhere.contains(&entry.ino) {
@@ -244,18 +254,32 @@ impl Follower {
         }
     }
 
-    /// Raises the `DELETE_SELF` that the kernel leaves out if it removes a file's last name while it counts two.
-    /// If it did raise one, that has ended the watches. For a file that is open, none is due yet.
-    async fn raise_own_deletions(&mut self) {
-        self.unlinked_elsewhere.retain(|ino| self.watches.has(*ino));
-        let mut dead = Vec::new();
-        for ino in std::mem::take(&mut self.unlinked_here_too) {
-            if !self.replay.nodes.may_be_open(ino) && self.is_dead(ino).await {
-                dead.push(NodeId::from(ino));
+    /// Raises the `DELETE_SELF` that the kernel leaves out while it has a dead file's old name cached, or if it has
+    /// removed the last name while it counted two. For a file that is open, none is due until the close.
+    async fn finish_deletions(&mut self) {
+        let nodes = self.replay.nodes;
+        self.orphans.retain(|ino| self.watches.has(*ino));
+        let closed = self.orphans.extract_if(|ino| !nodes.may_be_open(*ino));
+        let due = Vec::from_iter(self.unlinked.drain().chain(closed));
+        let (mut dead, mut miscounted) = (Vec::new(), Vec::new());
+        for ino in due {
+            // If the kernel has forgotten the file, it has raised the event and ended the watches.
+            if !nodes.has(ino.into()) || !self.is_dead(ino).await {
+                continue;
+            }
+            dead.push(NodeId::from(ino));
+            if nodes.may_be_open(ino) {
+                self.orphans.insert(ino);
+            } else if self.unlinked_here_too.contains(&ino) {
+                miscounted.push(NodeId::from(ino));
             }
         }
-        for round in dead.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
-            self.evict(&[], round.clone()).await;
+        self.unlinked_elsewhere.retain(|ino| self.watches.has(*ino));
+        self.unlinked_here_too.retain(|ino| self.orphans.contains(ino));
+        for round in dead.chunks(ROUND_CHANGES_MAX) {
+            self.evict(&[], round.to_vec()).await;
+        }
+        for round in miscounted.chunks(ROUND_CHANGES_MAX).map(<[_]>::to_vec) {
             self.call(self.watches.clone(), move |calls| {
                 round.into_iter().for_each(|node| calls.remove_aside(node, false));
             })
@@ -303,7 +327,10 @@ impl Follower {
         // The kernel raises DELETE_SELF only as it drops the last name that it has for a file.
         let dead = round.iter().zip(&is_dead).filter(|(_, is_dead)| **is_dead);
         let dead = dead.map(|(change, _)| change.entry).filter(|it| it.kind != Kind::Directory);
-        others.extend(dead.map(|it| NodeId::from(it.ino)));
+        for entry in dead {
+            others.push(entry.ino.into());
+            self.unlinked.insert(entry.ino);
+        }
         self.evict(&obstacles, others).await;
         self.call(watches, move |calls| {
             round.iter().zip(is_dead).for_each(|(change, is_dead)| calls.raise(change, is_dead));
@@ -369,6 +396,18 @@ impl Follower {
         let replay = self.replay;
         let make = move |root| make(&mut Calls::begin(replay, root, &table.lock(), &watches));
         replay.own_calls.make_many(make).await;
+    }
+}
+
+/// Waits until one of `files` is not open.
+async fn await_close(replay: &Replay, files: &HashSet<Ino>) {
+    if files.is_empty() {
+        return std::future::pending().await;
+    }
+    while files.iter().all(|ino| replay.nodes.may_be_open(*ino)) {
+        replay.nodes.await_release().await;
+        // A busy mount must not pay for a search at every release.
+        sleep(ROUND_INTERVAL).await;
     }
 }
 

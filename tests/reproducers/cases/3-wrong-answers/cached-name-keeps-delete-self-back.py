@@ -1,9 +1,6 @@
-"""A watch on a file gets no `DELETE_SELF` when its own mount removes the last name, if another mount has removed a second name that this kernel had seen.
+"""A watch on a file gets `DELETE_SELF` when its own mount removes the last name, though another mount has removed a second name that this kernel had seen.
 
-It takes no race: the watch was added after the other removal, or the file is open until after its own. In the control, this mount removes both names.
-
-Cause: the kernel keeps the removed name until it is looked up again, and that keeps the inode. `raise_own_deletions` has it dropped only if the file was watched at the first removal, and is not open.
-Possible fix: prune a watched file's names after any removal that leaves it with none, and again at its last close.
+The watch is added after the other removal, or the file is open until after its own. In the control, this mount removes both names.
 """
 import ctypes
 import os

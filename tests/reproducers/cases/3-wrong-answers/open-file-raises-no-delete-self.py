@@ -1,7 +1,4 @@
-"""A watch on a file gets no `DELETE_SELF`, even after the close, if another mount removes the file while it is open here. In the control, this mount removes it.
-
-Likely cause: a name that is in use cannot be dropped when the removal is replayed, and nothing drops it at the close.
-Possible fix: replay the removal on the inode again at the last close of a watched file that has no name.
+"""A watch on a file gets `DELETE_SELF` after the close, if another mount removes the file while it is open here. In the control, this mount removes it.
 """
 import ctypes
 import os
