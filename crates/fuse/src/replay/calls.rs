@@ -74,7 +74,10 @@ impl<'a> Calls<'a> {
             EntryEvent::Created => self.create(link, *entry),
             EntryEvent::Removed | EntryEvent::Replaced => {
                 match is_watched_file {
-                    true if is_dead => self.remove_aside(entry.ino.into(), false),
+                    true if is_dead => {
+                        self.drop_stale_name(link, *entry);
+                        self.remove_aside(entry.ino.into(), false);
+                    }
                     true => self.touch_watched(entry.ino, false),
                     false => {}
                 }
@@ -130,6 +133,13 @@ impl<'a> Calls<'a> {
             }
         }
         untold.into_iter().for_each(|node| self.remove_directory(node));
+    }
+
+    /// A lookup has the kernel drop a name even while it is in use, as by a descriptor with `O_PATH`, whose close we never see.
+    fn drop_stale_name(&mut self, link: &Link, entry: Entry) {
+        if let Some(spot) = self.spot(link.directory.into(), link) {
+            drop(self.staged(&[(&spot, self.present(entry))], || spot.open(OFlags::PATH)));
+        }
     }
 
     /// Tells a dead directory's own watches, wherever the kernel has it.
