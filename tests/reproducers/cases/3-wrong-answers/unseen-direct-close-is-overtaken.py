@@ -1,6 +1,4 @@
-"""Under a daemon in another pid namespace, another mount sees the old size of a file whose direct descriptor io_uring has just closed.
-
-Such a daemon cannot tell that io_uring has opened the file, so it announces no late commit.
+"""Under a daemon in another pid namespace, another mount sees the new size of a file whose direct descriptor io_uring has just closed.
 """
 import subprocess
 
