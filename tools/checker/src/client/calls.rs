@@ -243,7 +243,7 @@ fn rewrite(id: OperationId, path: &Path, size: u64, hole: u64, shrink: Shrink) -
         close(open(path, File::options().write(true).create(true))?)?;
     }
     let file = open(path, options_for(id).write(true).create(true).truncate(on_open))?;
-    let written = if on_open { size } else { size + hole + 4_112 };
+    let written = shrink.length_written(size, hole);
     file.write_all_at(&generate(id, written), 0).during("write")?;
     match shrink {
         Shrink::OnOpen => {}

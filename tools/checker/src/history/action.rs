@@ -37,6 +37,13 @@ pub(crate) enum Shrink {
     Punch,
 }
 
+impl Shrink {
+    /// How much a rewrite writes, before it shrinks the file.
+    pub(crate) fn length_written(self, size: u64, hole: u64) -> u64 {
+        if self == Self::OnOpen { size } else { size + hole + 4_112 }
+    }
+}
+
 /// What goes with the one `write` of an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Appending {

@@ -64,7 +64,9 @@ fn check_provenance(case: &Case, verdict: &mut Verdict, reader: &Operation) {
                 (_, Some((slot, size))) => at == slot * size + offset,
                 (Action::Append { .. }, _) => true,
                 // It wrote more, but cut that off before committing.
-                (Action::Rewrite { size, .. }, _) => at == offset && position <= *size,
+                (Action::Rewrite { size, .. }, _) => {
+                    at == offset && position <= rewrites::uncut_length(case, write).unwrap_or(*size)
+                }
                 _ => at == offset,
             };
             let this_file = write.path == reader.path || staged_by(&reader.path) == Some(id);

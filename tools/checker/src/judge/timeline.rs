@@ -76,6 +76,16 @@ impl<'a> Timeline<'a> {
             .any(|cut| cut.strikes(operation) && cut.touches(since, operation.end))
     }
 
+    /// Whether the operation's own daemon was stopping after a SIGTERM, at some time while it ran.
+    pub(super) fn met_sigterm(&self, operation: &Operation) -> bool {
+        self.of_kind(FaultKind::Kill).any(|kill| {
+            kill.label.starts_with("Terminate")
+                && kill.strikes(operation)
+                && kill.began <= operation.end
+                && operation.start <= kill.ended
+        })
+    }
+
     /// The stall of other mounts during which the operation ran, if no other fault came near it.
     pub(super) fn stall_beside(&self, operation: &Operation) -> Option<&Fault> {
         let mut near = self.faults.iter().filter(|it| it.touches(operation.start, operation.end));

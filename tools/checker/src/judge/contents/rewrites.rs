@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use super::{check_freshness, excerpt, pieces_read, writer};
 use crate::history::content::{Origin, Stretch};
-use crate::history::{Action, Manner, Operation, Time};
+use crate::history::{Action, Manner, Operation, Shrink, Time};
 use crate::judge::{Case, Promise, Verdict};
 
 const PAGE: u64 = 4_096;
@@ -19,11 +19,9 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
         reads.push((*reader, excerpt(pieces, 0, 1)));
         check_zeros(verdict, reader, pieces, &writes);
         let Some(write) = pieces.first().and_then(|piece| writer(case, piece)) else { continue };
-        let Action::Rewrite { size, hole, .. } = write.action else { continue };
+        let Some(expected) = finished(write) else { continue };
         if !writes.iter().any(|write| write.overlaps(reader)) {
-            let expected = [(Origin::Write(write.id, 0), size), (Origin::Zeros, hole)];
-            let expected = expected.into_iter().filter(|(_, length)| *length > 0);
-            let whole = expected.eq(pieces.iter().map(|piece| (piece.origin, piece.length)));
+            let whole = expected == pieces || is_uncut(case, write, pieces, &writes);
             // A rewrite may land late, or be lost, during one read but not during two.
             let disturbed = case.timeline.is_disturbed(reader.start, reader.end);
             let kept = whole || disturbed && mixtures_seen.insert(pieces);
@@ -33,6 +31,40 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
         }
     }
     check_freshness(case, verdict, &writes, &reads);
+}
+
+/// The file as a rewrite leaves it.
+fn finished(write: &Operation) -> Option<Vec<Stretch>> {
+    let Action::Rewrite { size, hole, .. } = write.action else { return None };
+    let data = Stretch { origin: Origin::Write(write.id, 0), length: size };
+    let hole = Stretch { origin: Origin::Zeros, length: hole };
+    Some([data, hole].into_iter().filter(|piece| piece.length > 0).collect())
+}
+
+/// All that a rewrite wrote, if SIGTERM may have committed that before the program could shrink the file.
+pub(super) fn uncut_length(case: &Case, write: &Operation) -> Option<u64> {
+    let Action::Rewrite { size, hole, shrink, .. } = write.action else { return None };
+    (shrink != Shrink::OnOpen && !write.succeeded() && case.timeline.met_sigterm(write))
+        .then(|| shrink.length_written(size, hole))
+}
+
+/// Whether `pieces` are such a commit, laid over a version that it could have met.
+fn is_uncut(case: &Case, write: &Operation, pieces: &[Stretch], writes: &[&Operation]) -> bool {
+    let Some(length) = uncut_length(case, write) else { return false };
+    let owed = writes.iter().rfind(|old| old.is_owed_at(write.start));
+    let since = owed.map_or(Time::MIN, |old| old.start);
+    let versions = writes.iter().filter(|old| {
+        old.id != write.id
+            && old.may_have_happened()
+            && old.start <= write.end
+            && old.settled() >= since
+    });
+    let empty = owed.is_none().then(Vec::new);
+    pieces[0] == Stretch { origin: Origin::Write(write.id, 0), length }
+        && versions.filter_map(|old| finished(old)).chain(empty).any(|old| {
+            let end: u64 = old.iter().map(|piece| piece.length).sum();
+            pieces[1..] == excerpt(&old, length, end.saturating_sub(length))
+        })
 }
 
 /// Zeros come from the hole of a version that the reader could have met, not from past its end.

@@ -26,6 +26,32 @@ fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
 }
 
 #[test]
+fn only_its_own_mounts_sigterm_commits_a_rewrite_before_it_is_shrunk() {
+    const WRITTEN: u64 = 32 + 4_112;
+    let tell = |(label, node, delay): (&str, u32, i64), outcome, length, old_end| {
+        let mut story = Story::new(Mode::default());
+        let old = story.done(0, "f", rewrite(8_192, 0));
+        let began = (story.seconds + delay) * SECOND;
+        let new = story.add(1, "f", rewrite(32, 0), outcome);
+        let (kind, label, ended) = (FaultKind::Kill, label.into(), began + SECOND);
+        let fault = Fault { kind, label, nodes: vec![node], began, in_force: began, ended };
+        story.events.push(Event::Fault(fault));
+        story.seconds += 10;
+        let tail = (old_end > length).then(|| part(old, length, old_end));
+        story.read(2, "f", &Vec::from_iter([part(new, 0, length)].into_iter().chain(tail)));
+        story.broken(0).contains(&Intact)
+    };
+    let (sigterm, failed) = (("Terminate(Any)", 1, 0), || Outcome::Failed("EIO".into()));
+    assert!(!tell(sigterm, failed(), WRITTEN, 8_192));
+    for fault in [("Kill(Any, Kept)", 1, 0), ("Terminate(Any)", 0, 0), ("Terminate(Any)", 1, 2)] {
+        assert!(tell(fault, failed(), WRITTEN, 8_192), "{fault:?}");
+    }
+    assert!(tell(sigterm, Outcome::Done, WRITTEN, 8_192), "its close succeeded");
+    assert!(tell(sigterm, failed(), WRITTEN - 16, 8_192), "the write is torn");
+    assert!(tell(sigterm, failed(), WRITTEN, WRITTEN), "the old tail is gone");
+}
+
+#[test]
 fn a_read_that_races_a_shortening_finds_no_zeros() {
     assert_breaks(&[Intact], |story, wrong| {
         let old = story.done(0, "f", rewrite(8_192, 0));
