@@ -1,0 +1,9 @@
+# `tarn move-log` fails for a lost reply (open)
+
+**Found by** a tester of the operator's tools, at 9335c3d8.
+
+**How it showed.** On a flaky store, one `tarn move-log` in nine said `the store refused`, and advised checking the keys. The log had moved, and the command did not say where the old one was.
+
+**Cause.** When the reply to its swap is lost, the command reads the head again. `HeadWatcher` refuses a head that names another log than the first that it saw, even if this process wrote it.
+
+**Test.** `move-log-fails-for-a-lost-reply`, which is expected to fail.
