@@ -1,0 +1,11 @@
+# A late pin keeps a later volume's name (open)
+
+**Found by** a tester of the operator's tools, at 9335c3d8.
+
+**How it showed.** On a store whose writes can land late, a pin arrived after its volume had been destroyed. The next volume of that name had no fork, and yet
+kept its name when it was destroyed. Repeating `tarn destroy`, as the error advises, did not help.
+
+**Cause.** `reclaim` leaves a head retired while there is any pin under its prefix. `release_stale_pins` does nothing unless that head has `has_pins`.
+Only a volume that is destroyed by retiring meets this: a fork, or one with a fast log.
+
+**Test.** `late-pin-keeps-a-later-volumes-name`, which is expected to fail.
