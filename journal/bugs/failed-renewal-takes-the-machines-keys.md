@@ -1,4 +1,4 @@
-# A failed renewal takes the machine's keys (open)
+# A failed renewal takes the machine's keys
 
 **Found by** a tester of the promises, who tried 118.
 
@@ -8,4 +8,8 @@ The mount began to sign with the machine's keys, and a save failed with `EIO` af
 **Cause.** `keep_fresh` asks the whole chain of sources at each renewal, and [keeps the old keys](../s3-client.md) only if all fail. The chain passes over a source that gives an error, so the next one's keys replace them.
 If those are accepted, the mount goes on under an identity that nobody chose for it, until they are next renewed.
 
-**Test.** `failed-renewal-takes-the-machines-keys`, which is expected to fail.
+**Fix.** The machine's role is the one source that is there without having been chosen. Once any other has given keys, it is no longer asked.
+
+**Cost.** A source that fails at the start is asked twice. A mount whose source stays down has no keys once its own expire, even if the machine's role could have served.
+
+**Test.** `failed-renewal-takes-the-machines-keys`.

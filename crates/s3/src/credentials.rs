@@ -14,7 +14,7 @@ use bytes::Bytes;
 use object_store::aws::AwsCredential;
 use object_store::client::HttpService;
 use object_store::{ClientOptions, CredentialProvider};
-use reqsign_aws_core::DefaultCredentialProvider;
+use reqsign_aws_core::{Credential, DefaultCredentialProvider};
 use reqsign_command_execute_tokio::TokioCommandExecute;
 use reqsign_core::{Context, Error, FileRead, HttpSend, ProvideCredential, StaticEnv};
 use reqsign_crypto_rustcrypto::RustCryptoProvider;
@@ -93,9 +93,9 @@ impl CredentialProvider for Credentials {
 }
 
 async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: &Notify) {
-    let sources = DefaultCredentialProvider::new();
+    let mut sources = Sources::new();
     loop {
-        let renew_after = match fetch(&sources, context).await {
+        let renew_after = match fetch(&mut sources, context).await {
             Ok((keys, renew_after)) => {
                 latest.send_replace(Some(Ok(Arc::new(keys))));
                 renew_after
@@ -114,12 +114,40 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
     }
 }
 
+/// The chain of sources, which passes over one that fails. It ends with the machine's role, which
+/// is there without having been chosen, and must not displace one that has been.
+struct Sources {
+    chosen: DefaultCredentialProvider,
+    /// Nothing once a chosen source has given keys.
+    with_machines_role: Option<DefaultCredentialProvider>,
+}
+
+impl Sources {
+    fn new() -> Self {
+        Self {
+            chosen: DefaultCredentialProvider::builder().no_imds().build(),
+            with_machines_role: Some(DefaultCredentialProvider::new()),
+        }
+    }
+
+    async fn ask(&mut self, context: &Context) -> reqsign_core::Result<Option<Credential>> {
+        match (self.chosen.provide_credential(context).await, &self.with_machines_role) {
+            (Ok(Some(found)), _) => {
+                self.with_machines_role = None;
+                Ok(Some(found))
+            }
+            (_, Some(all)) => all.provide_credential(context).await,
+            (failure, None) => failure,
+        }
+    }
+}
+
 /// Gives keys, and how long to wait before fetching the next ones.
 async fn fetch(
-    sources: &DefaultCredentialProvider,
+    sources: &mut Sources,
     context: &Context,
 ) -> Result<(AwsCredential, Duration), NoCredentials> {
-    let found = match timeout(FETCH_DEADLINE, sources.provide_credential(context)).await {
+    let found = match timeout(FETCH_DEADLINE, sources.ask(context)).await {
         Ok(Ok(Some(found))) => Ok(found),
         Ok(Ok(None)) => Err("AWS_ACCESS_KEY_ID is unset, and no profile or role gave any".into()),
         Ok(Err(error)) => Err(error.to_string()),

@@ -1,8 +1,4 @@
-"""A mount gives up keys that are still good, and takes the machine's role, if its own source fails at a renewal. Its calls then wait, and fail after 40 s.
-
-`keep_fresh` in crates/s3/src/credentials.rs keeps the old keys only if the whole chain fails, and the chain passes over a source that gives an error.
-It could renew from the source that gave the first keys, and from no other.
-"""
+"""A mount whose source of keys fails at a renewal keeps those keys, and does not take the machine's role."""
 import http.server
 import json
 import threading
