@@ -6,4 +6,8 @@
 
 **Cause.** The daemon changes its directory to `/` before it first fetches keys (`start` in `tarn/src/commands/mount.rs`). It then goes on to the other sources, such as the machine's role.
 
-**Test.** `mount-misses-keys-at-a-relative-path`, which is expected to fail.
+**Fix.** Such paths are made absolute as the variables are read.
+
+**Cost.** None.
+
+**Test.** `mount-misses-keys-at-a-relative-path`.

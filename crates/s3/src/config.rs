@@ -23,6 +23,8 @@ const CA_BUNDLE: &[&str] = &["AWS_CA_BUNDLE"];
 /// Between them, these say whose keys are used.
 const IDENTITY: &[&str] =
     &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"];
+/// How the variables that name files of keys end, after `AWS` or `TARN_LOG`.
+const FILES: &[&str] = &["_CONFIG_FILE", "_CREDENTIALS_FILE", "_TOKEN_FILE"];
 
 /// Why the settings do not describe a store.
 #[derive(Debug, thiserror::Error)]
@@ -55,10 +57,12 @@ pub struct S3Config {
 }
 
 impl S3Config {
-    /// The settings in this process's environment.
+    /// The settings in this process's environment. They outlast a change of its working directory.
     pub fn from_env() -> Self {
         Self::from_variables(std::env::vars_os().filter_map(|(name, value)| {
-            Some((name.into_string().ok()?, value.into_string().ok()?))
+            let (name, value) = (name.into_string().ok()?, value.into_string().ok()?);
+            let path = FILES.iter().any(|it| name.ends_with(it)).then(|| absolute(&value));
+            Some((name, path.flatten().unwrap_or(value)))
         }))
     }
 
@@ -245,6 +249,12 @@ impl S3Config {
 /// Whether the variable `name` gives a URL to which requests are sent.
 fn is_url(name: &str) -> bool {
     name.contains("_ENDPOINT") || name.ends_with("_FULL_URI")
+}
+
+/// A path that starts from the home directory is left for the library to expand.
+fn absolute(path: &str) -> Option<String> {
+    let path = Some(path).filter(|path| !path.starts_with(['/', '~']))?;
+    std::path::absolute(path).ok()?.into_os_string().into_string().ok()
 }
 
 #[cfg(test)]

@@ -1,8 +1,4 @@
-"""`tarn mount` says that there are no credentials if their file is named by a relative path, though other commands find it.
-
-The daemon leaves its working directory before it first fetches keys. It then goes on to the other sources of keys.
-It should make such paths absolute first. An absolute path is the control.
-"""
+"""`tarn mount` finds a file of keys that is named by a relative path, as other commands do. An absolute path is the control."""
 import os
 
 WITHOUT_KEYS = ["env", "-u", "AWS_ACCESS_KEY_ID", "-u", "AWS_SECRET_ACCESS_KEY", "AWS_EC2_METADATA_DISABLED=true"]
