@@ -1,4 +1,4 @@
-# An export in a user namespace drops modes and times (open)
+# An export in a user namespace drops modes and times
 
 **Found by** a tester of the operator's tools, at 9335c3d8.
 
@@ -7,4 +7,8 @@ and left each with mode 0600 and the present time. Outside the namespace the sam
 
 **Cause.** `chown` gives `EINVAL` for an id that is not mapped. The export takes only `EPERM`, `EACCES` and `EOPNOTSUPP` for refusals, and after any other error leaves the copy private.
 
-**Test.** `export-in-a-user-namespace-drops-modes-and-times`, which is expected to fail.
+**Fix.** `EINVAL` from `chown` counts as a refusal, so the file stays the caller's, without any set-id bit, and gets its other attributes.
+
+**Cost.** None.
+
+**Test.** `export-in-a-user-namespace-drops-modes-and-times`.

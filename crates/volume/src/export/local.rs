@@ -45,7 +45,11 @@ pub(super) fn finish(copy: BorrowedFd<'_>, node: &Node<'_>) -> io::Result<()> {
     let (Node { inode, attributes, .. }, path) = (node, path_of(copy));
     let uid = Uid::from_raw_unchecked(attributes.uid);
     let gid = Gid::from_raw_unchecked(attributes.gid);
-    let disowned = refusal(chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH))?;
+    let disowned = match chownat(copy, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH) {
+        // Our user namespace does not map that owner or group.
+        Err(Errno::INVAL) => Some(Errno::INVAL.into()),
+        outcome => refusal(outcome)?,
+    };
     // Somebody else's set-user-id program must not become ours.
     let mode = attributes.mode & if disowned.is_none() { 0o7777 } else { 0o1777 };
     // Only root can give files away, so nobody else expects to.

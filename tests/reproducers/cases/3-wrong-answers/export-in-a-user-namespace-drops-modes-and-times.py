@@ -1,7 +1,5 @@
-"""A user who is not root exports a volume in a user namespace that does not map the files' owner, as in a rootless container. The files
-should simply stay that user's. But the export fails, and leaves every one with mode 0600 and the present time.
-
-`chown` gives EINVAL for an id that is not mapped, and the export takes only EPERM for a refusal. After any other error it sets nothing more.
+"""A user who is not root exports a volume in a user namespace that does not map the files' owner, as in a rootless container.
+The files stay that user's, and have their modes and times.
 """
 import os
 
