@@ -1,4 +1,4 @@
-# SIGTERM leaves a moved mount behind (open)
+# SIGTERM leaves a moved mount behind
 
 **Found by** a tester of the operator's tools, at 9335c3d8.
 
@@ -6,4 +6,8 @@
 
 **Cause.** As it ends, the daemon detaches its mount only if that is still the uppermost at the path on which it was started.
 
-**Test.** `sigterm-leaves-a-moved-mount-behind`, which is expected to fail.
+**Fix.** The daemon notes its mount's id, and looks that up in the mount table before it takes the lock to leave.
+
+**Cost.** Two more reads of the mount table in a daemon's life.
+
+**Test.** `sigterm-leaves-a-moved-mount-behind`.

@@ -56,6 +56,7 @@ pub struct Serving {
 /// A mount's place in the tree, which it leaves when this is dropped.
 struct Attachment {
     entry: MountEntry,
+    id: Option<Vec<u8>>,
     notifier: Arc<Notifier>,
     /// Taken when it is about to leave.
     lock: Option<MountLock>,
@@ -73,7 +74,8 @@ impl Mount {
             .ok_or_else(|| io::Error::other("the new mount is not in the mount table"))?;
         let notifier =
             Notifier::new(device.as_fd()).inspect_err(|_| _ = entry.unmount(Unmount::Detach))?;
-        let attachment = Attachment { entry, notifier: Arc::new(notifier), lock: None };
+        let attachment =
+            Attachment { id: entry.id(), entry, notifier: Arc::new(notifier), lock: None };
         connection::negotiate(&device)?;
         let sentinel = Sentinel::new(!options.is_snapshot)?;
         if let Err(error) = sentinel.post(&attachment.entry, attachment.notifier.device()) {
@@ -151,8 +153,12 @@ impl Serving {
 }
 
 impl Attachment {
+    /// Takes the lock of the directory on which the mount is now.
     fn lock(&mut self) {
         if self.lock.is_none() && self.notifier.is_connected() {
+            if let Some(entry) = self.id.as_ref().and_then(|id| self.entry.followed(id)) {
+                self.entry = entry;
+            }
             self.lock = Some(MountLock::take_if_prompt(&self.entry.directory));
         }
     }

@@ -188,6 +188,20 @@ impl MountEntry {
         first != named && !goes_with(table, &first, &named)
     }
 
+    /// The number by which the table knows this mount, wherever it is moved.
+    pub(crate) fn id(&self) -> Option<Vec<u8>> {
+        let table = fs::read("/proc/self/mountinfo").ok()?;
+        let row = rows_at(&table, &self.directory).find(|it| Self::of(it).as_ref() == Some(self));
+        Some(row?[0].to_vec())
+    }
+
+    /// This mount as it is listed now, since it may have been moved, or a directory above it renamed.
+    pub(crate) fn followed(&self, id: &[u8]) -> Option<Self> {
+        let table = fs::read("/proc/self/mountinfo").ok()?;
+        let row = rows(&table).find(|fields| fields[0] == id)?;
+        Self::of(&row).filter(|found| found.device == self.device)
+    }
+
     /// False if `table` shows that the mount with this id is of another filesystem.
     pub(crate) fn may_have_id(&self, id: &str, table: &[u8]) -> bool {
         let row = rows(table).find(|fields| fields.first() == Some(&id.as_bytes()));

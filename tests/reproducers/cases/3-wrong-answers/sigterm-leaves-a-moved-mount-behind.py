@@ -1,7 +1,4 @@
-"""A directory above a mount point is renamed, and the daemon gets SIGTERM. It saves everything and exits, but its mount stays, and gives ENOTCONN.
-
-The daemon looks for its mount only at the path on which it was started. It could find it in the mount table by its device, as it does for `tarn umount`.
-"""
+"""SIGTERM removes a mount even if a directory above its mount point has been renamed."""
 import os
 import signal
 import time
