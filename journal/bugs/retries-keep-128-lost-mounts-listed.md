@@ -1,4 +1,4 @@
-# Retries keep 128 lost mounts listed (open)
+# Retries keep 128 lost mounts listed
 
 **Found by** a tester of the promises, who tried 1 and 121 together.
 
@@ -8,4 +8,8 @@ A mount with read-only keys and an export worked. After 75 s with no try, a moun
 **Cause.** A newcomer with no seat becomes the steward all the same, and suspends the lost mounts. It would give them up after 30 s of its own time, but stops at `MOUNT_DEADLINE`, which is 25 s.
 The next one would give them up at once if the head had stood for 30 s, but each try rewrites the head. The unit in `packaging/` tries again after 2 s, and so would never succeed.
 
-**Test.** `retries-keep-128-lost-mounts-listed`, which is expected to fail.
+**Fix.** A newcomer that has become the steward without a seat waits for one more lease, which is as long as it gives the others.
+
+**Cost.** Such a mount takes about 40 s, and 55 s to fail.
+
+**Test.** `retries-keep-128-lost-mounts-listed`.

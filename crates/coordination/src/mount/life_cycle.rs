@@ -18,7 +18,7 @@ use super::ticker;
 use super::{callers, supervisor};
 use crate::message::ToSteward;
 use crate::timing::{
-    CLOSE_DEADLINE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
+    CLOSE_DEADLINE, LEASE, LEAVE_DEADLINE, MOUNT_DEADLINE, OPERATION_DEADLINE, READ_LEASE, TURN,
 };
 use crate::{MountError, Setup, Unavailable, head};
 
@@ -77,7 +77,7 @@ impl Mount {
         tokio::select! {
             biased;
             joined = joined => joined?,
-            error = give_up_mounting(&mount.shared.setup) => return Err(error),
+            error = give_up_mounting(&mount.shared) => return Err(error),
         }
         Ok(mount)
     }
@@ -213,8 +213,13 @@ impl Mount {
 }
 
 /// Waits for as long as a mount may take, which is longer if the store has been setting it back.
-async fn give_up_mounting(setup: &Setup) -> MountError {
+async fn give_up_mounting(shared: &Shared) -> MountError {
+    let setup = &shared.setup;
     sleep(MOUNT_DEADLINE).await;
+    // A steward that has no seat waits out the leases of those who have. The next would begin again.
+    if shared.with_state(|state| state.took_office_unseated) {
+        sleep(LEASE).await;
+    }
     let setbacks = setup.store.setbacks();
     if setbacks > 0 {
         sleep(TURN - MOUNT_DEADLINE).await;

@@ -59,6 +59,8 @@ pub(super) struct State {
     pub(super) lost_earlier: BTreeSet<Ino>,
     pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
+    /// Whether this mount last became the steward while every seat was taken.
+    pub(super) took_office_unseated: bool,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
     pub(super) is_leaving: bool,
@@ -120,6 +122,7 @@ impl State {
             lost_earlier: BTreeSet::new(),
             reporting: Reporting::default(),
             mount_failure: None,
+            took_office_unseated: false,
             is_unmounting: false,
             is_leaving: false,
             used_at: now,

@@ -190,7 +190,10 @@ impl Supervisor {
         let (shared, epoch) = (&self.shared, current.head.epoch);
         let signals = shared.signals.clone();
         let ended = move || _ = signals.send(Signal::Election(Event::TermEnded(epoch)));
-        let shares_lane = shared.with_state(|state| state.shares_lane);
+        let shares_lane = shared.with_state(|state| {
+            state.took_office_unseated = claim.writer.is_none();
+            state.shares_lane
+        });
         // A steward that resumed the volume may have handed over before its wait was over.
         if claim.succession == Succession::Vacancy {
             let inherited = shared.with_state(|state| state.first_new_file);

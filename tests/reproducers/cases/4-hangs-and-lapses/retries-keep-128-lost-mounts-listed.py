@@ -1,8 +1,4 @@
-"""If all 128 mounts of a volume are lost with their machines, it cannot be mounted for as long as anybody keeps trying.
-
-A newcomer that has no seat becomes the steward, and gives the lost mounts 30 s from then, but gives up mounting after 25 s (`MOUNT_DEADLINE`).
-It has rewritten the head meanwhile, so the next one starts the 30 s again. A newcomer that is the steward could wait until its own count has run out.
-"""
+"""A volume whose 128 mounts have all been lost with their machines can be mounted again, though somebody keeps trying."""
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
