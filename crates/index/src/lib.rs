@@ -14,6 +14,6 @@ mod writer;
 
 pub use index::{Index, Loaded};
 pub use level::levels;
-pub use merge::Merge;
+pub use merge::{Gap, Gaps, Merge};
 pub use scan::Miss;
 pub use writer::{RunWriter, stored_bytes};

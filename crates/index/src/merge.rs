@@ -1,14 +1,17 @@
 //! Reading a whole stack of runs once, in key order, with a few blocks of each level in memory.
 
 use std::collections::{BTreeMap, btree_map};
+use std::future::ready;
 use std::iter::Peekable;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Change, Key, Run};
+use tarn_format::{Change, Ino, Key, Run};
 use tarn_store::Urgency;
 
 use crate::block::Block;
@@ -18,6 +21,18 @@ use crate::run::Contents;
 const BLOCKS_AHEAD: usize = 8;
 
 type Blocks = BoxStream<'static, Result<Block, ReadError>>;
+
+/// The damaged blocks that a merge has passed over.
+pub type Gaps = Arc<Mutex<Vec<Gap>>>;
+
+/// A damaged block.
+#[derive(Clone, Debug)]
+pub struct Gap {
+    /// The inodes whose keys it may have held.
+    pub inodes: RangeInclusive<Ino>,
+    /// What is wrong with it.
+    pub error: ReadError,
+}
 
 /// Every key of some runs and of the changes on top of them, each with its newest value.
 pub struct Merge {
@@ -33,7 +48,28 @@ impl Merge {
         runs: &[Run],
         changes: BTreeMap<Key, Option<Bytes>>,
     ) -> Result<Self, ReadError> {
-        let open = |level| Source::open(reader, level);
+        Self::open_with(reader, runs, changes, None).await
+    }
+
+    /// The same, but passes over damaged blocks, and adds them to `gaps`.
+    ///
+    /// Within a gap, keys may be missing or out of date. The gaps are all known only at the end.
+    pub async fn salvage(
+        reader: &Reader,
+        runs: &[Run],
+        changes: BTreeMap<Key, Option<Bytes>>,
+        gaps: &Gaps,
+    ) -> Result<Self, ReadError> {
+        Self::open_with(reader, runs, changes, Some(gaps)).await
+    }
+
+    async fn open_with(
+        reader: &Reader,
+        runs: &[Run],
+        changes: BTreeMap<Key, Option<Bytes>>,
+        gaps: Option<&Gaps>,
+    ) -> Result<Self, ReadError> {
+        let open = |level| Source::open(reader, level, gaps.cloned());
         let sources = try_join_all(levels(runs).rev().map(open).collect::<Vec<_>>()).await?;
         Ok(Self { changes: changes.into_iter().peekable(), sources })
     }
@@ -72,9 +108,10 @@ struct Source {
 }
 
 impl Source {
-    async fn open(reader: &Reader, level: &[Run]) -> Result<Self, ReadError> {
+    async fn open(reader: &Reader, level: &[Run], gaps: Option<Gaps>) -> Result<Self, ReadError> {
         let reader = reader.clone();
-        let runs = stream::iter(level.to_vec()).then(move |run| blocks(reader.clone(), run));
+        let runs =
+            stream::iter(level.to_vec()).then(move |run| blocks(reader.clone(), run, gaps.clone()));
         let mut rest = runs.try_flatten().boxed();
         Ok(Self { block: rest.try_next().await?, position: 0, rest })
     }
@@ -99,12 +136,22 @@ impl Source {
     }
 }
 
-async fn blocks(reader: Reader, run: Run) -> Result<Blocks, ReadError> {
+async fn blocks(reader: Reader, run: Run, gaps: Option<Gaps>) -> Result<Blocks, ReadError> {
     let contents = Arc::new(Contents::read(&reader, &run, Urgency::Background).await?);
     let numbers = 0..contents.len();
-    let fetch = move |number| {
-        let (reader, contents) = (reader.clone(), contents.clone());
-        async move { contents.block(&reader, number, Urgency::Background).await }
+    let first = run.first.ino();
+    let fetch = move |number: usize| {
+        let (reader, contents, gaps) = (reader.clone(), contents.clone(), gaps.clone());
+        async move {
+            match (contents.block(&reader, number, Urgency::Background).await, gaps) {
+                (Err(error @ ReadError::Damaged(..)), Some(gaps)) => {
+                    let start = number.checked_sub(1).map_or(first, |it| contents.last_ino(it));
+                    gaps.lock().push(Gap { inodes: start..=contents.last_ino(number), error });
+                    None
+                }
+                (outcome, _) => Some(outcome),
+            }
+        }
     };
-    Ok(stream::iter(numbers).map(fetch).buffered(BLOCKS_AHEAD).boxed())
+    Ok(stream::iter(numbers).map(fetch).buffered(BLOCKS_AHEAD).filter_map(ready).boxed())
 }

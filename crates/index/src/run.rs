@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Damaged, KeyRange, ObjectId, Place, Run, Value};
+use tarn_format::{Damaged, Ino, Key, KeyRange, ObjectId, Place, Run, Value};
 use tarn_store::Urgency;
 
 use crate::block::Block;
@@ -40,6 +40,11 @@ impl Contents {
     /// The first block with a key that is not below `key`, which may be `len()`.
     pub(crate) fn seek(&self, key: &[u8]) -> usize {
         self.last_keys.seek(key)
+    }
+
+    /// The inode to which a block's last key belongs.
+    pub(crate) fn last_ino(&self, number: usize) -> Ino {
+        Key::from_bytes(self.last_keys.key(number)).ino()
     }
 
     /// The blocks that may hold keys in `range`.

@@ -16,6 +16,7 @@ use std::{fs, io};
 use tarn_chunks::ReadError;
 use tarn_format::Ino;
 use tarn_host::HostRef;
+use tarn_index::{Gap, Gaps};
 use tarn_store::Store;
 
 use self::staging::Staging;
@@ -69,8 +70,11 @@ pub async fn export(
     loop {
         let mut exported = Exported { problems: view.problems(), ..Exported::default() };
         match linked_inodes(&view, &mut exported.problems).await {
-            Ok(inodes) => {
-                let tree = Tree::of(&inodes, target, &mut exported);
+            Ok((inodes, gaps)) => {
+                for gap in &gaps {
+                    exported.problems.push(Problem::of(gap.error.clone())?);
+                }
+                let tree = Tree::of(&inodes, &gaps, target, &mut exported);
                 staging.check_privacy(&tree).at(target)?;
                 bytes::fill(&view, &tree, &mut staging, &mut exported, on_progress).await?;
                 if !attempts.should_repeat(&store, &view, &exported.problems).await? {
@@ -92,16 +96,25 @@ pub async fn export(
     }
 }
 
+/// Leaves out those that may have had keys in a damaged block, and fails if the root is one.
 async fn linked_inodes(
     view: &StoredView,
     problems: &mut Vec<Problem>,
-) -> Result<BTreeMap<Ino, Inode>, ReadError> {
-    let (mut inodes, mut linked) = (view.inodes().await?, BTreeMap::new());
+) -> Result<(BTreeMap<Ino, Inode>, Vec<Gap>), ReadError> {
+    let gaps = Gaps::default();
+    let (mut inodes, mut linked) = (view.salvaged_inodes(&gaps).await?, BTreeMap::new());
     while let Some(inode) = inodes.next().await? {
         problems.extend(inode.undecodable.iter().cloned().map(Problem::Undecodable));
         if inode.linked().is_some() {
             linked.insert(inode.ino, inode);
         }
     }
-    Ok(linked)
+    let gaps = gaps.lock().clone();
+    for gap in &gaps {
+        if gap.inodes.contains(&Ino::ROOT) {
+            return Err(gap.error.clone());
+        }
+        linked.retain(|ino, _| !gap.inodes.contains(ino));
+    }
+    Ok((linked, gaps))
 }

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tarn_chunks::{CacheConfig, ReadError, Reader};
-use tarn_format::{ChunkId, Damaged, Head, Identity, ObjectId, Place, VolumeId, frame};
+use tarn_format::{ChunkId, Damaged, Head, Identity, Key, ObjectId, Place, VolumeId, frame};
 use tarn_host::HostRef;
-use tarn_index::Merge;
+use tarn_index::{Gaps, Merge};
 use tarn_store::Store;
 use tarn_upkeep::Tails;
 
@@ -60,11 +60,22 @@ impl StoredView {
 
     /// Every inode, in order of number.
     pub(crate) async fn inodes(&self) -> Result<Inodes, ReadError> {
+        let runs = &self.head.manifest.runs;
+        Inodes::new(Merge::open(&self.reader, runs, self.changes()).await?).await
+    }
+
+    /// The same in spite of damaged blocks. An inode within `gaps` may be incomplete or out of date.
+    pub(crate) async fn salvaged_inodes(&self, gaps: &Gaps) -> Result<Inodes, ReadError> {
+        let runs = &self.head.manifest.runs;
+        Inodes::new(Merge::salvage(&self.reader, runs, self.changes(), gaps).await?).await
+    }
+
+    fn changes(&self) -> BTreeMap<Key, Option<Bytes>> {
         let mut changes = BTreeMap::new();
         for durable in self.tails.batches() {
             changes.extend(durable.changes());
         }
-        Inodes::new(Merge::open(&self.reader, &self.head.manifest.runs, changes).await?).await
+        changes
     }
 }
 

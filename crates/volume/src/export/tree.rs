@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use tarn_format::{Attributes, Ino, Kind};
+use tarn_index::Gap;
 
 use super::Exported;
 use crate::Problem;
@@ -38,6 +39,7 @@ impl<'a> Tree<'a> {
     /// A name that leads nowhere, or to a directory that has one already, is reported as lost.
     pub(super) fn of(
         inodes: &'a BTreeMap<Ino, Inode>,
+        gaps: &[Gap],
         target: &'a Path,
         exported: &mut Exported,
     ) -> Self {
@@ -57,6 +59,9 @@ impl<'a> Tree<'a> {
                 }
                 (Some(_), Some(&position)) if !is_directory => {
                     tree.nodes[position].links.extend(link);
+                }
+                _ if gaps.iter().any(|gap| gap.inodes.contains(&ino)) => {
+                    exported.lost.push(tree.path(link));
                 }
                 _ => {
                     let fault = "has a name that it should not".into();

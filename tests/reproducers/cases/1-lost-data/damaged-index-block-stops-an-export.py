@@ -1,8 +1,4 @@
-"""One bit of one block of the index goes bad. `tarn fsck` advises `tarn export`, which rescues no file at all, though a mount can read most.
-
-The export reads the whole index before it copies anything, and gives up at the first block that fails its checksum. It could pass over that
-block's range of keys, in every run, and report the inodes in it as lost.
-"""
+"""One bit of one block of the index goes bad. `tarn export` rescues the files that the other blocks describe, and fails."""
 import contextlib
 import os
 
