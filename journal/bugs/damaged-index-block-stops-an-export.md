@@ -8,7 +8,7 @@ read. The export failed with an empty target, though `cp -a` from a mount copied
 **Cause.** An export reads every inode before it copies any, through a `Merge`, which ends at the first block that it cannot read. Only a damaged chunk is passed over.
 
 **Fix.** An export passes over a damaged block (`Merge::salvage`). It leaves out every inode that may have had a key there, whatever other runs say of it, since that may be out of date, and reports their paths.
-It still copies nothing if that includes the root, or if a run is missing or its table of contents is damaged. A mount can read little or nothing then, either.
+It still copies nothing if that includes the root, or if a run is missing or its table of contents is damaged.
 
 **Cost.** None.
 
