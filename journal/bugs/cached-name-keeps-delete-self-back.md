@@ -13,6 +13,7 @@ The kernel itself then raises the event, as it drops the last name.
 
 **Cost.** One `stat` and one or two notifications for each such file.
 
-**What is left.** By reading, and with no case: this mount's removal can come before the daemon has found the watch, and a closing thread can be kept from running for 50 ms between its RELEASE and letting go of the name.
+**What is left.** The event is still missed if this mount's removal comes straight after the watch is added, or if the cached name is held with `O_PATH` (`earlier-name-keeps-delete-self-back`, which is expected to fail).
+By reading, it is also missed if a closing thread is kept from running for over 50 ms between its RELEASE and letting go of the name.
 
 **Test.** `cached-name-keeps-delete-self-back`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more replayed lookup for each such file.
 
-**What is left.** By reading, and with no case: a descriptor that was opened by another of the file's names, which was removed earlier.
+**What is left.** A descriptor that was opened by another of the file's names, which was removed earlier (`earlier-name-keeps-delete-self-back`).
 
 **Test.** `path-descriptor-keeps-delete-self-back`.

@@ -19,6 +19,7 @@ then writes to what it found, no longer stops a late swap. It looks the same as 
 **Still open** is a lock on a directory (`resumed-removal-takes-a-locked-directory`). FUSE's operations for directories (`fuse_dir_operations` in `fs/fuse/dir.c`) have
 neither `flock` nor `lock`, so the kernel keeps such a lock to itself. The daemon sees only an open directory, as for any `ls` or watcher, and must not lapse a mount for that.
 Such a lock excludes no other mount in any case. A daemon that sees its callers could look for one in `/proc/locks` before it gives an absent writer the directory's lease, and have that writer lapse. That has not been tried.
+It needs a new step in the giving back of a lease, and a new rule in the redo: `lock_holders` in `redo/ties.rs` passes over a directory that is removed, and knows only the locks that the volume lists.
 A daemon in another pid namespace is not shown those locks, so for it no fix is possible.
 
 **Attacked.** With a holder that was stalled too during the redo. Its lock file was removed ([since mended](redo-misjudges-old-and-dormant-locks.md)).

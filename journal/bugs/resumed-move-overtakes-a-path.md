@@ -22,5 +22,8 @@ in their paths, and each name is sent twice. Of two that use the same name, only
 mistake: one walk's restart had the kernel detach the mount in which another was held up, and that one's file was made there. It now looks there too.
 
 **Not covered.** `bind` (`resumed-move-overtakes-a-bind`, which is expected to fail). `unix_bind_bsd` in `net/unix/af_unix.c` hands `ESTALE` to its program and does not walk again. The request
-looks the same as one from a program that works inside the moved directory, which must not fail. A daemon that sees its callers could report as written each directory that a `bind` looks up during an absence.
-That has not been tried: for 30 s after any crash, no name could be cached and each lookup of a directory would read `/proc`. Under any other daemon no fix is possible.
+looks the same as one from a program that works inside the moved directory, which must not fail. Under a daemon that cannot see its callers, no fix is possible.
+
+**Tried.** A daemon that sees its callers reported as written each directory that a `bind` looked up during an absence. The case then held 6 times in 6, but each time the stalled mount lapsed, and so lost its unsaved changes for a socket's sake.
+It also read `/proc` at each lookup of a directory after any crash, and would miss a name that the kernel had cached. So it was dropped.
+To fail the `bind` if its path has the lost name in it was not built: after `mv dir dir.old; ln -s dir.old dir`, that would fail a call that had met no race.
