@@ -1,4 +1,4 @@
-# A late pin keeps a later volume's name (open)
+# A late pin keeps a later volume's name
 
 **Found by** a tester of the operator's tools, at 9335c3d8.
 
@@ -8,4 +8,8 @@ kept its name when it was destroyed. Repeating `tarn destroy`, as the error advi
 **Cause.** `reclaim` leaves a head retired while there is any pin under its prefix. `release_stale_pins` does nothing unless that head has `has_pins`.
 Only a volume that is destroyed by retiring meets this: a fork, or one with a fast log.
 
-**Test.** `late-pin-keeps-a-later-volumes-name`, which is expected to fail.
+**Fix.** A retired volume looks for stale pins whatever its head says. What proves a pin stale is unchanged.
+
+**Cost.** One more listing for each such `tarn destroy`.
+
+**Test.** `late-pin-keeps-a-later-volumes-name`.

@@ -179,7 +179,9 @@ async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, Stor
 pub fn release_stale_pins(store: &Store) -> BoxFuture<'_, Result<(), VolumeError>> {
     let release = async move {
         let head = read_head(store).await?.map(|stored| Head::decode_in_any_phase(&stored.bytes));
-        let Some(head) = head.and_then(Result::ok).filter(Head::has_pins) else { return Ok(()) };
+        // A retired volume waits for any pin, even one that was meant for an earlier volume of its name.
+        let heeds_pins = |head: &Head| head.has_pins() || head.phase() == Phase::Retired;
+        let Some(head) = head.and_then(Result::ok).filter(heeds_pins) else { return Ok(()) };
         let depth = depth_of(&head);
         let visit = |key| async move {
             match release_if_stale(store, depth, key).await {

@@ -1,7 +1,5 @@
-"""A fork's first try at writing its pin gets no reply, and lands after the fork and its parent have been destroyed. A later volume of the
-parent's name, itself a fork, then keeps that name for good when it is destroyed, however often `tarn destroy` is repeated.
-
-A retired volume waits for every pin under its prefix, but looks for stale ones only if its own head says that it has ever had a pin.
+"""A fork's first try at writing its pin gets no reply, and lands after the fork and its parent have been destroyed.
+A later volume of the parent's name, itself a fork, still gives that name up when it is destroyed.
 """
 
 
