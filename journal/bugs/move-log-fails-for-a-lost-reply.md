@@ -1,4 +1,4 @@
-# `tarn move-log` fails for a lost reply (open)
+# `tarn move-log` fails for a lost reply
 
 **Found by** a tester of the operator's tools, at 9335c3d8.
 
@@ -6,4 +6,8 @@
 
 **Cause.** When the reply to its swap is lost, the command reads the head again. `HeadWatcher` refuses a head that names another log than the first that it saw, even if this process wrote it.
 
-**Test.** `move-log-fails-for-a-lost-reply`, which is expected to fail.
+**Fix.** It also accepts a head that names the same log as the last one that this process sent. Only `tarn move-log` ever sends a head with another log than it has read.
+
+**Cost.** None.
+
+**Test.** `move-log-fails-for-a-lost-reply`.

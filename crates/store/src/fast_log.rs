@@ -155,6 +155,12 @@ impl HeadWatcher {
             *self.last_head_sent.lock() = Some(body.clone());
         }
     }
+
+    /// Whether it was this process that named `log`, and so may be asking what became of its swap.
+    fn has_named(&self, log: Option<&FastLog>) -> bool {
+        let sent = self.last_head_sent.lock().clone();
+        sent.is_some_and(|sent| Head::decode(&sent).is_ok_and(|head| head.log.as_ref() == log))
+    }
 }
 
 #[async_trait]
@@ -169,6 +175,7 @@ impl Backend for HeadWatcher {
         if key == Head::KEY
             && let Ok(Head { log, .. }) = Head::decode(&object.bytes)
             && *self.named.get_or_init(|| log.clone()) != log
+            && !self.has_named(log.as_ref())
         {
             let why = "the volume's log has been moved since this process first read its head";
             return Err(RequestError::Refused(why.to_owned()));

@@ -1,8 +1,4 @@
-"""The reply to the swap with which `tarn move-log` moves the log is lost. The log has moved, but the command fails, and blames the keys.
-
-It reads the head again to learn the outcome, and its own store refuses any head that names another log than the first did. The swap could go
-through a store that does not watch the head.
-"""
+"""`tarn move-log` succeeds though the reply to the swap with which it moves the log is lost."""
 
 
 def run(rig):
