@@ -14,7 +14,7 @@ use crate::machine::network::CutKind;
 use crate::machine::store::Outage;
 use crate::run::{audit, simulate};
 use crate::tests::{assert_sound, make_file, mount};
-use crate::{Activity, Ending, Fault, Outcome, Plan, run, workload};
+use crate::{Activity, Ending, Fault, Outcome, Plan, chronicle, run, workload};
 
 /// Every mount builds in one directory, with a log open and a lock held, and one of them stalls.
 #[test]
@@ -185,4 +185,40 @@ fn a_reservation_outlasts_a_change_of_steward() {
         });
         assert_sound(&outcome);
     }
+}
+
+/// Each of them in turn takes the steward's place, and is then found to be stuck.
+#[test]
+#[should_panic(expected = "the healthy mount waited")]
+fn mounts_that_are_stuck_together_cost_one_wait() {
+    let mut waited = Duration::ZERO;
+    let outcome = simulate(&Plan::calm(), 0, async |world| {
+        let healthy = mount(world).await;
+        let ino = make_file(&healthy, "file").await;
+        let mut stuck = Vec::new();
+        for _ in 0..6 {
+            stuck.push(mount(world).await);
+        }
+        for client in &stuck {
+            client.call(Call::Stat(ino)).await.unwrap();
+        }
+        stuck[0].call(Call::SetMode(ino, 0)).await.unwrap();
+        chronicle::record(healthy.process.id, Fact::Harmed);
+        for client in &stuck {
+            chronicle::record(client.process.id, Fact::Harmed);
+            client.process.jam(true);
+        }
+        let queued = stuck[1..].iter().map(|client| client.call(Call::SetMode(ino, 1)));
+        let last = async {
+            sleep(Duration::from_millis(100)).await;
+            let start = Instant::now();
+            healthy.call(Call::SetMode(ino, 2)).await.unwrap();
+            waited = start.elapsed();
+            stuck.iter().for_each(|client| client.process.jam(false));
+        };
+        join(join_all(queued), last).await;
+        sleep(seconds(2)).await;
+    });
+    assert_sound(&outcome);
+    assert!(waited <= seconds(5), "the healthy mount waited for {waited:?}");
 }
