@@ -1,0 +1,10 @@
+# SIGTERM empties a file that Vim is saving
+
+**Found by** a tester of the clients, at 9335c3d8.
+
+**How it showed.** Vim kept saving a file while its daemon was terminated. About one time in fifteen, the file was afterwards a new and empty one, and the backup had gone. The daemon logged a clean unmount.
+
+**Cause.** Once writes have been stopped, `create` (`fuse/src/adapter/handles.rs`) makes the name, and only then is its handle refused with `ENOTCONN`. Renames and removals are still served and stored.
+Vim has moved the old file aside by then. It moves that back after a failed `open`, unless the name exists, in which case it deletes it.
+
+**Test.** `sigterm-empties-a-file-that-vim-is-saving`, which is expected to fail.
