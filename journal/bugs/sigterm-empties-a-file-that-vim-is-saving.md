@@ -7,4 +7,8 @@
 **Cause.** Once writes have been stopped, `create` (`fuse/src/adapter/handles.rs`) makes the name, and only then is its handle refused with `ENOTCONN`. Renames and removals are still served and stored.
 Vim has moved the old file aside by then. It moves that back after a failed `open`, unless the name exists, in which case it deletes it.
 
-**Test.** `sigterm-empties-a-file-that-vim-is-saving`, which is expected to fail.
+**Fix.** From before it refuses anything else, a daemon that is stopping refuses to make, remove or rename any name. So whatever a program does about its failure has no effect, as after a crash.
+
+**Cost.** A program can no longer tidy up in those moments, and so may leave a temporary file or a lock file.
+
+**Test.** `sigterm-empties-a-file-that-vim-is-saving`.

@@ -41,6 +41,13 @@ impl Dispatcher {
         match request.kind()? {
             // It stands for no directory that a program could mean, and `chmod ..` sends no GETATTR first.
             kind if node == LIMBO && kind != FUSE_FORGET && !is_own() => Err(Errno(libc::ESTALE)),
+            // A program whose write has been refused must not go on to remove or replace its old copy.
+            FUSE_CREATE | FUSE_MKNOD | FUSE_MKDIR | FUSE_SYMLINK | FUSE_LINK | FUSE_UNLINK
+            | FUSE_RMDIR | FUSE_RENAME | FUSE_RENAME2
+                if adapter.cache.is_stopping() =>
+            {
+                Err(Errno(libc::ENOTCONN))
+            }
 
             // Lookups and attributes.
             FUSE_LOOKUP => {

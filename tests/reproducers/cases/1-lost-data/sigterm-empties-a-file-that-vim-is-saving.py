@@ -1,7 +1,6 @@
-"""If a daemon gets SIGTERM while Vim is saving a file, the file can be left empty, and its backup deleted. Both the old bytes and the new are then lost.
+"""If a daemon gets SIGTERM while Vim is saving a file, the file or its backup still has the bytes.
 
-Vim moves the file aside and creates it anew. If that fails it moves the backup back, unless the name exists, in which case it deletes the backup. A daemon
-that is stopping refuses the handle only after it has made the name, and goes on serving removals. It should refuse before, or take the name back. SIGKILL is the control.
+Vim moves the file aside and creates it anew. If that fails it moves the backup back, unless the name exists, in which case it deletes the backup. SIGKILL is the control.
 """
 import os
 import signal
