@@ -327,3 +327,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | The history checker no longer excuses a mapping or a blind `sendfile` beside a deferred close, and on a mount that is cut off excuses only one that finds nothing (8c1dcc48) | **Stricter.** Every read that is set aside now was set aside before: the terms for pauses and stalls, and the 3 s, are unchanged. The old test moved from a cut to a pause, and fails if another mount's pause is let in. The new one fails if a cut excuses old bytes, or nothing. The move left one gap in the tests, though not in the rule: all 55 still pass if *another* mount's cut, or one long past, excuses an empty read. No test has a deferred close beside such a read. |
+
+## When an export began to pass over a damaged block
+
+| Change | Verdict |
+| --- | --- |
+| Nine cases of the operator's tools left the list (be330299, cbb5f472, 77cc53c8, d6008c80, b4d7ecf5, 793fab0f, 77871702, 9616c64b, a7751a4a) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, and must now hold. |

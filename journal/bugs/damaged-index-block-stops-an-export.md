@@ -13,3 +13,6 @@ It still copies nothing if that includes the root, or if a run is missing or its
 **Cost.** None.
 
 **Test.** `damaged-index-block-stops-an-export`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. A volume with two runs and the log of a killed mount had removals, renames, rewrites, hard links and extended attributes. It was exported 709 times, each with one to four places of its index flipped, zeroed or overwritten.
+All exited with 1. 521 rescued a part, in which every file had the right bytes, mode, owner, time and attributes, and every missing path or a directory above it was named. The other 188 copied nothing.

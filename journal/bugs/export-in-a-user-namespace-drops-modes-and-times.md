@@ -12,3 +12,5 @@ and left each with mode 0600 and the present time. Outside the namespace the sam
 **Cost.** None.
 
 **Test.** `export-in-a-user-namespace-drops-modes-and-times`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. Set-id files with an unmapped owner, an unmapped group or both, a directory, a link and a FIFO were exported as the namespace's root and as another user. None that changed hands kept a set-id bit, and root was told of each.

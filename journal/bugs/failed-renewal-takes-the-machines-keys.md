@@ -13,3 +13,5 @@ If those are accepted, the mount goes on under an identity that nobody chose for
 **Cost.** A source that fails at the start is asked twice. A mount whose source stays down has no keys once its own expire, even if the machine's role could have served.
 
 **Test.** `failed-renewal-takes-the-machines-keys`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. A machine's role alone still works, and so does one behind a source that fails within 8 s. Behind one that takes 17 s [it no longer does](slow-failing-source-hides-the-machines-role.md).

@@ -13,3 +13,5 @@ Only a volume that is destroyed by retiring meets this: a fork, or one with a fa
 **Cost.** One more listing for each such `tarn destroy`.
 
 **Test.** `late-pin-keeps-a-later-volumes-name`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. In 199 races of a first fork against two `tarn destroy`, of a parent that was a fork or had a fast log, every fork that succeeded could be read. Every name was free once the fork had gone and the command had been repeated.

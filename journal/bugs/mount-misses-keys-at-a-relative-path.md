@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `mount-misses-keys-at-a-relative-path`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. A relative token file works too, an empty variable is still ignored, and files of keys that lead through the mount point are still refused. But [a token file that does so](token-file-in-the-mount-stalls-mounting.md) now stalls the command, as its absolute path always has.

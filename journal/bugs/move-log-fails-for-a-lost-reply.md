@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `move-log-fails-for-a-lost-reply`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. In 32 combinations of a lost request or reply with a rival mount, move or removal, the command never reported a move that had not been made, and each volume was sound.
+If a rival moves the log elsewhere meanwhile, the error can still say that the store refused.

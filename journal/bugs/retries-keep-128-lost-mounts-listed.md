@@ -13,3 +13,5 @@ The next one would give them up at once if the head had stood for 30 s, but each
 **Cost.** Such a mount takes about 40 s, and 55 s to fail.
 
 **Test.** `retries-keep-128-lost-mounts-listed`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. Four newcomers that retried side by side all mounted, within 40 s each. With 128 living mounts and a paused steward, a newcomer was refused after 25 s, and no write waited for over 2 s.

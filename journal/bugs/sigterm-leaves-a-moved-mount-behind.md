@@ -11,3 +11,6 @@
 **Cost.** Two more reads of the mount table in a daemon's life.
 
 **Test.** `sigterm-leaves-a-moved-mount-behind`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. After a rename or `mount --move`, SIGTERM saved staged writes and mapped stores, withdrew mapped pages and tore no large write, whether or not the daemon could see its callers. It removed no other filesystem.
+A mount that is covered, or that is left only as a bind mount, stays behind as before. Only daemons of root were tried.

@@ -12,3 +12,5 @@ If the volume has not been counted, a rival is the reason, and the command begin
 **Cost.** Another count, in that race alone.
 
 **Test.** `two-rival-quota-commands-are-taken-for-an-old-build`.
+
+**Attacked.** The case fails on 9335c3d8 and holds at 9616c64b. The command ended with the right count beside a paused, killed or cut-off mount, under a read-only or frugal steward, on a fork, with a fast log, and among three rivals. With a damaged index it failed, and did not loop.

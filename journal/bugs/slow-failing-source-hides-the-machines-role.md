@@ -1,0 +1,10 @@
+# A source that is slow to fail hides the machine's role (open)
+
+**Found by** a tester of the fixes to the operator's tools. It is a regression, from [b4d7ecf5](failed-renewal-takes-the-machines-keys.md).
+
+**How it showed.** A profile's `credential_process` failed after 17 s, on a machine whose role could use the volume. `tarn status` said after 23 s that the store was not answering.
+On 9335c3d8 it succeeded after 17 s. With a process that fails after 8 s it still succeeds, but takes 16 s.
+
+**Cause.** `Sources::ask` asks the chosen sources, and then the whole chain, which begins with them again.
+
+**Test.** `slow-failing-source-hides-the-machines-role`, which is expected to fail.

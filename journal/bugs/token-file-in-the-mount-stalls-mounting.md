@@ -1,0 +1,10 @@
+# A token file in the mount stalls mounting (open)
+
+**Found by** a tester of the fixes to the operator's tools.
+
+**How it showed.** `AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE` led through the mount point, as even `../token` does from there. `tarn mount` said after about 23 s that the store was not answering, and left no daemon and no mount.
+An absolute path does the same on 9335c3d8. A relative one failed at once there, since [it was never found](mount-misses-keys-at-a-relative-path.md).
+
+**Cause.** The daemon reads the token through its own mount, which is not yet being served. Such paths are refused for the two files that `files_of_keys` names, but not for tokens.
+
+**Test.** `token-file-in-the-mount-stalls-mounting`, which is expected to fail.
