@@ -17,3 +17,6 @@ The kernel itself then raises the event, as it drops the last name.
 By reading, it is also missed if a closing thread is kept from running for over 50 ms between its RELEASE and letting go of the name.
 
 **Test.** `cached-name-keeps-delete-self-back`.
+
+**Attacked.** The case fails on 9335c3d8. Watched files were removed, replaced, made again on either mount, or turned into directories, while closed, open or held with `O_PATH`. In 120 rounds no event came early or was missed,
+no old name came back, and the new file kept its bytes, path and watch. Those rounds look the name up, so they show that the fix does no harm, and not that it is needed.

@@ -9,3 +9,5 @@
 **Fix.** Its names are [pruned again after its last release](cached-name-keeps-delete-self-back.md).
 
 **Test.** `open-file-raises-no-delete-self`.
+
+**Attacked.** The case fails on 9335c3d8. [Other removals](cached-name-keeps-delete-self-back.md) showed no harm.

@@ -12,3 +12,6 @@ To hold them all on one thread would only have moved the limit to that thread's 
 **Cost.** That open used to succeed. Callers that cannot be seen have 1,024 guards between them, each with a thread, since their ids may all be one user's. So sixteen ids can have other users' opens of such directories refused.
 
 **Test.** `other-users-guards-leave-a-lock-two-holders` and `last-guard-leaves-a-lock-two-holders`.
+
+**Attacked.** Both cases fail on 9335c3d8. Eight threads opened and closed a guarded directory 4,000 times, under both kinds of daemon, and none was refused. Nor was any of 150 opens by the new name.
+One move of a tree can reach the limit: of 150 subdirectories that were open already, a program that had been left behind could open 64 in two runs of three.

@@ -13,3 +13,5 @@
 **What is left.** A descriptor that was opened by another of the file's names, which was removed earlier (`earlier-name-keeps-delete-self-back`).
 
 **Test.** `path-descriptor-keeps-delete-self-back`.
+
+**Attacked.** The case fails on 9335c3d8. [Other removals](cached-name-keeps-delete-self-back.md) showed no harm.

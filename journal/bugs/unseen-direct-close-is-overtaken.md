@@ -26,3 +26,7 @@ Such a call also has a stalled writer suspended, which might otherwise have gone
 In one try, a writer was killed on a mount that was cut off from the store, and another mount's `stat` of its file never waited in the next 95 s.
 
 **Test.** `unseen-direct-close-is-overtaken`. The checker's `containers` and `contained-logs` pass, and their longest waits are as before.
+
+**Attacked.** The case fails on 9335c3d8. Nine kinds of writer ran in containers on both builds, beside readers and writers on a healthy mount. Pauses, cuts from peers, kills, the steward's stall or death, an outage of 60 s,
+and cuts of 20 s from the store brought no new error or lapse, only waits of 2 s. Without faults, a `read` of a file that is being written went from 0.02 to 0.14 ms, `write` and `fsync` gained up to 0.9 ms, and creates and SQLite were as before.
+But [a longer cut from the store fails other mounts' calls](unseen-failed-close-holds-up-other-mounts.md), and [several stalls add up](unseen-stalled-writers-are-awaited-in-turn.md). Both are regressions.

@@ -1,0 +1,46 @@
+"""`ls -l` on a healthy mount waits for over 3 s for each of several mounts in containers that have stalled together, where 5 s in all is promised.
+
+Each has a file of its own open, with an uncommitted write. The control is the same listing before the stall.
+
+Cause: such a daemon announces every write as a late commit, and is suspected only when its own file is asked for.
+Possible fix: when one such mount does not answer, ask all that have announced anything.
+"""
+import os
+import subprocess
+import time
+from pathlib import Path
+
+WRITER = "import os, sys, time; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'x'); print(flush=True); time.sleep(600)"
+
+
+def run(rig):
+    rig.start(latency="5")
+    healthy, names = rig.mount("healthy"), "abcd"
+    for name in names:
+        mount = rig.mount(name, prefix=rig.container())
+        # The pid file has the number that the daemon knows itself by.
+        network = os.readlink(rig.host(name)[1].removeprefix("--net="))
+        for process in Path("/proc").glob("[0-9]*"):
+            try:
+                if f"NSpid:\t{process.name}\t{rig.pids[name]}\n" in (process / "status").read_text() and os.readlink(process / "ns/net") == network:
+                    rig.pids[name] = int(process.name)
+                    break
+            except OSError:
+                pass
+        else:
+            raise RuntimeError("the daemon was not found")
+        subprocess.Popen(["python3", "-c", WRITER, mount / name], stdout=subprocess.PIPE).stdout.readline()
+
+    def list_all():
+        began = time.monotonic()
+        subprocess.run(["ls", "-l", healthy], check=True, capture_output=True)
+        return time.monotonic() - began
+
+    time.sleep(2)  # for the new names to be stored
+    control = list_all()
+    for name in names:
+        rig.pause(name)
+    waited = list_all()
+    for name in names:
+        rig.resume(name)
+    rig.expect(waited < control + 8, f"a listing on a healthy mount waited for {waited:.1f} s")
