@@ -10,7 +10,7 @@ If those are accepted, the mount goes on under an identity that nobody chose for
 
 **Fix.** The machine's role is the one source that is there without having been chosen. Once any other has given keys, it is no longer asked.
 
-**Cost.** A source that fails at the start is asked twice. A mount whose source stays down has no keys once its own expire, even if the machine's role could have served.
+**Cost.** A profile whose role or SSO fails at the start is asked twice. A mount whose source stays down has no keys once its own expire, even if the machine's role could have served.
 
 **Test.** `failed-renewal-takes-the-machines-keys`.
 

@@ -1,4 +1,4 @@
-# A source that is slow to fail hides the machine's role (open)
+# A source that is slow to fail hides the machine's role
 
 **Found by** a tester of the fixes to the operator's tools. It is a regression, from [b4d7ecf5](failed-renewal-takes-the-machines-keys.md).
 
@@ -7,4 +7,8 @@ On 9335c3d8 it succeeded after 17 s. With a process that fails after 8 s it stil
 
 **Cause.** `Sources::ask` asks the chosen sources, and then the whole chain, which begins with them again.
 
-**Test.** `slow-failing-source-hides-the-machines-role`, which is expected to fail.
+**Fix.** If the chosen sources give nothing, only the machine's role is asked next. The whole chain is asked only after an error, which is what a profile gives if it assumes its role with the machine's keys.
+
+**Cost.** None.
+
+**Test.** `slow-failing-source-hides-the-machines-role`.

@@ -1,4 +1,4 @@
-# A token file in the mount stalls mounting (open)
+# A token file in the mount stalls mounting
 
 **Found by** a tester of the fixes to the operator's tools.
 
@@ -7,4 +7,8 @@ An absolute path does the same on 9335c3d8. A relative one failed at once there,
 
 **Cause.** The daemon reads the token through its own mount, which is not yet being served. Such paths are refused for the two files that `files_of_keys` names, but not for tokens.
 
-**Test.** `token-file-in-the-mount-stalls-mounting`, which is expected to fail.
+**Fix.** It names those too, so such a path is refused at once.
+
+**Cost.** None.
+
+**Test.** `token-file-in-the-mount-stalls-mounting`.

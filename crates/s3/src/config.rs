@@ -163,7 +163,9 @@ impl S3Config {
             None => Some(home.as_ref()?.join(".aws").join(name)),
         };
         let files = [("AWS_CONFIG_FILE", "config"), ("AWS_SHARED_CREDENTIALS_FILE", "credentials")];
-        files.into_iter().filter(|_| !self.has_keys()).filter_map(file).collect()
+        let tokens = ["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"];
+        let tokens = tokens.into_iter().filter_map(|name| Some(self.first_of(&[name])?.into()));
+        files.into_iter().filter_map(file).chain(tokens).filter(|_| !self.has_keys()).collect()
     }
 
     fn has_keys(&self) -> bool {

@@ -14,9 +14,11 @@ use bytes::Bytes;
 use object_store::aws::AwsCredential;
 use object_store::client::HttpService;
 use object_store::{ClientOptions, CredentialProvider};
-use reqsign_aws_core::{Credential, DefaultCredentialProvider};
+use reqsign_aws_core::{Credential, DefaultCredentialProvider, IMDSv2CredentialProvider};
 use reqsign_command_execute_tokio::TokioCommandExecute;
-use reqsign_core::{Context, Error, FileRead, HttpSend, ProvideCredential, StaticEnv};
+use reqsign_core::{
+    Context, Error, FileRead, HttpSend, ProvideCredential, ProvideCredentialChain, StaticEnv,
+};
 use reqsign_crypto_rustcrypto::RustCryptoProvider;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{sleep, timeout};
@@ -118,26 +120,26 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
 /// is there without having been chosen, and must not displace one that has been.
 struct Sources {
     chosen: DefaultCredentialProvider,
-    /// Nothing once a chosen source has given keys.
-    with_machines_role: Option<DefaultCredentialProvider>,
+    has_chosen_answered: bool,
 }
 
 impl Sources {
     fn new() -> Self {
-        Self {
-            chosen: DefaultCredentialProvider::builder().no_imds().build(),
-            with_machines_role: Some(DefaultCredentialProvider::new()),
-        }
+        let chosen = DefaultCredentialProvider::builder().no_imds().build();
+        Self { chosen, has_chosen_answered: false }
     }
 
     async fn ask(&mut self, context: &Context) -> reqsign_core::Result<Option<Credential>> {
-        match (self.chosen.provide_credential(context).await, &self.with_machines_role) {
-            (Ok(Some(found)), _) => {
-                self.with_machines_role = None;
-                Ok(Some(found))
+        let outcome = self.chosen.provide_credential(context).await;
+        self.has_chosen_answered |= matches!(outcome, Ok(Some(_)));
+        match outcome {
+            _ if self.has_chosen_answered => outcome,
+            // A profile may assume its role with the machine's keys.
+            Err(_) => DefaultCredentialProvider::new().provide_credential(context).await,
+            Ok(_) => {
+                let machine = IMDSv2CredentialProvider::default();
+                ProvideCredentialChain::new().push(machine).provide_credential(context).await
             }
-            (_, Some(all)) => all.provide_credential(context).await,
-            (failure, None) => failure,
         }
     }
 }

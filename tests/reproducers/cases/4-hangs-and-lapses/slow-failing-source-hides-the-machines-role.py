@@ -1,8 +1,4 @@
-"""A `credential_process` takes 17 s to fail, on a machine whose role may use the volume. A command gets no keys, and says that the store is not answering.
-
-`Sources::ask` asks the chosen sources, and then the whole chain, which begins with them again. It could ask the machine's role alone.
-A process that fails at once is the control.
-"""
+"""A command reaches the machine's role in time, though a `credential_process` takes 17 s to fail."""
 import http.server
 import json
 import threading

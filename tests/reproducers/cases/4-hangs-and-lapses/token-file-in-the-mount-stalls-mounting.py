@@ -1,6 +1,5 @@
-"""The path of a token file leads through the mount point. `tarn mount` waits for over 20 s, and then blames the store.
-
-The daemon waits for its own mount. `files_of_keys` could name token files too, so that such a path is refused at once. A token beside the mount point is the control.
+"""`tarn mount` does not wait for itself, and then blame the store, if the path of a token file leads through the mount point.
+A token beside the mount point is the control.
 """
 import http.server
 import json
