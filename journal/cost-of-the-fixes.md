@@ -55,7 +55,6 @@ These came after 71999aae.
 - **After every resume**, for 1.65 s, a close, fsync, unlock or truncation that changes an older file in place [waits](bugs/polling-mount-keeps-old-pages.md), and so do the closes behind it.
 - **A rename that puts old times in another's place** [waits for a PUT](bugs/make-misses-old-times-put-in-place.md). An `rsync -a` that replaced 30 files went from 3.4 to 4.9 s, and from 0.2 to 1.8 s under `tarn batch`.
 - **A write beyond the end of a shared file** takes [a guard](bugs/crash-fails-a-write-beside-appends.md): one round trip for each commit, and one for the next mount that reads the appends.
-- **Under a daemon that cannot inspect its callers**, [every write is announced](bugs/unseen-direct-close-is-overtaken.md): a round trip for each commit, and for each of another mount's calls on a file that is being written. Those wait 3 s for a writer that has stalled.
 - **`truncate`** [waits for the other mounts' kernels](bugs/truncate-outruns-other-mounts-mappings.md). A close waits for up to 0.3 s for [those of writers that their daemon cannot see](bugs/unseen-write-after-growth-fails.md).
 - **Scattered stores to a mapping** can be [uploaded again](bugs/scattered-stores-outnumber-a-commit.md), and their commit can [hold other mounts up](bugs/other-mounts-commits-starve-scattered-stores.md) for about a second.
 - **A call that the daemon cannot judge** can [keep other mounts from its inodes](bugs/unseen-root-loses-races.md) for 300 ms, and does so for [40 ms after its second try](bugs/two-unseen-roots-lose-races.md).

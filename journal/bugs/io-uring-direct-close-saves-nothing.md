@@ -12,10 +12,12 @@
 `fuse_file_release`, which sends RELEASE in the background unless the filesystem is virtio-fs (or, in older kernels, `fuseblk`). So no request holds the close up. The last one that the program waits for is a WRITE like any other,
 and to commit at each of those would publish every rewrite half done.
 
-**Also open.** A daemon that can inspect the open announces nothing for an ordinary descriptor that was registered and closed. It would have to announce every file that is written, [as one that cannot inspect it does](unseen-direct-close-is-overtaken.md).
+**Also open.** A daemon that cannot inspect the open announces nothing, nor does any for an ordinary descriptor that was registered and closed. It would have to announce every file that is written, at a round trip and a message to each mount apiece.
+
+**Tried.** Announcing every writable open that cannot be inspected [brought worse bugs](unseen-direct-close-is-overtaken.md).
 
 **Cost.** As for an unmapping, for each commit of a file that io_uring has opened for writing.
 
-**Test.** `io-uring-direct-close-is-overtaken` holds. `io-uring-direct-close-saves-nothing` is expected to fail.
+**Test.** `io-uring-direct-close-is-overtaken` holds. `io-uring-direct-close-saves-nothing` and `unseen-direct-close-is-overtaken` are expected to fail.
 
 **Attacked.** `io-uring-direct-close-is-overtaken` fails on 0c457dc2, and holds now. Its waits are [those of an unmapping](last-unmapping-commits-late.md), which were attacked in its place.

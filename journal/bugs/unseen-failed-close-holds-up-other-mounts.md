@@ -1,4 +1,4 @@
-# A close that fails in a container holds up other mounts (open)
+# A close that fails in a container holds up other mounts
 
 **Found by** a tester of [late commits under a daemon in a container](unseen-direct-close-is-overtaken.md). It came with that fix.
 
@@ -7,4 +7,8 @@ If the writer had been killed, every `ls -l` of the directory did so until the s
 
 **Cause.** The close leaves its writes to the release, and [the others wait for that](late-commit-without-a-store-holds-up-other-mounts.md). Up to 4 MiB go through the steward, and need no store.
 
-**Test.** `unseen-failed-close-holds-up-other-mounts`, which is expected to fail.
+**Fix.** That fix was undone.
+
+**Cost.** The bug that it had fixed is open again.
+
+**Test.** `unseen-failed-close-holds-up-other-mounts`.

@@ -1,4 +1,4 @@
-# Stalled writers in containers are awaited one by one (open)
+# Stalled writers in containers are awaited one by one
 
 **Found by** a tester of [late commits under a daemon in a container](unseen-direct-close-is-overtaken.md). It came with that fix.
 
@@ -6,4 +6,8 @@
 
 **Cause.** By reading: such a mount holds no lease that anybody wants, and so is suspected only when its own file is asked for.
 
-**Test.** `unseen-stalled-writers-are-awaited-in-turn`, which is expected to fail.
+**Fix.** That fix was undone.
+
+**Cost.** The bug that it had fixed is open again.
+
+**Test.** `unseen-stalled-writers-are-awaited-in-turn`.

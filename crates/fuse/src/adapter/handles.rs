@@ -232,7 +232,7 @@ impl Handles {
             named_after,
             access,
             is_synchronous: open.flags & libc::O_DSYNC != 0,
-            may_skip_close: access.writes && call.is_none_or(|call| call.is_queued_io()),
+            may_skip_close: call.is_some_and(|call| call.is_queued_io()),
             opened_after: self.nodes.copy(ino, |copy| copy.settled()),
             is_commit_due,
             has_close_failed: false.into(),

@@ -38,7 +38,7 @@ pub(super) struct OpenFile {
     pub(super) named_after: Option<Ino>,
     pub(super) access: Access,
     pub(super) is_synchronous: bool,
-    /// Whether io_uring may have opened it for writing, perhaps as a direct descriptor, whose close sends no FLUSH.
+    /// Whether io_uring has opened it for writing, perhaps as a direct descriptor, whose close sends no FLUSH.
     pub(super) may_skip_close: bool,
     /// The latest change that the kernel's copy of the file had when the handle was opened.
     pub(super) opened_after: u64,

@@ -1,4 +1,6 @@
-"""Under a daemon in another pid namespace, another mount sees the new size of a file whose direct descriptor io_uring has just closed.
+"""Under a daemon in another pid namespace, another mount sees the old size of a file whose direct descriptor io_uring has just closed.
+
+Such a daemon cannot tell that io_uring has opened the file, so it announces no late commit.
 """
 import subprocess
 

@@ -1,9 +1,6 @@
-"""A healthy mount's `stat` waits, and fails after 40 s, if a daemon in a container has lost the store and a close of that file has timed out there.
+"""A healthy mount's `stat` does not wait, though a daemon in a container has lost the store and a close of that file has timed out there.
 
 The control is a daemon that can inspect its callers. The write must be too large to go through the steward.
-
-Cause: such a daemon announces every write as a late commit. The close leaves its writes to the release, and the others wait for that.
-Possible fix: do not have them wait for the release of a handle that has had a close, and no write since.
 """
 import os
 import subprocess

@@ -1,9 +1,6 @@
-"""`ls -l` on a healthy mount waits for over 3 s for each of several mounts in containers that have stalled together, where 5 s in all is promised.
+"""`ls -l` on a healthy mount does not wait in turn for several mounts in containers that have stalled together.
 
 Each has a file of its own open, with an uncommitted write. The control is the same listing before the stall.
-
-Cause: such a daemon announces every write as a late commit, and is suspected only when its own file is asked for.
-Possible fix: when one such mount does not answer, ask all that have announced anything.
 """
 import os
 import subprocess
