@@ -31,6 +31,8 @@ pub(crate) struct Baseline {
     is_thorough: bool,
     /// Its size at `version`, or else at `earlier_version`.
     pub(crate) size: u64,
+    /// Its count of moves at `version`.
+    moves: Option<u32>,
     pub(crate) hearing: Hearing,
     /// Its count of rewrites when it was truncated.
     truncated: Option<u64>,
@@ -60,6 +62,7 @@ impl Baseline {
     pub(crate) fn advance(&mut self, committed: &Attributes, hearing: Hearing) {
         (self.version, self.size) = (Some(committed.version), committed.size);
         (self.hearing, self.remembered) = (hearing, None);
+        self.moves = Some(lineage::moves(committed));
         self.first_version.get_or_insert(committed.version);
     }
 
@@ -100,6 +103,13 @@ impl Baseline {
 
     pub(crate) fn shares_lineage(&self, committed: &Attributes) -> bool {
         self.version.map(lineage::of) == Some(lineage::of(committed.version))
+    }
+
+    /// Whether a truncation or a move since may have put the middle of a record where the file ended.
+    pub(crate) fn is_end_displaced(&self, committed: &Attributes) -> bool {
+        let has_shrunk = |then| lineage::is_truncated(then, committed.version);
+        self.version.or(self.earlier_version).is_some_and(has_shrunk)
+            || self.moves.is_some_and(|then| then != lineage::moves(committed))
     }
 
     /// Whether another mount has rewritten the file since it was truncated.

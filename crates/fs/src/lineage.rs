@@ -47,6 +47,11 @@ pub(crate) fn may_have_moved(version: u64, edits_then: u32, file: &Attributes) -
         && (moves != edits_then & MOVES || may_have_wrapped || is_truncated(version, file.version))
 }
 
+/// A number that changes with each move of appends in `file`.
+pub(crate) fn moves(file: &Attributes) -> u32 {
+    file.device & MOVES
+}
+
 pub(crate) fn has_moves(file: &Attributes) -> bool {
     file.device & MOVES != 0
 }

@@ -70,6 +70,7 @@ impl Merge {
         let (outdated, arrivals): (Vec<Located>, Vec<Located>) =
             arrivals.iter().partition(is_outdated);
         let (hearing, is_same_lineage) = (baseline.hearing, baseline.shares_lineage(committed));
+        let is_end_displaced = baseline.is_end_displaced(committed);
         let has_rival = staged.has_rival(committed);
 
         let is_append = |it: &Located| Origin::of(it.extent.chunk) == Origin::Append;
@@ -77,7 +78,14 @@ impl Merge {
             arrivals.split_at(arrivals.iter().position(is_append).unwrap_or(arrivals.len()));
         let is_in_the_way = |it: &Located| staged.has_written_in(committed.size, it.range());
         // Moving only a part of what was appended could split a record.
-        let is_whole = |first: &Located| first.start >= from && first.extent.skip == 0;
+        let may_be_split = match tail.first() {
+            Some(first) if is_end_displaced && first.start == from => {
+                may_continue_append(transaction, ino, first)?
+            }
+            _ => false,
+        };
+        let is_whole =
+            |first: &Located| first.start >= from && first.extent.skip == 0 && !may_be_split;
         // Whoever has read them would meet them again. After a truncation no reader expects otherwise.
         let lineage = lineage::of(committed.version);
         // Another mount's truncation may have left bytes that were read before it.
@@ -146,6 +154,19 @@ impl Merge {
     pub(crate) fn is_unsettled(&self, range: &Range<u64>) -> bool {
         self.is_conflict || !within(&self.moved, range).is_empty()
     }
+}
+
+/// Whether `located` directly follows an append by the same writer. A record can span several chunks.
+fn may_continue_append(
+    transaction: &mut Transaction<'_>,
+    ino: Ino,
+    located: &Located,
+) -> Result<bool> {
+    let before = located.start.saturating_sub(1)..located.start;
+    Ok(extents::find(transaction, ino, before, 1)?.iter().any(|it| {
+        let chunk = it.extent.chunk;
+        Origin::of(chunk) == Origin::Append && chunk.writer == located.extent.chunk.writer
+    }))
 }
 
 /// Those of `extents`, which are in order, that have bytes in `range`.

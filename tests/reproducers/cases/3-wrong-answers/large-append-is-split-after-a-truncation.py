@@ -1,7 +1,6 @@
-"""Another mount's earlier write cuts a closed append of 2 MiB in two, if the file had exactly 1 MiB and has been emptied since.
+"""Another mount's earlier write leaves a closed append of 2 MiB whole, even if the file had exactly 1 MiB and has been emptied since.
 
-An append is taken to begin at the old end if one of its chunks does (`is_whole` in `merge.rs`), so only the later chunks are moved.
-After a truncation, an append that ends just there should stop the move. In the control the old size is one byte less, and the write is refused.
+That write is refused, as it is in the control, whose old size is one byte less.
 """
 import contextlib
 import os
