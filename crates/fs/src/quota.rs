@@ -17,7 +17,7 @@ mod reservations;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 pub(crate) use self::charges::{Account, Allowance, Removal};
 use self::charges::{bytes_after, is_in_place, is_over_data};
 pub(crate) use self::nameless::Nameless;
-use self::nameless::NamelessFiles;
+use self::nameless::{NamelessFiles, OutlastReleases};
 use self::regrowth::Regrowths;
 use self::reservations::{charge_of, step};
 use crate::context::Context;
@@ -74,6 +74,7 @@ pub struct Quotas {
     nameless: Mutex<NamelessFiles>,
     /// Told when one is added to those.
     has_nameless: Notify,
+    outlast_releases: OnceLock<OutlastReleases>,
     /// What this mount last told the others.
     reserved: Mutex<Option<Reservation>>,
     is_trim_due: AtomicBool,
@@ -114,6 +115,7 @@ impl Quotas {
             charges,
             nameless,
             has_nameless: Notify::new(),
+            outlast_releases: OnceLock::new(),
             reserved,
             is_trim_due,
             regrowths,

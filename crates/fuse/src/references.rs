@@ -18,7 +18,7 @@ use crate::dentry::Dentry;
 use crate::kernel_cache::KernelCache;
 
 /// How long to wait for the FORGET requests that follow an eviction. A steward may be waiting too.
-const FORGETTING_PATIENCE: Duration = Duration::from_millis(400);
+pub(crate) const FORGETTING_PATIENCE: Duration = Duration::from_millis(400);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct KernelReferences(pub(crate) &'static KernelCache);

@@ -3,17 +3,21 @@
 //! They count for as long as the file can be read here: while it is open, or could be opened again.
 //! Several mounts may hold one file, so the [`Mount`](tarn_coordination::Mount) keeps the sum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use futures::future::BoxFuture;
 use tarn_format::{Attributes, Ino, Kind};
 use tokio::time::sleep;
 
 use super::Quotas;
 use super::following::HOLDING_POLL;
 use crate::open::OpenFile;
+
+pub(super) type OutlastReleases =
+    Box<dyn Fn(BTreeSet<Ino>) -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// Those that one mount holds.
 #[derive(Default)]
@@ -95,21 +99,37 @@ impl Quotas {
         *file.nameless.lock() = Some(nameless);
     }
 
-    /// The kernel lets go of a file only after `unlink` has returned. This waits for that, so that the
-    /// room is there for the caller's next call.
+    /// Says how to wait, briefly, for the releases of those of some files that have been closed. Call it at most once.
+    pub fn outlast_releases_with(&self, outlast: OutlastReleases) {
+        let _ = self.outlast_releases.set(outlast);
+    }
+
+    /// The kernel lets go of a file only after `close` and `unlink` have returned. This waits for that, so
+    /// that the room is there for the caller's next call.
     pub(super) async fn outlast_removals(&self) {
-        let files =
-            Vec::from_iter(self.nameless.lock().files.values().map(|(file, _)| file.clone()));
-        let unsure = Vec::from_iter(files.iter().filter_map(|file| {
-            let file = file.upgrade().filter(|it| !it.is_known_held.load(Relaxed))?;
-            self.context.open.file(file.ino).is_none().then_some(file.ino)
+        let mut open = BTreeSet::from_iter(self.nameless.lock().files.keys().copied());
+        open.retain(|ino| self.context.open.file(*ino).is_some());
+        if let Some(outlast) = self.outlast_releases.get().filter(|_| !open.is_empty()) {
+            outlast(open).await;
+        }
+        let files = self.nameless.lock().files.clone();
+        let unsure = Vec::from_iter(files.iter().filter_map(|(ino, (file, _))| {
+            let is_known_held = file.upgrade().is_some_and(|it| it.is_known_held.load(Relaxed));
+            (!is_known_held && self.context.open.file(*ino).is_none()).then_some(*ino)
         }));
         let Some(references) = self.context.references.get().filter(|_| !unsure.is_empty()) else {
             return;
         };
-        for ino in references.among(unsure).await {
-            let file = self.nameless.lock().files.get(&ino).map(|(file, _)| file.clone());
-            file.and_then(|it| it.upgrade()).inspect(|it| it.is_known_held.store(true, Relaxed));
+        let held = BTreeSet::from_iter(references.among(unsure.clone()).await);
+        for ino in unsure {
+            if held.contains(&ino) {
+                files[&ino].0.upgrade().inspect(|it| it.is_known_held.store(true, Relaxed));
+            } else if self.context.open.file(ino).is_none() {
+                // The thread that has let go of it may not have dropped its charge yet.
+                let mut all = self.nameless.lock();
+                all.files.remove(&ino);
+                self.context.mount.hold_nameless(ino, 0);
+            }
         }
     }
 }

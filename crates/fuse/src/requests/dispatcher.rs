@@ -1,5 +1,6 @@
 //! Runs a request's work on the thread that read it, or else as a task, and times it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
@@ -14,6 +15,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
 use tarn_fs::{Errno, Result, Timing};
 use tokio::runtime::{EnterGuard, Handle};
+use tokio::time::timeout;
 use zerocopy::IntoBytes;
 
 use super::Request;
@@ -27,6 +29,7 @@ use crate::kernel_cache::KernelCache;
 use crate::lost_locks;
 use crate::meter::{Meter, Operation};
 use crate::mount_table::MountEntry;
+use crate::references::FORGETTING_PATIENCE;
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
@@ -91,6 +94,13 @@ impl Dispatcher {
         self.intake.drain(&self.device).await;
         self.adapter.locks.await_releases(ino).await;
         self.adapter.releases.outlast(|released| released == ino).await;
+    }
+
+    /// Waits for the earlier releases of `inodes`, but not for long, since one may need the store or the caller's turn.
+    pub(crate) async fn outlast_prompt_releases(&self, inodes: BTreeSet<Ino>) {
+        self.intake.catch_up().await;
+        let released = self.adapter.releases.outlast(|ino| inodes.contains(&ino));
+        let _ = timeout(FORGETTING_PATIENCE, released).await;
     }
 
     /// Waits for the commits of earlier releases: all of this mount's, and other mounts' of `ino`.
