@@ -334,6 +334,27 @@ The first two cases hold at ae38934. All three failures are reported to the prog
 That one, 732008935, is `a_read_only_mount_does_not_wait_for_a_steward_that_has_lost_its_lane`, and has since been mended.
 At b67f669 it passes 10,000 seeds from 815000000, and 3,000 with a fast log from 815900000.
 
+## All 55 scenarios at 9335c3d8
+
+A release build, seed 864008, up to eight at once on 32 shared processors, at a load average of 80 to 1,200. **51 passed and four failed.** They made 4.8 million operations, and none lost confirmed data.
+
+| Failed | What happened | Why |
+| --- | --- | --- |
+| `containers` | One fsync gave `EIO`, as two mounts wrote the same range of a new file. | `unseen-writes-at-the-end-fail`. |
+| `contained-logs` | Two closes did so, and then that file's next fsync on one of those mounts, which must report the loss. | The same. |
+| `read-only` | 161 reads found all of a rewrite's `write`, without the truncation that followed it. | The judge's mistake. |
+| `full-load` | One mount that no fault had touched was suspended and lapsed, and 307 of its calls failed. The run was stopped after 19 minutes, before its last faults. | Probably starvation, but that is not proved. |
+
+**`read-only`.** A SIGTERM came 0.1 s into the rewrite, and committed what had been written, as 80 says. The program's `ftruncate` then succeeded, and its `close` gave `EIO`. By hand, that sequence gives the same file at 9335c3d8 and at ae38934.
+The judge now allows that one state (cdbf7648): the rewrite must have failed while its own daemon was stopping after a SIGTERM, and the file must hold the whole `write` and then the rest of a version that it could have met.
+The recorded history passes with that, and the scenario was not run again. The like state between a rewrite's `fallocate` and its `ftruncate` has not been seen, and is still rejected.
+
+**`full-load`.** The mount did not give back a lease in time, as the load average peaked at 1,200 and its calls took up to 10 s. It was in the middle of an update under a lock. The record does not show what kept the lease.
+Later the steward changed eleven times in five minutes with no fault, a `tarn gc` did not finish in 300 s, and one wait for a contended lock took 302 s. The volume was surveyed and the history judged afterwards: every other promise was kept, and fsck passed.
+
+To test that explanation it was run once more, with no other scenario beside it, at a load average of about 200. In 2.3 million operations no untouched mount gave an error. **But that run failed too**, by another mistake of the judge, which has not been mended.
+One mount was cut off for 40 s and then at once paused for 40 s. Its `tarn watch` said `rescan` 1.1 s after that, as it should, but the judge allows only 60 s from the change, and so counted 39 as missed. Every other promise was kept.
+
 ## Other checks of the later fixes
 
 - At 3f50d1d8 the simulator passes 6,000 seeds from 720105000, and 2,000 with a fast log from 730105000. `long-stalls` now passes with seed 754291. `full-load` with that seed was first stopped after nine minutes on a busy machine, before its verdict. Left to finish, it passed, with 3.6 million operations in 834 s.
