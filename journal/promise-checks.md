@@ -311,6 +311,47 @@ A release build, fresh seeds, each run once, with nothing allowed and the judge 
 The unlock is `unlock-outwaits-deadline`, which still fails on this build. It began 0.7 s into an outage of 50 s, and succeeded 0.4 s after its end.
 In `overlaps`, the other mounts' longest call during a pause took 3.5 s.
 
+## Runs at 9335c3d8 and a92f2076
+
+Release builds, fresh seeds, each run once, with nothing allowed and the judge unchanged. The load average reached 600, but the check itself never lagged. No run lost confirmed data, and no daemon crashed.
+The profile `wires` is new. Its first run recorded partial faults as whole cuts, and so called 453 closes confirmed with no store. Those labels were corrected, and the same record was judged again.
+
+| Commit | Profile | Seed | Broken at the root |
+| --- | --- | --- | --- |
+| 9335c3d8 | `mixed` | 770546 | 67, three unlocks |
+| 9335c3d8 | `load` | 169904 | none; 2,130 changes and 349 fsyncs a second |
+| 9335c3d8 | `overlaps` | 115816 | none |
+| 9335c3d8 | `wires` | 849764 | 64, 65, 71 |
+| 9335c3d8 | `flags`, partial faults | 608227 | 66, once |
+| 9335c3d8 | `aimed`, partial faults | 793049 | none |
+| 9335c3d8 | `fast-log`, partial faults | 159053 | 65, 71 |
+| a92f2076 | `mixed` | 294626 | 67, four unlocks |
+| a92f2076 | `load` | 877114 | none; 2,142 changes and 341 fsyncs a second |
+| both, on alternate mounts | `overlaps` | 339051 | none |
+
+The *partial faults* were 18 of the kinds in `wires`, aimed more at shared mounts, and five of them beside a handover, a kill or a flaky store. `fast-log` also had `outage:10` and `blackout`.
+
+| Root | Reproducer |
+| --- | --- |
+| 67 | `unlock-outwaits-deadline`. Each waited to the end of an outage or cut of 50 s. |
+| 65 and 71 | [`resetting-steward-holds-up-the-rest`](bugs/resetting-steward-holds-up-the-rest.md), found here. In both runs the longest wait, of 17 s, was of a mount that resumed 15.2 s after it had asked to. A steward that lost 15% of its packets also held the others up for 4.8 s, which has no case. |
+| 64 and 66 | `two-stalls-fail-a-write-beside-appends`: the writer's mount had been suspended. For 64, that was by the same steward. |
+
+**Held only within the slack.** 67: calls that met an outage or cut of 40 s or more took up to 40.5 s. 65: partial faults of one mount held the others up for as much as 3.5 s, and so did a killed steward once, for 3.4 s, in `load` at a92f2076.
+It was mounted again at once and took over. The first mount joined it 1.65 s later, and the other 23 over 0.65 s more. Under a light load the same takes 1.7 to 1.8 s, with either build. Every other single fault took at most 2.3 s.
+
+**By other means, at 9335c3d8,** once each:
+
+| Promise | What was tried | Verdict |
+| --- | --- | --- |
+| 9 | 1,000 mounts in 20.5 s, of 200 forks with 60,000 small files, each with a read, a save and an unmount. The volumes did not hold 30 GB. | Held: 250 PUTs and 282 GETs a second, none throttled, and no mount took over 0.42 s. |
+| 110, 115 | `scripts/test-policy.sh` and `scripts/test-container.sh` | Held. |
+| 117 | `upgrade.py` from 0c457dc2, and the run of two builds above | Held. |
+| 118 | A container's role whose source fails, but not fstab or systemd | [Broken](bugs/failed-renewal-takes-the-machines-keys.md). Its case holds at a92f2076. |
+| 121 | 128 mounts through kills, lapses, a handover, a freeze, an outage and the loss of all their machines | [Broken](bugs/retries-keep-128-lost-mounts-listed.md) by the last. Its case holds at a92f2076. |
+
+114 and 122 were not tried, and `relay` and the scripts in `aside/` were not run again.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
