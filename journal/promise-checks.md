@@ -393,8 +393,10 @@ The recorded history passes with that, and the scenario was not run again. The l
 **`full-load`.** The mount did not give back a lease in time, as the load average peaked at 1,200 and its calls took up to 10 s. It was in the middle of an update under a lock. The record does not show what kept the lease.
 Later the steward changed eleven times in five minutes with no fault, a `tarn gc` did not finish in 300 s, and one wait for a contended lock took 302 s. The volume was surveyed and the history judged afterwards: every other promise was kept, and fsck passed.
 
-To test that explanation it was run once more, with no other scenario beside it, at a load average of about 200. In 2.3 million operations no untouched mount gave an error. **But that run failed too**, by another mistake of the judge, which has not been mended.
-One mount was cut off for 40 s and then at once paused for 40 s. Its `tarn watch` said `rescan` 1.1 s after that, as it should, but the judge allows only 60 s from the change, and so counted 39 as missed. Every other promise was kept.
+To test that explanation it was run once more, with no other scenario beside it, at a load average of about 200. In 2.3 million operations no untouched mount gave an error. **But that run failed too**, by another mistake of the judge.
+One mount was cut off for 40 s and then at once paused for 40 s. Its `tarn watch` said `rescan` 1.1 s after that, as it should, but the judge allowed only 60 s from the change, and so counted 39 as missed. Every other promise was kept.
+Promise 105 sets no time, and a mount that is cut off is to report nothing until it is back. So a watcher now also has its usual 15 s in which its own mount is neither paused nor cut off from its peers.
+The recorded history passes with that, in the same 16,633 checks. The scenario was not run again.
 
 ## Other checks of the later fixes
 

@@ -20,6 +20,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         let disturbed = case.timeline.is_disturbed(claim.start, claim.end + DELAY_MAX);
         let due = claim.end + if disturbed { DISTURBED_DELAY_MAX } else { DELAY_MAX };
         for (session, notices) in &watchers {
+            // A mount reports nothing while it is cut off or paused, so that time is not counted.
+            let due = due.max(case.timeline.after_running(session.node, claim.end, DELAY_MAX));
             let [from, until] =
                 [claim.start, due].map(|time| notices.partition_point(|it| it.at < time));
             if from > 0 && until < notices.len() {

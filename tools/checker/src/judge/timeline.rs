@@ -76,6 +76,23 @@ impl<'a> Timeline<'a> {
             .any(|cut| cut.strikes(operation) && cut.touches(since, operation.end))
     }
 
+    /// The time by which `node` has been neither cut off from its peers nor paused for `span` in all, since `from`.
+    pub(super) fn after_running(&self, node: u32, mut from: Time, mut span: Time) -> Time {
+        use FaultKind::{Cut, Pause, Stall};
+        let mut own = self.faults.clone();
+        own.retain(|it| matches!(it.kind, Cut | Pause | Stall) && it.nodes.contains(&node));
+        own.sort_by_key(|it| it.in_force);
+        for fault in own {
+            let running = (fault.in_force - from).max(0);
+            if running >= span {
+                break;
+            }
+            span -= running;
+            from = from.max(fault.ended);
+        }
+        from + span
+    }
+
     /// Whether the operation's own daemon was stopping after a SIGTERM, at some time while it ran.
     pub(super) fn met_sigterm(&self, operation: &Operation) -> bool {
         self.of_kind(FaultKind::Kill).any(|kill| {

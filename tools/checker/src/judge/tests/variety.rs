@@ -146,6 +146,43 @@ fn a_watcher_reports_a_change_or_asks_for_a_rescan() {
 }
 
 #[test]
+fn a_watcher_has_longer_only_while_its_own_mount_is_cut_off_or_paused() {
+    use FaultKind::{Cut, Kill, Nuisance, Pause, Stall, StoreCut};
+    // The change ends at second 0. Each fault is a kind, a node, a beginning and a length.
+    let is_late = |faults: &[(FaultKind, u32, i64, i64)], reported: i64| {
+        let mut story = Story::new(Mode::default());
+        story.done(0, "claims/f", Action::Claim { size: SIZE });
+        let zero = story.seconds - 1;
+        for &(kind, node, began, seconds) in faults {
+            story.seconds = zero + began;
+            story.fault(kind, node, seconds);
+        }
+        for (seconds, path) in [(-2, ""), (reported, ""), (150, "claims/g")] {
+            let (session, at) = (SessionId { node: 1, number: 0 }, (zero + seconds) * SECOND);
+            story.events.push(Event::Notice(Notice { session, at, path: path.into() }));
+        }
+        story.broken(0).contains(&Watched)
+    };
+    let cut = (Cut, 1, 0, 40);
+    for (faults, due) in [
+        (vec![], 15),
+        (vec![cut], 60),
+        (vec![cut, (Pause, 1, 40, 40)], 95),
+        (vec![(Pause, 1, 50, 40), cut], 95),
+        (vec![cut, (Pause, 1, 30, 40), (Pause, 1, 35, 5)], 85),
+        (vec![(Cut, 1, -5, 40), (Pause, 1, 35, 40)], 90),
+        (vec![cut, (Pause, 1, 56, 40)], 60),
+        (vec![cut, (Pause, 2, 40, 40)], 60),
+        (vec![cut, (Nuisance, 1, 40, 40)], 60),
+        (vec![cut, (Kill, 1, 40, 40)], 60),
+        (vec![cut, (StoreCut, 1, 40, 40)], 60),
+        (vec![(Stall, 1, 0, 70)], 85),
+    ] {
+        assert!(!is_late(&faults, due - 1) && is_late(&faults, due + 1), "{faults:?}");
+    }
+}
+
+#[test]
 fn estale_is_not_excused_even_among_contested_names() {
     assert_breaks(&[Undisturbed], |story, wrong| {
         let stale = Outcome::Failed("stat: Stale file handle (os error 116)".into());
