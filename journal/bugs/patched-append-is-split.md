@@ -1,0 +1,10 @@
+# A large append is split after a write over its start
+
+**Found by** a tester of the fixes to moved appends. It came with [one of them](write-over-an-own-append-moves-with-it.md).
+
+**How it showed.** Mount B wrote a few bytes just beyond 1 MiB in an empty file, and kept it open. A appended a little over 1 MiB, wrote over the first four bytes, and closed.
+After B's close, which succeeded, B's bytes lay in the middle of the record. The build before moved the record whole, and A's write with it.
+
+**Cause.** Only the chunk that was written over becomes `Origin::Unsure` (`Staged::mix_with_appends`). The next is still an append that begins with its first byte, so `Merge::of` moves the rest without it.
+
+**Test.** `patched-append-is-split`. If the append is committed before the write, B's commit is refused and the record stays whole.
