@@ -52,6 +52,27 @@ fn only_its_own_mounts_sigterm_commits_a_rewrite_before_it_is_shrunk() {
 }
 
 #[test]
+fn sigterm_leaves_no_tail_that_was_replaced_or_cut_off_by_the_open() {
+    for (shrink, length, tail, is_wrong) in [
+        (Shrink::Truncate, 32 + 4_112, 1, false),
+        (Shrink::Truncate, 32 + 4_112, 0, true),
+        (Shrink::OnOpen, 32, 1, true),
+    ] {
+        let mut story = Story::new(Mode::default());
+        let old = [(); 2].map(|()| story.done(0, "f", rewrite(8_192, 0)));
+        let began = story.seconds * SECOND;
+        let action = Action::Rewrite { size: 32, hole: 0, shrink, commit: Commit::Close };
+        let new = story.failed(1, "f", action);
+        let (kind, label, ended) = (FaultKind::Kill, "Terminate(Any)".into(), began + SECOND);
+        let fault = Fault { kind, label, nodes: vec![1], began, in_force: began, ended };
+        story.events.push(Event::Fault(fault));
+        story.seconds += 10;
+        story.read(2, "f", &[part(new, 0, length), part(old[tail], length, 8_192)]);
+        assert_eq!(story.broken(0).contains(&Intact), is_wrong, "{shrink:?} over version {tail}");
+    }
+}
+
+#[test]
 fn a_read_that_races_a_shortening_finds_no_zeros() {
     assert_breaks(&[Intact], |story, wrong| {
         let old = story.done(0, "f", rewrite(8_192, 0));
