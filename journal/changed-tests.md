@@ -333,3 +333,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | Nine cases of the operator's tools left the list (be330299, cbb5f472, 77cc53c8, d6008c80, b4d7ecf5, 793fab0f, 77871702, 9616c64b, a7751a4a) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, and must now hold. |
+
+## When the judge began to allow the commit that SIGTERM makes
+
+| Change | Verdict |
+| --- | --- |
+| The history checker allows a rewrite's whole `write` without the truncation that followed (cdbf7648) | **As strict, apart from the state that promise 80 requires.** The rewrite must have failed, have overlapped its own daemon's SIGTERM and not have used `O_TRUNC`, and the rest of the file must be a version that it could have met. The recorded `read-only` history goes from 161 violations to none, and every count of checks is unchanged. One allowance is wider than the promise: a history does not time a rewrite's single calls, so that state also passes if the `ftruncate` came just before the signal. No test noticed if `O_TRUNC` or a replaced tail was let in, so the reviewer added one that does. |

@@ -12,3 +12,7 @@ stands in for its namesake, so this goes to any depth. A link that has been read
 **Cost.** One lookup for each such name, in a redo alone. An output whose namesake was only read is now dated afresh too, as it is when the old tree is removed.
 
 **Test.** `make-misses-a-file-in-a-directory-made-for-one-moved-aside` and `make-misses-a-file-in-a-tree-that-replaces-another`. The second has links, deeper trees, and the files that must keep their times.
+
+**Attacked.** With links that loop, dangle, lead to a file or out of the volume, a chain of links, a link inside the old tree, and a save by rename into a directory that was renamed into place. All hold.
+It brought two regressions: [`make` can miss an edit behind an output](make-misses-an-edit-behind-an-output-whose-namesake-was-read.md) that is now dated afresh, and [two stalls can lapse the mount](two-stalls-lapse-over-a-links-old-target.md).
+The tester advised keeping it, since each takes more coincidences than the bug that it cures.

@@ -12,3 +12,6 @@ By reading, the call also passed over a file whose RELEASE had yet to be handled
 **Cost.** On a volume with a quota, `statfs` and a refused write can wait for up to 0.65 s more, if a nameless file is open and the mount is busy or its release is slow.
 
 **Test.** `removed-file-counts-until-its-release`. Before the fix it failed in five runs of six, and after it in none of twelve. No test shows the wait for releases alone.
+
+**Attacked.** Removed files were held by a descriptor, by `O_PATH`, by turns of the two, by a second name and in a socket, while two programs called `statfs` without pause. In 133 rounds none was seen uncounted while held, or stayed counted afterwards.
+Beside an open nameless file, `statfs` and refused writes took under 5 ms, on a busy mount and while the file was reopened in a loop, and `statfs` did not wait in an outage. No attempt made a release slow, so the bound of 0.65 s rests on reading.

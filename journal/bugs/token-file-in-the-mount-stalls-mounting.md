@@ -12,3 +12,6 @@ An absolute path does the same on 9335c3d8. A relative one failed at once there,
 **Cost.** None.
 
 **Test.** `token-file-in-the-mount-stalls-mounting`.
+
+**Attacked.** Either variable is refused at once, and so is a link into the mount. Empty variables, a missing file, a path that only begins like the mount point, and a token beside static keys still mount.
+A profile's `web_identity_token_file` is not checked: inside the mount point it still waits for over 20 s and blames the store, as on 9335c3d8.
