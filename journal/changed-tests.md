@@ -333,3 +333,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | Nine cases of the operator's tools left the list (be330299, cbb5f472, 77cc53c8, d6008c80, b4d7ecf5, 793fab0f, 77871702, 9616c64b, a7751a4a) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, and must now hold. |
+
+## When reads and overwrites began to fix a mount's uncommitted appends
+
+| Change | Verdict |
+| --- | --- |
+| Four cases of moved appends left the list (131b3dfc, 3c4a323e, 00b7cea0, 1d0045af) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, as do the three new cases beside them, and must now hold. |

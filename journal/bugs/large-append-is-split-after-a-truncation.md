@@ -11,3 +11,7 @@
 **Cost.** Nothing says where records end. So the write is also refused, with `EIO`, if one of that mount's records happens to end just there, as it always was one byte either side.
 
 **Test.** `large-append-is-split-after-a-truncation` and `large-append-is-split-after-a-move`.
+
+**Attacked.** About 2,500 random scripts with records of 1.5 to 6 MiB split none, where the build before split five. Shared logs, `tail -f`, rotation by `truncate`, and one `>` beside `>>` gave no new error.
+The cost needs no coincidence if the other truncation leaves the records where they are: A opens with `O_TRUNC`, B appends, C writes at the end, B appends, A closes, and C's close now fails.
+Where two mounts kept seeking to the end and writing, beside a third's appends of the same length, 29% of their opens ended in `EIO`, against 22% before. To remember which chunk ended the file might spare the first case.

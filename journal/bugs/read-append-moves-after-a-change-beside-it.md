@@ -14,3 +14,6 @@ at those offsets too, and so failed this very commit. To commit before the read 
 **Cost.** Such a commit takes the lease that a read of appends needs, and sends one message. The other mount's earlier write fails with `EIO`, as it does after any read.
 
 **Test.** `read-append-moves-after-a-change-beside-it` and `read-append-moves-after-a-truncation-before-it`.
+
+**Attacked.** The record stayed where it had been read with the steward on each of three mounts, with the other writer paused, with the steward killed or paused before the commit,
+and with the reader killed, paused or unmounted after it. An unread record still made way each time.

@@ -15,3 +15,6 @@ After A's close the file still held `old`.
 (`partial-truncation-keeps-older-appends-that-were-moved`, expected to fail). To note the truncation's chunks apart might do, and has not been tried.
 
 **Test.** `truncation-keeps-older-appends-that-were-moved` and `emptied-file-keeps-a-gap-for-moved-appends`.
+
+**Attacked.** About 35,000 runs of random scripts on three mounts gave the same results with this and three related fixes as without, but for 211. Some used records of 0.5 to 2 MiB, and some daemons in containers.
+No script lost more bytes without an error or a later truncation, and `fsck` found the volume sound. Where the later records cannot move, because a plain write lies among them, an outdated one leaves zeros.

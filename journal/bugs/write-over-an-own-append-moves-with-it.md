@@ -11,3 +11,6 @@
 **Cost.** The other mount's commit fails with `EIO` if the record is in its way, as it does if the append was committed before the write.
 
 **Test.** `write-over-an-own-append-moves-with-it`. If the append is committed before the write, the other commit is refused.
+
+**Attacked.** Appends of 1 to 40 MiB were written over at their start and end, beside another mount's earlier write or `O_TRUNC`. That found [a split record](patched-append-is-split.md), which this fix brought.
+Small records held, in the random scripts too. A rewrite whose own bytes meet such a record is now refused as well.
