@@ -30,7 +30,8 @@ isolate 45m cargo nextest run --locked --workspace
 
 step "Reproducers"
 # Many are races, and were tuned on a release build.
-isolate 60m tests/reproducers/run target/release/tarn
+# Fewer run at once on fewer cores, and each still has its own time limit.
+isolate "$(($(nproc) >= 32 ? 60 : 60 * 32 / $(nproc)))m" tests/reproducers/run target/release/tarn
 
 step "Promises, under load and faults"
 checker=(target/debug/tarn-checker run --tarn target/debug/tarn)
