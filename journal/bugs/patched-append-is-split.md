@@ -7,4 +7,8 @@ After B's close, which succeeded, B's bytes lay in the middle of the record. The
 
 **Cause.** Only the chunk that was written over becomes `Origin::Unsure` (`Staged::mix_with_appends`). The next is still an append that begins with its first byte, so `Merge::of` moves the rest without it.
 
+**Fix.** The whole run of uncommitted appends that a write touches keeps its offsets.
+
+**Cost.** Another mount's earlier write into any of that run is refused with `EIO`, and not only one into the chunk that was written over.
+
 **Test.** `patched-append-is-split`. If the append is committed before the write, B's commit is refused and the record stays whole.

@@ -324,11 +324,11 @@ impl Staged {
     }
 
     /// Notes a plain write of `range`. Where that replaces appends, its bytes must not move as they could have.
+    /// Nor must the rest of that run of appends, or a record would be split.
     fn mix_with_appends(&mut self, range: Range<u64>) {
         let appends = self.origins.overlapping(&range).filter(|(_, it)| **it == Origin::Append);
-        let common = appends.map(|(it, _)| it.start.max(range.start)..it.end.min(range.end));
-        for part in Vec::from_iter(common.filter(|it| !it.is_empty())) {
-            self.origins.insert(part, Origin::Unsure);
+        for run in Vec::from_iter(appends.map(|(it, _)| it.clone())) {
+            self.origins.insert(run, Origin::Unsure);
         }
     }
 

@@ -1,8 +1,4 @@
-"""Another mount's earlier write cuts an append of over 1 MiB in two, if its own mount wrote over a few of its first bytes before the commit.
-
-All closes succeed. Only the chunk that was written over becomes `Origin::Unsure` (`mix_with_appends` in `staged.rs`), so the later ones
-are moved without it. The whole append could be marked. In the control it is committed before the write, and the other commit is refused.
-"""
+"""A large append stays whole beside another mount's earlier write, though its own mount has written over its start before committing it."""
 import contextlib
 import os
 
