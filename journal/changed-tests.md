@@ -339,3 +339,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | The history checker allows a rewrite's whole `write` without the truncation that followed (cdbf7648) | **As strict, apart from the state that promise 80 requires.** The rewrite must have failed, have overlapped its own daemon's SIGTERM and not have used `O_TRUNC`, and the rest of the file must be a version that it could have met. The recorded `read-only` history goes from 161 violations to none, and every count of checks is unchanged. One allowance is wider than the promise: a history does not time a rewrite's single calls, so that state also passes if the `ftruncate` came just before the signal. No test noticed if `O_TRUNC` or a replaced tail was let in, so the reviewer added one that does. |
+
+## When reads and overwrites began to fix a mount's uncommitted appends
+
+| Change | Verdict |
+| --- | --- |
+| Four cases of moved appends left the list (131b3dfc, 3c4a323e, 00b7cea0, 1d0045af) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, as do the three new cases beside them, and must now hold. |
