@@ -14,5 +14,6 @@ stands in for its namesake, so this goes to any depth. A link that has been read
 **Test.** `make-misses-a-file-in-a-directory-made-for-one-moved-aside` and `make-misses-a-file-in-a-tree-that-replaces-another`. The second has links, deeper trees, and the files that must keep their times.
 
 **Attacked.** With links that loop, dangle, lead to a file or out of the volume, a chain of links, a link inside the old tree, and a save by rename into a directory that was renamed into place. All hold.
+Of 600 files with namesakes in a tree of 9,000, just the 30 whose namesakes were read were dated afresh. If the steward left meanwhile, all 600 were.
 It brought two regressions: [`make` can miss an edit behind an output](make-misses-an-edit-behind-an-output-whose-namesake-was-read.md) that is now dated afresh, and [two stalls can lapse the mount](two-stalls-lapse-over-a-links-old-target.md).
 The tester advised keeping it, since each takes more coincidences than the bug that it cures.
