@@ -345,3 +345,11 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | Four cases of moved appends left the list (131b3dfc, 3c4a323e, 00b7cea0, 1d0045af) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, as do the three new cases beside them, and must now hold. |
+| `patched-append-is-split` left the list (2f0f4532) | **Stricter.** Only its docstring changed. It fails on 166391eb, and must now hold. |
+
+## When a watcher's time stopped during its own mount's faults
+
+| Change | Verdict |
+| --- | --- |
+| The history checker gives `tarn watch` 15 s in which its own mount is neither paused nor cut off (fd602cb1) | **As strict, but for what was wrong.** The old limits of 15 and 60 s stand unless the watcher's own mount has lost over 45 of those 60 s. Another mount's faults, a kill or a nuisance add nothing, and the new test pins each limit to a second either side. Two things are a little wider than needed: a partial cut counts as a whole one, and a cut from the store alone counts if it is recorded as a `Stall`. This was read, and not run. |
+| `scripts/test.sh` gives the whole set of reproducers longer than 60 minutes on fewer than 32 cores (52efa2cb) | **As strict.** The limit grows as the number of cases that run at once falls, and is unchanged from 32 cores on. Each case keeps its own limit, and one that exceeds it still fails the run. Only a hang of the runner itself is found later: after four hours on 8 cores. |
