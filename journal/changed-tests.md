@@ -333,3 +333,9 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | Change | Verdict |
 | --- | --- |
 | Nine cases of the operator's tools left the list (be330299, cbb5f472, 77cc53c8, d6008c80, b4d7ecf5, 793fab0f, 77871702, 9616c64b, a7751a4a) | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, and must now hold. |
+
+## When every unreported close began to outlast an outage
+
+| Change | Verdict |
+| --- | --- |
+| `long-outage-drops-writes-at-an-unseen-exit-or-an-exec` (bbc3d3fd), the forked and the unseen `dot-file-locks-lose-commits-after-setuid` (d0dcda00) and `sigterm-empties-a-file-that-vim-is-saving` (6bf5303e) left the list | **Stricter.** Only their docstrings changed. Each fails on 9335c3d8, and must now hold. |

@@ -14,3 +14,5 @@ Whoever has that descriptor could commit the file anyway, so [a stranger](strang
 **Cost.** None.
 
 **Test.** `forked-dot-file-locks-lose-commits-after-setuid` and `unseen-dot-file-locks-lose-commits-after-setuid`.
+
+**Attacked.** Both cases fail on 9335c3d8 and hold now. SQLite kept every row in 34 scenes, of which 28 lost rows before: seen and unseen, five journal modes and a mapping, with `fork`, `seteuid`, and a first transaction as root.

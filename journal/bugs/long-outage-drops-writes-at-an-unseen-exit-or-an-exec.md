@@ -16,3 +16,7 @@ Writes whose commit has once failed never replace another mount's later bytes (`
 A program that repeats such an append then has its record twice, and bytes that replace nothing can land in a file that another mount has rewritten meanwhile. The writes stay in memory until then. A failed close reads `/proc` three times.
 
 **Test.** `long-outage-drops-writes-at-an-unseen-exit-or-an-exec`, `long-outage-drops-writes-at-a-dup2`, and for the other mount's bytes, `unseen-failed-close-replaces-later-writes`.
+
+**Attacked.** The first two cases fail on 9335c3d8 and hold now. Of 54 pairs of a change whose unseen `close` failed and another mount's later change, none overwrote the bytes that the later one wrote, but 28 still
+[changed the file](unseen-failed-close-is-committed-much-later.md), against none on 9335c3d8. Twelve kinds of call on such a file kept their deadline in an outage. In a cut from the store alone, the kept writes
+[fail the mount's other closes](kept-writes-without-a-store-fail-other-closes.md). Both are regressions, but each follows an error that was reported, where the old loss was silent.

@@ -12,3 +12,6 @@ Vim has moved the old file aside by then. It moves that back after a failed `ope
 **Cost.** A program can no longer tidy up in those moments, and so may leave a temporary file or a lock file.
 
 **Test.** `sigterm-empties-a-file-that-vim-is-saving`.
+
+**Attacked.** The case fails on 9335c3d8 and holds now. 57 SIGTERMs, half of them of unseen daemons, cut off Vim with both kinds of backup, Python's `fileinput`, `sed -i`, `gzip`, `cp -b`, git, and SQLite in eight settings.
+No file or row was lost. On 9335c3d8, 64 SIGTERMs lost Vim's file 16 times and that of `fileinput` 53 times. In about a third of the rounds, each of those two had its bytes only in the backup, as after a crash.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `umount-after-an-outage-drops-a-finished-rewrite`, which also checks that an unfinished rewrite keeps the old bytes.
+
+**Attacked.** The case fails on 9335c3d8 and holds now. A rewriter that SIGTERM cut off kept the old bytes, even beside an earlier writer of that file whose release was waiting, in four orders of events.
+If that release is still in its first 40 s when the store returns, it commits the half, as it did on 9335c3d8.
