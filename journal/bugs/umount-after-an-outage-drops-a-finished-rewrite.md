@@ -8,7 +8,7 @@
 
 **Fix.** A rewrite is spared if the release of every handle that made it had begun before the daemon began to stop, and no `close` had reported its failure (`Commits::is_abandoned`). The unmount then commits it, or fails.
 
-**Cost.** None.
+**Cost.** If the outage goes on, the unmount [waits 40 s for each such file](umount-in-an-outage-waits-for-each-file.md), as for any other.
 
 **Test.** `umount-after-an-outage-drops-a-finished-rewrite`, which also checks that an unfinished rewrite keeps the old bytes.
 
