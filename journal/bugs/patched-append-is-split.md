@@ -14,4 +14,4 @@ After B's close, which succeeded, B's bytes lay in the middle of the record. The
 **Test.** `patched-append-is-split`. If the append is committed before the write, B's commit is refused and the record stays whole.
 
 **Attacked.** 81 mixes of size, overwritten place and other mount's call split no record. The build before split 19, and the one before that 4, where the write began ahead of the append. About 9,000 random scripts gave no new refusal.
-One narrow form is left. If a write replaces exactly the first MiB of an append that is already in a pack, or committed, the rest can still move without it. For a committed one that was always so.
+One narrow form is left. If a write replaces exactly the first MiB of an append that is already in a pack, or committed, the rest can still move without it. For a committed one that was always so ([the case](append-is-split-behind-an-overwritten-chunk.md)).

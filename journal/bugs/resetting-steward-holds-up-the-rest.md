@@ -6,6 +6,6 @@
 In the case one packet in ten does so, for 20 s, and appends on healthy mounts take 22 to 31 s. With the same steward cut off altogether they take 1.2 s.
 
 **Cause.** The mounts keep joining again, so the steward has its quorum and goes on renewing the head, and nobody replaces it. It blames each mount that is late with a join or a lease, and suspends them in turn.
-One mount in the run resumed 15.2 s after it had asked to, and 13 s after the fault. It had probably missed both its welcome and the reset, and so waited out `WELCOME_DEADLINE`.
+One mount in the run resumed 15.2 s after it had asked to, and 13 s after the fault. It had probably missed both its welcome and the reset, and so [waited out `WELCOME_DEADLINE`](lost-welcome-holds-a-mount-up.md).
 
 **Test.** `resetting-steward-holds-up-the-rest`, which is expected to fail.

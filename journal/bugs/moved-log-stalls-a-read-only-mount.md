@@ -1,0 +1,9 @@
+# A moved log stalls a read-only mount (open)
+
+**Found by** a tester of the last leads, at 5a015242.
+
+**How it showed.** A mount with read-only keys was the only one, and `tarn move-log` succeeded. Each call on that mount then waited for 40 s and gave `EIO`, while its log kept saying that it was waiting for the steward.
+
+**Cause.** Such a mount is not in the head, so the command cannot refuse. The mount refuses a head that names another log (`store/src/fast_log.rs`), and keeps trying as in an outage.
+
+**Test.** `moved-log-stalls-a-read-only-mount`, which is expected to fail. A mount that starts afterwards works.
