@@ -398,6 +398,19 @@ One mount was cut off for 40 s and then at once paused for 40 s. Its `tarn watch
 Promise 105 sets no time, and a mount that is cut off is to report nothing until it is back. So a watcher now also has its usual 15 s in which its own mount is neither paused nor cut off from its peers.
 The recorded history passes with that, in the same 16,633 checks. The scenario was not run again.
 
+## The simulator at 5a015242
+
+It ran 100,000 seeds from 906000000, and 20,000 with a fast log from 906500000. **Two failed**, both on progress alone, and neither lost confirmed data. Both fail in the same way at 9335c3d8.
+
+| Seed | What happened | Why |
+| --- | --- | --- |
+| 906094174 | A new mount that no fault was aimed at was suspended as it was welcomed. It resumed, and no call failed. | A new bug, which is open: [a steward that is leaving suspends a newcomer](bugs/leaving-steward-suspends-a-newcomer.md). |
+| 906511406, with a fast log | A write on a healthy mount gave `EIO` (64). | The [documented refusal](../docs/semantics.md#write-close-and-fsync) of a write at an old size, which the judge does not allow for. |
+
+**906511406.** The mount had been shown a size of 116, and its program's random offset happened to be 116 too. While the write waited, other mounts appended at that size, and six earlier rewrites were committed, which moved those records.
+The write would have replaced parts of four of them, and so was [refused](bugs/write-at-an-old-size-meets-a-moved-append.md). Tarn cannot tell that the offset did not come from the size.
+That is the price that [`deliberate-overwrite-of-an-append-fails`](bugs/deliberate-overwrite-of-an-append-fails.md) lists, except that here the records had really moved. The judge is unchanged, so the seed still fails.
+
 ## Other checks of the later fixes
 
 - At 3f50d1d8 the simulator passes 6,000 seeds from 720105000, and 2,000 with a fast log from 730105000. `long-stalls` now passes with seed 754291. `full-load` with that seed was first stopped after nine minutes on a busy machine, before its verdict. Left to finish, it passed, with 3.6 million operations in 834 s.

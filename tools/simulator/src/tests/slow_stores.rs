@@ -249,3 +249,30 @@ fn a_steward_that_is_leaving_gives_up_on_its_nominees() {
         assert!(outcome.violations.is_empty(), "seed {seed}: {:#?}", outcome.violations);
     }
 }
+
+/// A newcomer sends nothing until its welcome, which waits for a swap of the head. The store becomes quick meanwhile.
+#[test]
+#[should_panic(expected = "the newcomer was suspended")]
+fn a_steward_that_is_leaving_spares_a_newcomer_that_it_has_kept_waiting() {
+    let plan = Plan { network_delay_max_ms: 50, ..Plan::calm() };
+    for seed in 0..400 {
+        let outcome = simulate(&plan, seed, async |world| {
+            let (steward, other) = (mount(world).await, mount(world).await);
+            let ino = make_file(&other, "file").await;
+            world.bucket.outages.lock().push((None, Outage::Crawling));
+            keep_looking(&other, ino, Duration::from_secs(15)).await;
+            let meanwhile = async {
+                chronicle::next_mention("registering a newcomer").await;
+                let recovery = async {
+                    sleep(Duration::from_secs(3)).await;
+                    world.bucket.outages.lock().clear();
+                };
+                join(world.leave(&world.node(steward.process.id).unwrap()), recovery).await;
+            };
+            join(meanwhile, mount(world)).await;
+            sleep(Duration::from_secs(2)).await;
+        });
+        let suspensions = outcome.mentions("it did not show in time that it was alive writer=3");
+        assert_eq!(suspensions, 0, "seed {seed}: the newcomer was suspended");
+    }
+}
