@@ -20,11 +20,11 @@ def moved(rig, there, here):
     old = os.open(here / "old", os.O_RDONLY)
     (there / "old/work").rename(there / "new/work")
     rig.control(latency_ms="1200-1200")
-    end = time.time() + 6
+    end = time.monotonic() + 6
 
     def keep_syncing(number):
-        while time.time() < end:
-            (here / f"unsaved-{number}-{time.time()}").mkdir()
+        while time.monotonic() < end:
+            (here / f"unsaved-{number}-{time.monotonic()}").mkdir()
             os.fsync(old)
 
     threads = [threading.Thread(target=keep_syncing, args=[number]) for number in range(3)]

@@ -33,9 +33,9 @@ def run(rig):
         while ctypes.CDLL(None).renameat2(AT_FDCWD, b"real", AT_FDCWD, b"decoy", RENAME_EXCHANGE) == 0:
             pass
         os._exit(1)
-    end, count = time.time() + 5, 0
+    end, count = time.monotonic() + 5, 0
     os.seteuid(1000)
-    while time.time() < end:
+    while time.monotonic() < end:
         count += is_shown(directory, b"hidden/secret")
     os.seteuid(0)
     os.kill(user, signal.SIGKILL)

@@ -18,11 +18,11 @@ def run(rig):
     fcntl.flock(os.open(b / "old/work", os.O_RDONLY), fcntl.LOCK_EX)
     (a / "old/work").rename(a / "new/work")
     rig.control(latency_ms="1200-1200")
-    end = time.time() + 6
+    end = time.monotonic() + 6
 
     def keep_syncing(number):
-        while time.time() < end:
-            (b / f"unsaved-{number}-{time.time()}").mkdir()
+        while time.monotonic() < end:
+            (b / f"unsaved-{number}-{time.monotonic()}").mkdir()
             os.fsync(old)
 
     threads = [threading.Thread(target=keep_syncing, args=[number]) for number in range(3)]

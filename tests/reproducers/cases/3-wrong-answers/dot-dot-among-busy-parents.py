@@ -9,11 +9,11 @@ def race(rig, here, there):
         (here / parent).mkdir(parents=True)
         (here / parent / "name").write_text(parent)
     (here / "left/work").mkdir()
-    inside, end, failures = os.open(here / "left/work", os.O_RDONLY), time.time() + 8, []
+    inside, end, failures = os.open(here / "left/work", os.O_RDONLY), time.monotonic() + 8, []
 
     def repeat(call):
         try:
-            while time.time() < end:
+            while time.monotonic() < end:
                 call()
         except OSError as error:
             failures.append(error)
@@ -34,7 +34,7 @@ def race(rig, here, there):
     for thread in threads:
         thread.start()
     old, new, moves, wrong = "left", "right", 0, 0
-    while time.time() < end:
+    while time.monotonic() < end:
         (there / old / "work").rename(there / new / "work")
         name = os.open("../name", os.O_RDONLY, dir_fd=inside)
         wrong += os.read(name, 9).decode() != new

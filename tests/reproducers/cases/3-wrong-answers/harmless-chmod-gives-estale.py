@@ -10,8 +10,8 @@ import time
 IN_GROUP = ["setpriv", "--reuid=1000", "--regid=1000", "--groups=500"]
 BUSTLE = """
 import os, time
-end = time.time() + 8
-while time.time() < end:
+end = time.monotonic() + 8
+while time.monotonic() < end:
     os.mknod("draft"), os.rename("draft", "saved"), os.unlink("saved")
 """
 

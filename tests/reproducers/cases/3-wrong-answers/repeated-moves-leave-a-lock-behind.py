@@ -25,8 +25,8 @@ def race(rig, here, there):
     (here / "right").mkdir()
     fcntl.flock(os.open(here / "left/work", os.O_RDONLY), fcntl.LOCK_EX)
     others = [subprocess.Popen([sys.executable, "-c", f"import os, sys\n{loop}", here], cwd=here / "left/work") for loop in LOOPS]
-    old, new, end, moves = "left", "right", time.time() + 5, 0
-    while time.time() < end:
+    old, new, end, moves = "left", "right", time.monotonic() + 5, 0
+    while time.monotonic() < end:
         (there / old / "work").rename(there / new / "work")
         is_refused = is_locked(here / new / "work")
         old, new, moves = new, old, moves + 1

@@ -19,10 +19,10 @@ def run(rig):
     time.sleep(1)
     for old, new in [("left", "right"), ("right", "left")] * 10:
         (there / old / "work").rename(there / new / "work")
-        began = time.time()
+        began = time.monotonic()
         try:
             fcntl.flock(os.open(here / new / "work", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-            rig.expect(False, f"the lock has two holders, after a wait of {time.time() - began:.1f} s")
+            rig.expect(False, f"the lock has two holders, after a wait of {time.monotonic() - began:.1f} s")
             break
         except BlockingIOError:
             pass

@@ -11,8 +11,8 @@ def run(rig):
     a, b = rig.mount("a"), rig.mount("b")
     (a / "log").touch()
     there, here = os.open(a / "log", os.O_WRONLY | os.O_APPEND), os.open(b / "log", os.O_RDWR | os.O_APPEND)
-    out, size, deadline = os.open("/dev/null", os.O_WRONLY), 0, time.time() + 20
-    while time.time() < deadline and not rig.findings:
+    out, size, deadline = os.open("/dev/null", os.O_WRONLY), 0, time.monotonic() + 20
+    while time.monotonic() < deadline and not rig.findings:
         fcntl.flock(here, fcntl.LOCK_EX)
         os.write(there, b"there\n")
         sync = threading.Thread(target=os.fsync, args=(there,))

@@ -21,9 +21,9 @@ def run(rig):
         try:
             while not is_over.is_set():
                 for call, *arguments in calls:
-                    began = time.time()
+                    began = time.monotonic()
                     call(*arguments)
-                    rig.expect(time.time() - began < 5, f"a call took {time.time() - began:.0f} s")
+                    rig.expect(time.monotonic() - began < 5, f"a call took {time.monotonic() - began:.0f} s")
         except OSError as error:
             rig.expect(False, f"a {call.__name__} failed: {error.strerror}")
 

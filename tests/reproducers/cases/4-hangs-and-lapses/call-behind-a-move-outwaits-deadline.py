@@ -22,10 +22,10 @@ def run(rig):
     os.fsync(os.open(here / "left", os.O_RDONLY))
 
     def look_up():
-        began = time.time()
+        began = time.monotonic()
         with contextlib.suppress(OSError):
             os.stat("..", dir_fd=work)
-        return time.time() - began
+        return time.monotonic() - began
 
     may_store.clear()
     pool = ThreadPoolExecutor()

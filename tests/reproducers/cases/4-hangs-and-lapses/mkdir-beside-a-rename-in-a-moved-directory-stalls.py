@@ -16,9 +16,9 @@ def run(rig):
         try:
             while not is_over.is_set():
                 for call, *paths in calls:
-                    began = time.time()
+                    began = time.monotonic()
                     call(*paths)
-                    waits.append(time.time() - began)
+                    waits.append(time.monotonic() - began)
         except OSError as error:
             rig.expect(False, f"a call failed: {error.strerror}")
 

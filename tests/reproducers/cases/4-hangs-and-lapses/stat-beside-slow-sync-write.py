@@ -10,13 +10,13 @@ def run(rig):
     rig.control(bandwidth_mb=1)
     file = os.open(a / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
     threading.Thread(target=os.write, args=(file, data), daemon=True).start()
-    deadline = time.time() + 8
-    while time.time() < deadline and not rig.findings:
-        began = time.time()
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline and not rig.findings:
+        began = time.monotonic()
         try:
             os.stat(a / "file")
         except OSError as error:
             rig.expect(False, f"stat failed with {error.strerror!r}")
-        rig.expect(time.time() - began < 3, f"a stat took {time.time() - began:.1f} s")
+        rig.expect(time.monotonic() - began < 3, f"a stat took {time.monotonic() - began:.1f} s")
         time.sleep(0.05)
     rig.kill("a")

@@ -15,10 +15,10 @@ def run(rig):
     (a / "synced").write_text("so far")
 
     def swap(name):
-        began = time.time()
+        began = time.monotonic()
         with contextlib.suppress(OSError):
             os.rename(a / "staging" / name, a / "live" / name)
-        return time.time() - began
+        return time.monotonic() - began
     rig.control(down=True)
     swaps = ThreadPoolExecutor().map(swap, "012")
     time.sleep(50)

@@ -10,6 +10,6 @@ def run(rig):
     held, descriptors = os.open(b / "file", os.O_PATH), os.open("/proc/self/fd", os.O_RDONLY)
     (a / "file").write_text("a little longer")
     os.rename(a / "file", a / "moved")
-    began = time.time()
+    began = time.monotonic()
     os.link(str(held), b / "link", src_dir_fd=descriptors)
-    rig.expect(time.time() - began < 3, f"the link took {time.time() - began:.1f} s")
+    rig.expect(time.monotonic() - began < 3, f"the link took {time.monotonic() - began:.1f} s")

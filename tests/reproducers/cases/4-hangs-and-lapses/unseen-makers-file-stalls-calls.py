@@ -12,9 +12,9 @@ def run(rig):
     (b / "directory").mkdir()
     (b / "directory/file").touch()
     (a / "directory/file").chmod(0o600)
-    began = time.time()
+    began = time.monotonic()
     os.link(b / "directory/file", b / "directory/link")
-    rig.expect(time.time() - began < 3, f"the link took {time.time() - began:.1f} s")
+    rig.expect(time.monotonic() - began < 3, f"the link took {time.monotonic() - began:.1f} s")
     with open(b / "other", "w") as file:
         os.fchmod(file.fileno(), 0o640)
         (a / "other").chmod(0o600)

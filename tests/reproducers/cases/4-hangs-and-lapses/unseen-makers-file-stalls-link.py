@@ -14,6 +14,6 @@ def run(rig):
     os.write(os.open(b / "directory/open", os.O_WRONLY | os.O_CREAT), b"written")
     for name in "closed", "open":
         (a / "directory" / name).chmod(0o600)
-        began = time.time()
+        began = time.monotonic()
         os.link(b / "directory" / name, b / "directory" / f"{name}-link")
-        rig.expect(time.time() - began < 3, f"a link to the {name} file took {time.time() - began:.1f} s")
+        rig.expect(time.monotonic() - began < 3, f"a link to the {name} file took {time.monotonic() - began:.1f} s")

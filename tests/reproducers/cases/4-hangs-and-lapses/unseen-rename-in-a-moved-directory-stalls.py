@@ -12,16 +12,16 @@ def run(rig):
     b, a = rig.mount("b"), rig.mount("a", prefix=rig.container())
     (a / "0/work/inner").mkdir(parents=True)
     os.chdir(a / "0/work")
-    end, waits = time.time() + 4, [0]
+    end, waits = time.monotonic() + 4, [0]
 
     def keep_renaming(name):
         open(name, "w").close()
         old, new = name, f"inner/{name}"
         try:
-            while time.time() < end:
-                began = time.time()
+            while time.monotonic() < end:
+                began = time.monotonic()
                 os.rename(old, new)
-                waits.append(time.time() - began)
+                waits.append(time.monotonic() - began)
                 old, new = new, old
         except OSError as error:
             rig.expect(False, f"a rename failed: {error.strerror}")

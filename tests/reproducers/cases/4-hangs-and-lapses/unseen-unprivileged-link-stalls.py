@@ -9,6 +9,6 @@ def run(rig):
     (a / "file").write_text("short")
     (b / "file").chmod(0o640)
     (a / "file").write_text("a little longer"), (a / "file").chmod(0o600)
-    began = time.time()
+    began = time.monotonic()
     os.link(b / "file", b / "link")
-    rig.expect(time.time() - began < 3, f"the link took {time.time() - began:.1f} s")
+    rig.expect(time.monotonic() - began < 3, f"the link took {time.monotonic() - began:.1f} s")

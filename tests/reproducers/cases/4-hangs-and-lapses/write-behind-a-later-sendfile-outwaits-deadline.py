@@ -12,11 +12,11 @@ import os, sys, time
 fd = os.open(sys.argv[1], os.O_RDWR)
 os.sendfile(os.memfd_create(''), fd, 0, 5000)
 print(flush=True), input()
-began = time.time()
+began = time.monotonic()
 try:
     os.pwrite(fd, b'more', 5000)
 finally:
-    print(time.time() - began, flush=True)
+    print(time.monotonic() - began, flush=True)
 """
 
 
