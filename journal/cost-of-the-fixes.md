@@ -6,7 +6,17 @@ Each bug's file has its own cost, and this one has the sum.
 ## The main job
 
 These are cold rounds of `tarn-bench resume --mounts 1,25 --resumes 1 --cold-only`. The two builds took turns, three times each, on an otherwise
-idle virtual machine of 32 cores. Each set has more of the fixes than the one before. The last has all of [the later fixes](#the-later-fixes) below.
+idle virtual machine of 32 cores. 5a015242 has all the fixes.
+
+| Seconds: median (worst) | ae38934 | 5a015242 | Median's change |
+| --- | --- | --- | --- |
+| The whole wait, 1 mount | 26.1 (26.6) | 26.6 (26.9) | +2% |
+| The whole wait, 25 mounts | 21.5 (21.5) | 22.3 (22.4) | +4% |
+| The daemons' processor time, 1 mount | 10.5 (11.0) | 11.7 (12.5) | +11% |
+| The daemons' processor time, 25 mounts | 17.0 (18.3) | 20.5 (20.9) | +21% |
+
+Three runs give no p99, and sets differ. These are the earlier ones, each with more of the fixes than the one before. Nothing since b3f5f688 was meant to make Tarn quicker,
+so its 4% and 11% are as likely a figure on a busier host.
 
 | Seconds: median (worst) | ae38934 | 1d336bd | ae38934, again | 0eb4483 | ae38934, again | eb2fe79 | ae38934, again | ba031be2 | ae38934, again | b3f5f688 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -15,9 +25,9 @@ idle virtual machine of 32 cores. Each set has more of the fixes than the one be
 | The daemons' processor time, 1 mount | 9.92 (10.2) | 10.8 (11.3) | 10.0 (10.1) | 12.0 (13.2) | 9.57 (9.75) | 11.7 (11.7) | 10.8 (18.2) | 13.1 (21.0) | 9.94 (10.5) | 11.6 (12.1) |
 | The daemons' processor time, 25 mounts | 16.7 (17.4) | 19.7 (20.0) | 16.9 (18.5) | 18.7 (21.3) | 15.8 (16.2) | 19.6 (21.3) | 17.4 (20.5) | 22.8 (23.0) | 16.1 (18.8) | 24.8 (33.1) |
 
-The number of PUTs is within 5% of what it was. In the second set the hypervisor kept 0eb4483's runs waiting for longer (20 to 89 processor-seconds a run, against 1 to 26),
+The number of PUTs is within 7% of what it was. In the second set the hypervisor kept 0eb4483's runs waiting for longer (20 to 89 processor-seconds a run, against 1 to 26),
 so some of that difference is the machine's. Its least disturbed run took 25.5 and 21.5 s. In the last two sets, the third pair of runs had a busier host, and so had b3f5f688's second run.
-Its least disturbed run took 26.6 and 22.2 s, and 11.6 and 20.1 s of processor time. Three runs give no p99.
+Its least disturbed run took 26.6 and 22.2 s, and 11.6 and 20.1 s of processor time.
 
 ## What the main job does not show
 
@@ -90,6 +100,20 @@ These came after 71999aae.
 - A failed read of one of SQLite's files [gives `ENOLCK`](bugs/sqlite-calls-an-intact-database-corrupt.md), where the documents promised `EIO`.
 - A write at a size that moved appends have overtaken [gives `EIO`](bugs/write-at-an-old-size-meets-a-moved-append.md), even if the overwrite was meant.
 - So that two mounts' `>` do not fail each other in containers, [a record with `RWF_APPEND` just after `O_TRUNC`](bugs/unseen-rewrites-fail-each-other.md) can be lost there again, as at ae38934.
+
+## The last fixes
+
+These came after 9335c3d8, and change no format or message.
+
+- **Writes that are [kept through an outage](bugs/long-outage-drops-writes-at-an-unseen-exit-or-an-exec.md)** stay in memory, and can [fail the mount's other closes](bugs/kept-writes-without-a-store-fail-other-closes.md) while it has no store.
+  Under a daemon in a container, they [include those whose `close` gave `EIO`](bugs/unseen-failed-close-is-committed-much-later.md). An unmount [waits 40 s for each such file](bugs/umount-in-an-outage-waits-for-each-file.md).
+- **More writes beside another mount's appends give `EIO`**, where a record used to [move](bugs/write-over-an-own-append-moves-with-it.md) or [be split](bugs/large-append-is-split-after-a-truncation.md) in silence.
+  [Some of those errors are needless](bugs/truncation-fails-a-write-between-two-appends.md).
+- **A redo [dates more files afresh](bugs/make-misses-a-file-in-a-directory-made-for-one-moved-aside.md).** That can [hide another edit from `make`](bugs/make-misses-an-edit-behind-an-output-whose-namesake-was-read.md), or [lapse a mount that stalls twice](bugs/two-stalls-lapse-over-a-links-old-target.md).
+- **After SIGTERM**, a program [can no longer remove its temporary files or lock files](bugs/sigterm-empties-a-file-that-vim-is-saving.md).
+- **An `open` of a moved directory** [gives `ENFILE`](bugs/other-users-guards-leave-a-lock-two-holders.md) once a user has 64 such open.
+- **A mount whose source of keys stays down** [no longer falls back on its machine's role](bugs/failed-renewal-takes-the-machines-keys.md).
+- **Under a quota**, `statfs` and a refused write [can wait for up to 0.65 s more](bugs/removed-file-counts-until-its-release.md) while a removed file is open.
 
 ## Compatibility
 
