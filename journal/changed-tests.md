@@ -359,3 +359,18 @@ The check's treatment of a short `sendfile` (fe827d6b) was read by somebody who 
 | --- | --- |
 | The history checker gives `tarn watch` 15 s in which its own mount is neither paused nor cut off (fd602cb1) | **As strict, but for what was wrong.** The old limits of 15 and 60 s stand unless the watcher's own mount has lost over 45 of those 60 s. Another mount's faults, a kill or a nuisance add nothing, and the new test pins each limit to a second either side. Two things are a little wider than needed: a partial cut counts as a whole one, and a cut from the store alone counts if it is recorded as a `Stall`. This was read, and not run. |
 | `scripts/test.sh` gives the whole set of reproducers longer than 60 minutes on fewer than 32 cores (52efa2cb) | **As strict.** The limit grows as the number of cases that run at once falls, and is unchanged from 32 cores on. Each case keeps its own limit, and one that exceeds it still fails the run. Only a hang of the runner itself is found later: after four hours on 8 cores. |
+
+## When the reproducers began to time calls by the monotonic clock
+
+At f28766e3, `swaps-of-links-outwait-deadline` reported a wait of 52 s in a run of 50 s, and `write-behind-a-later-sendfile-outwaits-deadline` one of 136 s in a run of 41 s. A run is timed by the monotonic clock.
+
+| Change | Verdict |
+| --- | --- |
+| 37 files call `time.monotonic()` for `time.time()` (24bbeba1) | **As strict.** Nothing else in them changed. Each value meets only another from the same process, or makes a name unique. The cases that compare with a file's time or an HTTP date keep the wall clock. |
+
+**The wall clock did jump**, by about 120 s in all. The reproducers took 1,353 s by it, where their own times account for 1,236 s. In two earlier runs those figures agree within 3 s.
+
+**The second failure was no real wait**: the whole case ended within the 42 s that it allows the write.
+
+**The first was very probably none, but the log cannot prove that.** A jump of 12 s on the usual wait gives its figure, and so would one of 2 s on a real wait to the outage's end. In 12 runs at 5a015242, on a busy
+machine, every rename took 40.0 to 40.3 s. A real wait of 50 s would still fail the case, whose limit is 43 s.
