@@ -352,6 +352,48 @@ It was mounted again at once and took over. The first mount joined it 1.65 s lat
 
 114 and 122 were not tried, and `relay` and the scripts in `aside/` were not run again.
 
+## Runs at 5a015242
+
+A release build, fresh seeds, each run once, with nothing allowed and the judges unchanged. Two profiles ran at once, at a load average of 60 to 600.
+The check itself lagged only in `overlaps` (3.3 s) and `flags` (6.7 s in all). No run lost confirmed data, and no daemon crashed. **65 and 67 are broken**, each also by a bug that was not listed. 9335c3d8 has both of those too.
+
+| Profile | Seed | Operations | Broken at the root |
+| --- | --- | ---: | --- |
+| `mixed` | 119673 | 388,646 | 67, two unlocks |
+| `mixed`, the first version of the check | 486839 | 314,504 | 67, two unlocks; 13 by the old rule |
+| `flags` | 239130 | 277,052 | 67, an unlock |
+| `fast-log` | 482668 | 238,689 | 67, an unlock and a `symlink` |
+| `wires` | 553152 | 170,774 | 65, 54 times |
+| `load` | 488868 | 538,712 | none; 2,157 changes and 348 fsyncs a second |
+| `overlaps` | 575078 | 205,214 | none |
+| `last-calls` | 688823 | 199,142 | none |
+| `rough` | 157554 | 277,896 | none |
+| `aimed` | 961763 | 170,521 | none |
+| `lapses` | 638126 | 92,502 | none |
+| `races` | 764459 | 119,494 | none |
+| `short` | 964939 | 184,869 | none |
+| `relay`, 34 faults | 996216 | 56,048 calls | none |
+| The six scripts in `aside/` | 641578, for `family` | | none |
+
+| Root | Reproducer |
+| --- | --- |
+| 67, for unlocks | `unlock-outwaits-deadline`. Each waited to the end of a fault of 50 s. |
+| 67, for the `symlink` | [`lookup-as-an-outage-begins-outwaits-deadline`](bugs/lookup-as-an-outage-begins-outwaits-deadline.md), found here. It waited for 49 s. Its timing fits that case, but the record cannot prove the cause. |
+| 65, 42 times | `resetting-steward-holds-up-the-rest`, for up to 8.0 s. |
+| 65, 12 times | [`lossy-steward-holds-up-the-rest`](bugs/lossy-steward-holds-up-the-rest.md), for up to 5.9 s. It had been seen before, but had no case. |
+| 13, and through it 3, 86, 88 and 92 | The first judge is out of date. Six files in snapshots and exports were exactly as an `fchmod` or `fsetxattr` had left them. Those calls [now commit](#rules-that-changed), as `semantics.md` says, and its list of commits lacks them. |
+
+**Held only within the slack,** as judging each record again with `--slack 0` shows:
+
+- 67, for other calls. Those that ran out of time took up to 40.4 s, in both runs of `mixed`, and in `flags`, `fast-log` and `overlaps`.
+- 21, once in `rough`. A `stat` missed a write to an open log that was 1.002 s old.
+
+65 needed no slack outside `wires`. The judge times mounts (6) only when all is calm, and those took at most 0.3 s. After faults they took up to 7.4 s in `flags`, and 17 s in `rough`, with a killed steward and a store that took 1.7 s.
+
+**Exercised by the profiles,** 87 promises: 1 to 8, 11 to 32, 34, 36 to 40, 42 to 49, 51 to 54, 56 to 61, 64 to 77, 79 to 82, 84 to 88, 90, 92, 95 and 99 to 105.
+**Only by `relay` or `aside/`,** most with one try of one clause: 10, 33, 35, 41, 50, 55, 62, 63, 78, 83, 89, 91, 93, 94, 96 to 98, 106 to 109, 111 to 113, 116 and 119 to 121.
+**Not exercised:** 9, 110, 114, 115, 117, 118 and 122. A promise that held here can still be broken by one of [the known issues](../docs/known-issues.md), at which these programs do not aim.
+
 ## The checker's longer scenarios
 
 All with seed 754291, once each, on a machine with three to fifteen times as much work as processors.
