@@ -440,6 +440,16 @@ One mount was cut off for 40 s and then at once paused for 40 s. Its `tarn watch
 Promise 105 sets no time, and a mount that is cut off is to report nothing until it is back. So a watcher now also has its usual 15 s in which its own mount is neither paused nor cut off from its peers.
 The recorded history passes with that, in the same 16,633 checks. The scenario was not run again.
 
+## All 55 scenarios at 5a015242
+
+A release build, seed 471906, five to eight at once on a shared machine, at a load average of 100 to 900. **54 passed and one failed.** They made 12.9 million operations, and none lost confirmed data.
+
+- **`races` failed.** One `sendfile` on a mount that no fault had touched gave `EINTR` after 4.2 s: [`sendfile-stalls-on-a-file-that-shrinks`](bugs/sendfile-stalls-on-a-file-that-shrinks.md), which 9335c3d8 has too.
+- **`full-load` was run twice.** The first run was stopped after 19 minutes, before any verdict, and its record was not judged. The second had no other scenario beside it, and passed, with 3.4 million operations in 774 s.
+- `containers` and `contained-logs` passed with this seed, but their bug is still open.
+
+`scripts/conformance.sh`, `scripts/demo.sh`, the 191 tests of xfstests and the upgrade from ae38934 also pass at this commit.
+
 ## The simulator at 5a015242
 
 It ran 100,000 seeds from 906000000, and 20,000 with a fast log from 906500000. **Two failed**, both on progress alone, and neither lost confirmed data. Both fail in the same way at 9335c3d8.
