@@ -22,3 +22,19 @@ require_crate() {
     PATH=$PWD/.tools/cargo/bin:$PATH
     command -v "${1%@*}" >/dev/null || cargo install --quiet --locked --root .tools/cargo "$1"
 }
+
+# require_python PACKAGE==VERSION...: installs them into .tools/python, whose programs come first from now on.
+require_python() {
+    [[ -x .tools/python/bin/pip ]] || python3 -m venv .tools/python
+    .tools/python/bin/pip install --quiet --disable-pip-version-check "$@"
+    PATH=$PWD/.tools/python/bin:$PATH
+}
+
+# require_for_tests: installs what scripts/check.sh and scripts/test.sh need.
+require_for_tests() {
+    require cc:build-essential make:make fusermount3:fuse3 unshare:util-linux \
+        git:git npm:npm rsync:rsync sqlite3:sqlite3 /usr/share/doc/python3-venv:python3-venv \
+        /usr/sbin/ip:iproute2 /usr/sbin/nft:nftables curl:curl /usr/share/doc/libfaketime:libfaketime \
+        inotifywait:inotify-tools watchman:watchman python3:python3 /usr/include/lmdb.h:liblmdb-dev
+    require_crate cargo-nextest@0.9.143
+}

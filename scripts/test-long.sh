@@ -1,18 +1,22 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [large] [hostile] [model] [simulation] [random] [stores] [policy] [container] [boot] [conformance]
+#     scripts/test-long.sh [open] [large] [hostile] [model] [simulation] [random] [stores] [policy] [container] [boot] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(large hostile model simulation random stores policy container boot conformance)
+((${#parts[@]})) || parts=(open large hostile model simulation random stores policy container boot conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
 for part in "${parts[@]}"; do
     case $part in
+    open) # The reproducers that are expected to fail. None may break.
+        cargo build --locked --release
+        isolate 60m tests/reproducers/run --only listed target/release/tarn
+        ;;
     large) # A file of 30 GB, a thousand crashes, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \
             -E 'package(=tarn) and not binary(=hostile)'
