@@ -1,4 +1,4 @@
-# cpio joins the hard links of two mounts (open)
+# cpio joins the hard links of two mounts
 
 **Found by** a tester of the last leads, at 5a015242.
 
@@ -6,4 +6,6 @@
 
 **Cause.** An inode number is its maker's id in the high 32 bits, and a count from 0 in the low. `cpio` keeps at most the low 32, and takes files with several names and equal numbers for one.
 
-**Test.** `cpio-joins-hard-links-of-two-mounts`, which is expected to fail. It compares the numbers. With `--renumber-inodes` or `-H ustar` both files came back.
+**Fix.** Numbers now [fit in 32 bits](../inode-numbers.md) for as long as they can.
+
+**Test.** `cpio-joins-hard-links-of-two-mounts`. It compares the numbers. With `--renumber-inodes` or `-H ustar` both files came back.

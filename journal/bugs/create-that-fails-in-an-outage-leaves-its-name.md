@@ -1,4 +1,4 @@
-# A create that fails in an outage leaves its name (open)
+# A create that fails in an outage leaves its name
 
 **Found by** a tester of the last leads, at 5a015242.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `create` (`fuse/src/adapter/handles.rs`) makes the name and then opens it, in two steps. If the read lease ends between them, the second waits and fails, and nothing takes the first back.
 
-**Test.** `create-that-fails-in-an-outage-leaves-its-name`, which is expected to fail. It is a race. Four outages or cuts, each amid 100 saves in Vim's manner, lost no file.
+**Fix.** The transaction that makes the name also takes the handle's stake, so the open that follows needs no lease. It still tries to read the attributes again, for another mount's first write, and goes by the new ones if it cannot.
+
+**Test.** `create-that-fails-in-an-outage-leaves-its-name`. It is a race. Four outages or cuts, each amid 100 saves in Vim's manner, lost no file.

@@ -1,4 +1,4 @@
-# A full table of handles empties a file that Vim is saving (open)
+# A full table of handles empties a file that Vim is saving
 
 **Found by** a tester of the last leads, at 5a015242.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `create` (`fuse/src/adapter/handles.rs`) makes the name, and only then is its handle refused with `ENFILE`. Vim has moved the old file aside, and deletes it because the name exists, as it did [after SIGTERM](sigterm-empties-a-file-that-vim-is-saving.md).
 
-**Test.** `full-table-of-handles-empties-a-file-that-vim-is-saving`, which is expected to fail. If the program's own limit refuses the create, the file stays.
+**Fix.** A create takes its handle's slot before it makes the name.
+
+**Test.** `full-table-of-handles-empties-a-file-that-vim-is-saving`. If the program's own limit refuses the create, the file stays.

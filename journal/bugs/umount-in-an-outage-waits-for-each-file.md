@@ -1,4 +1,4 @@
-# An unmount in an outage waits for each file in turn (open)
+# An unmount in an outage waits for each file in turn
 
 **Found by** a tester of releases and unmounts, in an attack on [the fix for finished rewrites](umount-after-an-outage-drops-a-finished-rewrite.md).
 
@@ -7,4 +7,6 @@ On 9335c3d8 it waits so for writes without a truncation. For rewrites it succeed
 
 **Cause.** `Filesystem::unmount` commits the files in turn, and each commit has a deadline of its own.
 
-**Test.** `umount-in-an-outage-waits-for-each-file`, which is expected to fail.
+**Fix.** The whole unmount runs as one call, whose waits share a deadline.
+
+**Test.** `umount-in-an-outage-waits-for-each-file`.

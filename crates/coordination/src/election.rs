@@ -24,7 +24,7 @@ mod watch;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tarn_format::{Epoch, Head, Ino, LaneEnd, Member, Seat, Steward, WriterId};
+use tarn_format::{Epoch, Head, LaneEnd, Member, Seat, Steward, WriterId};
 use tarn_host::Moment;
 
 use self::watch::Watch;
@@ -206,8 +206,8 @@ pub(crate) struct Claim {
     pub(crate) is_first_successor: bool,
     /// The claimant's id. A newcomer lists itself in the same swap, unless every seat is taken.
     pub(crate) writer: Option<WriterId>,
-    /// If the volume has just been paused: every file that it had then comes before this one.
-    pub(crate) first_new_file: Option<Ino>,
+    /// If the volume has just been paused: every file that it had then is older than this writer.
+    pub(crate) first_new_writer: Option<WriterId>,
 }
 
 /// What became of the last steward.
@@ -404,7 +404,7 @@ impl Election {
             _ => Box::new(Watch::new(facts.now)),
         };
         let head = &mut current.head;
-        let first_new_file = head.steward.is_none().then(|| Ino::new(head.next_writer, 0));
+        let first_new_writer = head.steward.is_none().then_some(head.next_writer);
         let writer = facts.identity.map(|it| it.writer).or_else(|| {
             let taken = head.members.iter().map(|member| member.seat);
             head.members.push(enrol(head.next_writer, self.address.clone(), taken)?);
@@ -428,7 +428,7 @@ impl Election {
             failed_handovers: if undoes_handover { self.failed_handovers + 1 } else { 0 },
             is_first_successor: told.is_some(),
             writer,
-            first_new_file,
+            first_new_writer,
         };
         self.phase = Phase::Claiming(watch);
         self.actions.push_back(Action::Claim { claim, current });

@@ -40,7 +40,7 @@ identifier! {
     Seat(u8)
 }
 identifier! {
-    /// An inode number: its creator's id, then a sequence number. Inode 0 holds the pack table.
+    /// An inode number, which tells who created the inode. Inode 0 holds the pack table.
     Ino(u64)
 }
 
@@ -52,11 +52,6 @@ impl Seat {
 impl Ino {
     /// The root directory.
     pub const ROOT: Self = Self(1);
-
-    /// The `number`th inode that `writer` creates.
-    pub fn new(writer: WriterId, number: u32) -> Self {
-        Self(u64::from(writer.0) << 32 | u64::from(number))
-    }
 }
 
 /// The `sequence`th batch of a writer, counted from 1.

@@ -11,6 +11,7 @@ mod key;
 mod kinship;
 mod manifest;
 mod mark;
+mod numbering;
 mod object;
 mod pack;
 mod quota;

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::inode::{Stat, require_file};
 use crate::locks::FileLocks;
+use crate::names::Made;
 use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
@@ -59,6 +60,7 @@ impl Handles {
     pub async fn open(&self, ino: Ino, mode: OpenMode) -> Result<(Handle, Stat)> {
         let writes = mode.write || mode.truncate;
         require(!(writes && self.context.options.read_only), libc::EROFS)?;
+        let slot = self.context.open.take_slot()?;
         let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
         let mut is_anybody_absent = false;
         let opened = self.context.inspect(|transaction| {
@@ -93,10 +95,8 @@ impl Handles {
         } else if is_anybody_absent {
             Box::pin(uses::confirm_open(&self.context, ino, moment.1)).await?;
         }
-        let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
-        if let Some(directory) = self.rebuildable.directory_of(ino) {
-            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
-        }
+        let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
+        self.note_directory(handle, ino)?;
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -107,6 +107,35 @@ impl Handles {
             self.context.open.handle(handle)?.file.staged.lock().show_in(&mut stat.attributes, now);
         }
         Ok((handle, stat))
+    }
+
+    /// Opens a file that has just been made. No outage can fail that, which would leave an empty file behind.
+    pub async fn open_made(&self, made: Made, mode: OpenMode) -> Result<(Handle, Stat)> {
+        let Made { stat, slot, moment, stake } = made;
+        let (ino, stake) = (stat.ino, mode.write.then_some(stake));
+        let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
+        // Another mount may have written to it already, and alerts are heeded only for open files.
+        let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
+        let stat = latest.await.unwrap_or(stat);
+        let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
+        self.note_directory(handle, ino).map(|()| (handle, stat))
+    }
+
+    fn note_directory(&self, handle: Handle, ino: Ino) -> Result<()> {
+        if let Some(directory) = self.rebuildable.directory_of(ino) {
+            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
+        }
+        Ok(())
+    }
+
+    /// Whether no program has anything open.
+    pub fn is_idle(&self) -> bool {
+        self.context.open.is_idle()
+    }
+
+    /// The same, and if so, every later open fails.
+    pub fn close_if_idle(&self) -> bool {
+        self.context.open.close_if_idle()
     }
 
     /// Notes that `handle` was opened with `O_TRUNC`, even if it made its file and so truncated nothing.

@@ -75,7 +75,7 @@ pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use lookups::CallerId;
 pub use names::rename::{RenameMode, Renamed};
-pub use names::{Listed, Names, NewNode};
+pub use names::{Listed, Made, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;
 pub use quota::{Quotas, Space};
@@ -177,6 +177,11 @@ impl Filesystem {
 
     /// Commits everything, gives back the leases and stops. EIO if something could not be saved.
     pub async fn unmount(&self) -> Result<()> {
+        // As one call, so that in an outage the files do not each wait for a deadline of their own.
+        self.begin_waiting().run(self.commit_all_and_leave()).await
+    }
+
+    async fn commit_all_and_leave(&self) -> Result<()> {
         self.context.mount.begin_unmounting();
         let mut committed = Ok(());
         for file in self.context.open.files() {

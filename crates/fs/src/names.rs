@@ -6,7 +6,7 @@ pub(crate) mod rename;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::Use;
+use tarn_coordination::{Hearing, Life, Stake, Transaction, Use};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
 use self::remade::Remade;
@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
 use crate::lookups::{CallerId, Lookups};
+use crate::open::Slot;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::{Errno, Permissions, Place, Result, Stat, Tenure, inode, usage};
@@ -37,6 +38,15 @@ pub struct NewNode {
     pub device: u32,
     /// A symbolic link's target.
     pub target: Vec<u8>,
+}
+
+/// A new file, with all that [`Handles::open_made`](crate::Handles::open_made) needs.
+pub struct Made {
+    /// The file.
+    pub stat: Stat,
+    pub(crate) slot: Slot,
+    pub(crate) moment: (Life, Hearing),
+    pub(crate) stake: Stake,
 }
 
 /// One line of a listing.
@@ -193,6 +203,33 @@ impl Names {
         name: &[u8],
         node: &NewNode,
     ) -> Result<Stat> {
+        self.make_and(caller, parent, name, node, |_, stat| Ok(stat)).await
+    }
+
+    /// Creates a file that is to be opened.
+    pub async fn create(
+        &self,
+        caller: &dyn Permissions,
+        parent: Ino,
+        name: &[u8],
+        node: &NewNode,
+    ) -> Result<Made> {
+        let slot = self.context.open.take_slot()?;
+        let made = self.make_and(caller, parent, name, node, |transaction, stat| {
+            let moment = (transaction.life(), transaction.hearing());
+            Ok((stat, moment, transaction.confirm_with_stake()?))
+        });
+        made.await.map(|(stat, moment, stake)| Made { stat, slot, moment, stake })
+    }
+
+    async fn make_and<T>(
+        &self,
+        caller: &dyn Permissions,
+        parent: Ino,
+        name: &[u8],
+        node: &NewNode,
+        finish: fn(&mut Transaction<'_>, Stat) -> Result<T>,
+    ) -> Result<T> {
         let key = inode::entry_key(parent, name)?;
         self.context
             .change(|transaction, now| {
@@ -237,7 +274,7 @@ impl Names {
                 if is_directory && transaction.confirm().is_ok() {
                     self.remade.note(transaction, &key, ino);
                 }
-                Ok(Stat { ino, attributes })
+                finish(transaction, Stat { ino, attributes })
             })
             .await
     }

@@ -79,6 +79,12 @@ pub(crate) struct OpenHandle {
     /// Present if it is open for writing.
     stake: Option<Stake>,
     in_use: InUse,
+    _slot: Slot,
+}
+
+/// A place in the table of handles. A create takes it first, so that it cannot fail once it has made its name.
+pub(crate) struct Slot {
+    _counted: Arc<()>,
 }
 
 #[derive(Default)]
@@ -94,6 +100,10 @@ struct Tables {
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
     handles_issued: u64,
+    /// Each [`Slot`] has a reference.
+    slots: Arc<()>,
+    /// Whether the mount is ending, and so gives out no more slots.
+    is_closed: bool,
 }
 
 impl OpenFile {
@@ -151,6 +161,15 @@ impl OpenHandle {
 }
 
 impl Tables {
+    fn slots_taken(&self) -> usize {
+        Arc::strong_count(&self.slots) - 1
+    }
+
+    fn is_idle(&self) -> bool {
+        let finished = self.handles.values().filter(|it| it.is_finished.load(Ordering::Relaxed));
+        self.slots_taken() == finished.count()
+    }
+
     /// Writers of different lives never share a file: the kernel would mix their mapped pages, and
     /// send the lost writes again through the new handle.
     fn prepare_to_write(&self, ino: Ino, life: Life) -> Result<()> {
@@ -166,15 +185,34 @@ impl Tables {
 }
 
 impl OpenFiles {
+    pub(crate) fn take_slot(&self) -> Result<Slot> {
+        let tables = self.tables.lock();
+        require(!tables.is_closed, libc::ENOTCONN)?;
+        require(tables.slots_taken() < HANDLES_MAX, libc::ENFILE)?;
+        Ok(Slot { _counted: tables.slots.clone() })
+    }
+
+    /// Whether no program has or is opening a handle.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.tables.lock().is_idle()
+    }
+
+    /// The same, and if so, none can be opened from now on.
+    pub(crate) fn close_if_idle(&self) -> bool {
+        let mut tables = self.tables.lock();
+        tables.is_closed |= tables.is_idle();
+        tables.is_closed
+    }
+
     pub(crate) fn insert(
         &self,
+        slot: Slot,
         stat: &Stat,
         (life, hearing): (Life, Hearing),
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
         let (ino, mut tables) = (stat.ino, self.tables.lock());
-        require(tables.handles.len() < HANDLES_MAX, libc::ENFILE)?;
         if stake.is_some() {
             tables.prepare_to_write(ino, life)?;
         }
@@ -220,6 +258,7 @@ impl OpenFiles {
             whole_in: Mutex::default(),
             stake,
             in_use,
+            _slot: slot,
         };
         tables.handles.insert(handle, Arc::new(open));
         Ok(handle)

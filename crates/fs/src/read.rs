@@ -4,10 +4,11 @@
 //! held, which is safe because chunks never change. A read that meets more than a page of fragments
 //! takes a transaction for each page, and begins again from a [`Layout`] if a commit falls between two.
 
+mod holes;
 mod layout;
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -216,7 +217,7 @@ impl Reads {
     /// The first offset from `offset` that is in a hole (or, if not `hole`, in data).
     pub async fn seek(&self, handle: Handle, offset: u64, hole: bool) -> Result<u64> {
         let file = self.context.open.handle(handle)?.file.clone();
-        let mut start = offset;
+        let mut start = holes::block_of(offset);
         loop {
             let sought = self.context.inspect(|transaction| {
                 let size = self.context.stat_in(transaction, file.ino)?.attributes.size;
@@ -226,12 +227,12 @@ impl Reads {
                     return Ok(Break(if hole { size } else { offset }));
                 }
                 match hole {
-                    true => seek_hole(transaction, file.ino, start.min(size)..size),
-                    false => seek_data(transaction, file.ino, offset..size).map(Break),
+                    true => holes::next_hole(transaction, file.ino, start..size),
+                    false => holes::next_data(transaction, file.ino, start..size).map(Break),
                 }
             });
             match sought.await? {
-                Break(found) => return Ok(found),
+                Break(found) => return Ok(found.max(offset)),
                 Continue(reached) => start = reached,
             }
             yield_now().await;
@@ -455,28 +456,6 @@ impl Fill {
 fn ends_in_append(transaction: &mut Transaction<'_>, ino: Ino, size: u64) -> Result<bool> {
     let last = extents::find(transaction, ino, size.saturating_sub(1)..size, 1)?.pop();
     Ok(last.is_some_and(|last| Origin::of(last.extent.chunk) == Origin::Append))
-}
-
-fn seek_data(transaction: &mut Transaction<'_>, ino: Ino, range: Range<u64>) -> Result<u64> {
-    let found = extents::find(transaction, ino, range.clone(), 1)?;
-    found.first().map(|first| first.start.max(range.start)).ok_or(Errno(libc::ENXIO))
-}
-
-/// The first hole in `range`, or else how far one page of fragments reaches without any.
-fn seek_hole(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    range: Range<u64>,
-) -> Result<ControlFlow<u64, u64>> {
-    let (mut reached, page) =
-        (range.start, extents::find(transaction, ino, range, FRAGMENTS_PER_PAGE)?);
-    for located in &page {
-        if located.start > reached {
-            return Ok(Break(reached));
-        }
-        reached = located.range().end;
-    }
-    Ok(if page.len() < FRAGMENTS_PER_PAGE { Break(reached) } else { Continue(reached) })
 }
 
 fn stored_chunks(

@@ -152,6 +152,13 @@ impl MountEntry {
         Err(Errno::BUSY.into())
     }
 
+    /// Whether any process in sight has its working directory or its root in this filesystem, in any mount namespace.
+    pub fn has_occupants(&self) -> bool {
+        let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let mut links = processes.flat_map(|it| ["cwd", "root"].map(|link| it.path().join(link)));
+        links.any(|link| self.check_device(CWD, &link).is_ok())
+    }
+
     /// Fails unless `path`, which starts from `base`, leads into this mount's filesystem.
     fn check_device(&self, base: impl AsFd, path: &Path) -> io::Result<()> {
         let found =

@@ -70,10 +70,15 @@ fn find_within(directory: &Path, levels: usize) -> Result<MountEntry, Failure> {
 /// The kernel can keep a mount busy for a moment after a program with several threads has exited.
 ///
 /// The directory's lock is `held` for each try, and is free for others in between.
-pub(crate) fn unmount_when_idle(entry: &MountEntry, mut held: MountLock) -> Result<(), Failure> {
+pub(crate) fn unmount_when_idle(
+    entry: &MountEntry,
+    mut held: MountLock,
+    is_used: fn(&MountEntry) -> bool,
+) -> Result<(), Failure> {
     let id = mount_id(&entry.directory);
     for _ in 0..=BUSY_RETRIES {
-        match entry.unmount(Unmount::IfIdle) {
+        let busy = || Err(ErrorKind::ResourceBusy.into());
+        match if is_used(entry) { busy() } else { entry.unmount(Unmount::IfIdle) } {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                 drop(held);
                 thread::sleep(BUSY_RETRY_INTERVAL);
@@ -92,6 +97,12 @@ pub(crate) fn unmount_when_idle(entry: &MountEntry, mut held: MountLock) -> Resu
         .hint("Stop the programs that use it (`fuser -m` lists them), or send its daemon SIGTERM."))
 }
 
+/// Whether a program has a file open or works in the volume, through any copy of the mount. The kernel
+/// itself refuses an unmount only for those that use this one, and a container has its own.
+pub(crate) fn is_used_anywhere(entry: &MountEntry) -> bool {
+    Daemon::connect(entry).is_ok_and(Daemon::has_open_files) || entry.has_occupants()
+}
+
 /// The id of the mount at `directory`, without asking its daemon. Since Linux 6.8 it is never reused.
 fn mount_id(directory: &Path) -> Option<u64> {
     let unique = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
@@ -100,16 +111,34 @@ fn mount_id(directory: &Path) -> Option<u64> {
 
 /// The daemon's part in `tarn umount`, which has removed a mount from `unmounted` in its own namespace.
 ///
-/// If the daemon's mount has not gone with that one, it follows only if it is idle, and is on the
-/// directory that was named.
-pub(crate) fn vacate(place: &Place, unmounted: &str) -> Result<(), Failure> {
+/// It succeeds only once nobody can be saving a file, through whatever copies of the mount are left.
+pub(crate) fn vacate(
+    place: &Place,
+    unmounted: &str,
+    close_if_idle: impl Fn() -> bool,
+) -> Result<(), Failure> {
+    follow_unmount(place, unmounted)?;
+    for _ in 0..=BUSY_RETRIES {
+        if !place.is_connected() || close_if_idle() {
+            return Ok(());
+        }
+        thread::sleep(BUSY_RETRY_INTERVAL);
+    }
+    Err(Failure::new(format!(
+        "{unmounted} has gone from here, but is in use through another mount"
+    ))
+    .hint("The daemon serves on until that has gone too, or until it gets SIGTERM."))
+}
+
+/// If the daemon's mount has not gone with the one on `unmounted`, it follows only if it is idle, and is on that directory.
+fn follow_unmount(place: &Place, unmounted: &str) -> Result<(), Failure> {
     let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
     let held = lock(&entry.directory)?;
     // Its number may have gone to another mount during that wait.
     let Some(entry) = &place.find(unmounted)? else { return Ok(()) };
     let own = entry.directory.to_string_lossy();
     let vacated = if own == unmounted && MountEntry::at(&entry.directory)?.as_ref() == Some(entry) {
-        unmount_when_idle(entry, held)
+        unmount_when_idle(entry, held, |_| false)
     } else {
         Err(Failure::new(format!("the volume is still mounted at {own}")))
     };

@@ -26,6 +26,8 @@ pub(crate) enum Question {
     Sample,
     /// The paths that are marked as rebuildable, or null if they cannot be read just now.
     Rebuildable,
+    /// Whether no program has a file open, in any mount namespace.
+    IsIdle,
     /// One [`Notice`] after another.
     Watch,
 }
@@ -80,6 +82,11 @@ impl Observer {
         Sample { uptime: self.started.elapsed(), vitals, timings }
     }
 
+    /// See [`tarn_fs::Handles::close_if_idle`].
+    pub(crate) fn close_if_idle(&self) -> bool {
+        self.filesystem.handles.close_if_idle()
+    }
+
     pub(crate) async fn answer(
         &self,
         question: Question,
@@ -94,6 +101,7 @@ impl Observer {
             }
             Question::Sample => send(&mut client, [self.sample()]).await,
             Question::Rebuildable => send(&mut client, [self.rebuildable_paths().await]).await,
+            Question::IsIdle => send(&mut client, [self.filesystem.handles.is_idle()]).await,
             Question::Watch => self.watch(&mut client).await,
         }
     }

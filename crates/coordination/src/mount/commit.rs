@@ -453,7 +453,7 @@ impl State {
     fn is_alone_with(&self, ino: Ino) -> bool {
         self.roster.members.len() == 1
             && !self.roster.has_strays
-            && self.first_new_file.is_none_or(|first| ino >= first)
+            && self.first_new_writer.is_none_or(|first| !ino.is_older_than(first))
     }
 
     /// Whether another mount would need a lease from this one to read `directory`'s times. That

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
-use tarn_format::{Ino, Key, KeyRange, Part};
+use tarn_format::{Ino, Key, KeyRange, Part, WriterId};
 use tarn_host::Moment;
 
 use crate::lease::{Claim, Lease, Mode, Surrender, intersection};
@@ -122,11 +122,9 @@ impl Holdings {
         self.private.insert(ino.0..ino.0 + 1);
     }
 
-    /// Notes that a mount which polls, and so takes no leases, may have seen any file before `first`.
-    pub(super) fn note_polled_before(&mut self, first: Ino) {
-        if first.0 > 0 {
-            self.private.remove(0..first.0);
-        }
+    /// Notes that a mount which polls, and so takes no leases, may have seen any file older than `first`.
+    pub(super) fn note_polled_before(&mut self, first: WriterId) {
+        first.earlier_inodes().for_each(|earlier| self.private.remove(earlier));
     }
 
     pub(super) fn is_unshared(&self, ino: Ino) -> bool {

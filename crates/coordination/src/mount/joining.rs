@@ -178,7 +178,7 @@ impl Shared {
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);
-        state.first_new_file = None;
+        state.first_new_writer = None;
         if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
             self.reader.follow_hint(hint);
         }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::Ino;
 use tarn_host::Moment;
 use tarn_index::{Index, Miss};
 use tokio::sync::oneshot;
@@ -316,9 +315,7 @@ impl Shared {
             if effects.ends_tenure {
                 session.holdings.tenure = Tenure::default();
             }
-            let id = writer.id;
-            let made =
-                (0..effects.inodes_created).map(|new| Ino::new(id, writer.inodes_created + new));
+            let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
             made.for_each(|ino| session.holdings.note_made(ino));
             effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
             writer.inodes_created += effects.inodes_created;

@@ -41,8 +41,8 @@ pub(super) struct State {
     /// The last revision of that steward's head to have been read, and when the read leases that it allows end.
     pub(super) read_leases_end: Option<(u64, Moment)>,
     pub(super) roster: Roster,
-    /// Set while mounts that the roster cannot list may have pages of the files before this one.
-    pub(super) first_new_file: Option<Ino>,
+    /// Set while mounts that the roster cannot list may have pages of files older than this writer.
+    pub(super) first_new_writer: Option<WriterId>,
     pub(super) uses: Uses,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
@@ -111,7 +111,7 @@ impl State {
             read_lease_max: None,
             read_leases_end: None,
             roster: Roster::default(),
-            first_new_file: None,
+            first_new_writer: None,
             uses: Uses::default(),
             shares_lane: false,
             changed_at: None,

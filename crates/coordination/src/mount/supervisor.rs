@@ -196,8 +196,8 @@ impl Supervisor {
         });
         // A steward that resumed the volume may have handed over before its wait was over.
         if claim.succession == Succession::Vacancy {
-            let inherited = shared.with_state(|state| state.first_new_file);
-            claim.first_new_file = claim.first_new_file.or(inherited);
+            let inherited = shared.with_state(|state| state.first_new_writer);
+            claim.first_new_writer = claim.first_new_writer.or(inherited);
         }
         let term = Term { claim, current, sent, shares_lane };
         let steward =

@@ -291,15 +291,11 @@ impl Transaction<'_> {
         self.view.index.runs().iter().any(|run| run.marks_generations())
     }
 
-    /// An inode number that has never been used; `None` after four billion from one mount.
+    /// An inode number that has never been used; `None` after three billion from one mount.
     pub fn new_ino(&mut self) -> Option<Ino> {
-        let number = self
-            .writer
-            .inodes_created
-            .checked_add(self.effects.inodes_created)
-            .filter(|number| *number < u32::MAX)?;
+        let ino = self.writer.fresh_ino(self.effects.inodes_created)?;
         self.effects.inodes_created += 1;
-        Some(Ino::new(self.writer.id, number))
+        Some(ino)
     }
 
     /// Succeeds only if this attempt is the one that counts. An operation calls it after its last

@@ -58,9 +58,14 @@ impl Writer {
         Identity { writer: self.id, is_suspended: self.is_suspended, suspensions: self.suspensions }
     }
 
-    /// The keys of the inodes that this writer has yet to create.
+    /// The number of the inode that this writer creates after `skipped` more.
+    pub(super) fn fresh_ino(&self, skipped: u32) -> Option<Ino> {
+        Some(self.id.fresh_inodes(self.inodes_created.checked_add(skipped)?)?.start)
+    }
+
+    /// The keys of the inodes that this writer creates next.
     pub(super) fn fresh_keys(&self) -> KeyRange {
-        Key::first_of(Ino::new(self.id, self.inodes_created))
-            ..Key::first_of(Ino::new(WriterId(self.id.0 + 1), 0))
+        let fresh = self.id.fresh_inodes(self.inodes_created).unwrap_or_default();
+        Key::first_of(fresh.start)..Key::first_of(fresh.end)
     }
 }

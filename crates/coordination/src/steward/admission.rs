@@ -186,8 +186,8 @@ impl Steward {
         if self.handover.has_successor() {
             self.peers[writer].send(&ToMount::HandingOver);
         }
-        if let first_new_file @ Some(_) = self.unknown_readers.first_new_file() {
-            self.peers[writer].send(&ToMount::UnknownReaders { first_new_file });
+        if let first_new_writer @ Some(_) = self.unknown_readers.first_new_writer() {
+            self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
         self.late_commits.welcome(writer, &mut self.peers);

@@ -51,7 +51,7 @@ impl Rig {
         (head.epoch, head.revision) = (Epoch(2), 1);
         head.steward = Some(tarn_format::Steward { address: HOST.to_string(), writer: HOST });
         let mut claim = Claim {
-            first_new_file: None,
+            first_new_writer: None,
             succession: Succession::Silence(PREDECESSOR),
             inherited_read_lease: BEGAN,
             silent_since: Moment::default(),

@@ -13,8 +13,8 @@ use crate::message::ToMount;
 use crate::timing::{DRIFT, FLUSH, READ_LEASE};
 
 pub(super) struct UnknownReaders {
-    /// The files before this one may be open on such a mount.
-    first_new_file: Option<Ino>,
+    /// Files older than this writer may be open on such a mount.
+    first_new_writer: Option<WriterId>,
     until: Moment,
     /// Whether it was the steward that was paused, which may have held other writers up.
     follows_stall: bool,
@@ -23,25 +23,26 @@ pub(super) struct UnknownReaders {
 impl UnknownReaders {
     /// `now` is after the paused head was replaced.
     pub(super) fn new(now: Moment, claim: Claim) -> Self {
-        Self::of_files_before(claim.first_new_file, now)
+        Self::of_files_before(claim.first_new_writer, now)
     }
 
-    fn of_files_before(first_new_file: Option<Ino>, now: Moment) -> Self {
-        Self { first_new_file, until: now + READ_LEASE + DRIFT, follows_stall: false }
+    fn of_files_before(first_new_writer: Option<WriterId>, now: Moment) -> Self {
+        Self { first_new_writer, until: now + READ_LEASE + DRIFT, follows_stall: false }
     }
 
-    /// The first file that they cannot have pages of, unless they have none at all.
-    pub(super) fn first_new_file(&self) -> Option<Ino> {
-        self.first_new_file
+    /// The first writer of whose files they cannot have pages, unless they have none at all.
+    pub(super) fn first_new_writer(&self) -> Option<WriterId> {
+        self.first_new_writer
     }
 
     pub(super) fn may_have_any_of(&self, files: &[Ino]) -> bool {
-        self.first_new_file.is_some_and(|first| files.iter().any(|file| *file < first))
+        self.first_new_writer
+            .is_some_and(|first| files.iter().any(|file| file.is_older_than(first)))
     }
 
     /// Returns whether the wait has just ended.
     pub(super) fn advance(&mut self, now: Moment) -> bool {
-        self.first_new_file.take_if(|_| now >= self.until).is_some()
+        self.first_new_writer.take_if(|_| now >= self.until).is_some()
     }
 }
 
@@ -56,10 +57,10 @@ impl Steward {
             && self.now - stood_since > READ_LEASE + FLUSH - DRIFT
             && !self.peers.rivals(self.succession).any(|peer| peer.is_in_use())
         {
-            let first_new_file = Some(Ino::new(self.next_writer, 0));
-            self.unknown_readers = UnknownReaders::of_files_before(first_new_file, self.now);
+            let first_new_writer = Some(self.next_writer);
+            self.unknown_readers = UnknownReaders::of_files_before(first_new_writer, self.now);
             self.unknown_readers.follows_stall = true;
-            self.peers.broadcast(&ToMount::UnknownReaders { first_new_file });
+            self.peers.broadcast(&ToMount::UnknownReaders { first_new_writer });
         }
     }
 

@@ -132,7 +132,7 @@ fn a_segment_with_every_key_and_value_and_both_codecs() {
             Batch { chunks: durable.batch.chunks.clone(), ..(*samples::batch().batch).clone() };
         assert_eq!(*durable.batch, expected);
         let contents = durable.places().map(|(chunk, place)| {
-            assert_eq!((chunk.ino, chunk.id), (Ino::new(WriterId(3), 9), CHUNK));
+            assert_eq!((chunk.ino, chunk.id), (Ino(3 << 32 | 9), CHUNK));
             let frame = stored.slice(place.range().start as usize..place.range().end as usize);
             frame::decode(Identity::Chunk(VOLUME, CHUNK), &frame).unwrap()
         });

@@ -19,6 +19,11 @@ impl Place {
         &self.entry
     }
 
+    /// Whether the mount, or a copy of it, is still anywhere.
+    pub fn is_connected(&self) -> bool {
+        self.notifier.is_connected()
+    }
+
     /// Where the mount still is, if only beneath another. That is where it was put, unless it has been
     /// moved, or a directory above it renamed, so that it is now `elsewhere`.
     pub fn find(&self, elsewhere: &str) -> io::Result<Option<MountEntry>> {

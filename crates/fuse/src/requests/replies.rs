@@ -20,9 +20,9 @@ const BLOCK_BYTES: u32 = 4096;
 /// The size of write that programs are advised to make. Each one is a round trip.
 const BLOCK_BYTES_PREFERRED: u32 = 128 << 10;
 const NAME_BYTES_MAX: u32 = 255;
-/// A store has no size, but programs ask whether there is room.
-const FREE_BLOCKS: u64 = (1 << 50) / BLOCK_BYTES as u64;
-const FREE_INODES: u64 = 1 << 32;
+/// A store has no size, but programs ask whether there is room. Old 32-bit programs refuse a total of 2^32 or more.
+const FREE_BLOCKS: u64 = 1 << 31;
+const FREE_INODES: u64 = 1 << 30;
 pub(super) const NANOSECONDS_PER_SECOND: Time = 1_000_000_000;
 
 /// What follows the header of a reply that reports success.

@@ -19,6 +19,8 @@ use crate::observer::Question;
 
 /// Longer than a request for the status takes to give up on the store.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+/// That answer comes from memory, and [`Daemon::vacate`] makes sure of it later.
+const IDLENESS_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A connection to a mount's daemon, good for one request.
 pub(crate) struct Daemon {
@@ -59,6 +61,12 @@ impl Daemon {
             Failure::new("the mount's daemon does not answer")
                 .hint("It may be paused, still starting, or another version of Tarn.")
         })
+    }
+
+    /// Whether it says that a program has a file open. One that is paused says nothing.
+    pub(crate) fn has_open_files(self) -> bool {
+        let _ = self.stream.set_read_timeout(Some(IDLENESS_PATIENCE));
+        self.follow::<bool>(Question::IsIdle).is_ok_and(|mut answers| answers.next() == Some(false))
     }
 
     /// The answers to `question`, for as long as they come.

@@ -103,7 +103,9 @@ async fn answer(
     }
     if let Some(unmounted) = request.strip_prefix(VACATE) {
         let unmounted: String = serde_json::from_str(unmounted).ok()?;
-        let vacate = move || mount_point::vacate(&place, &unmounted);
+        let observer = news.borrow().observer.clone();
+        let close_if_idle = move || observer.as_ref().is_none_or(Observer::close_if_idle);
+        let vacate = move || mount_point::vacate(&place, &unmounted, close_if_idle);
         let refusal = match Thread::take().await {
             Some(thread) => thread.run(vacate).await,
             None => vacate(),

@@ -41,7 +41,7 @@ fn holes_take_no_space_read_as_zeros_and_are_found_from_every_mount() {
     drop(file);
 
     let check = |file: File| {
-        assert_eq!(data(&file), [0..MIB, 2 * MIB..3 * MIB, FAR..FAR + 3]);
+        assert_eq!(data(&file), [0..MIB, 2 * MIB..3 * MIB, FAR..FAR + 4096]);
         let metadata = file.metadata().unwrap();
         assert_eq!((metadata.len(), metadata.blocks()), (2 * FAR, 2 * MIB / 512 + 1));
         for (offset, expected) in [(MIB - 2, [1, 1, 0, 0]), (FAR - 1, *b"\0far")] {
@@ -52,6 +52,25 @@ fn holes_take_no_space_read_as_zeros_and_are_found_from_every_mount() {
     };
     check(open(here.join("file")));
     check(open(testbed.start_cold([here, there]).join("file")));
+}
+
+#[test]
+fn holes_are_whole_blocks_as_on_a_disk() {
+    let testbed = testbed();
+    let [here, there] = testbed.mounts();
+    let file = open(here.join("file"));
+    for offset in [10, 4000, 4200, 3 * 4096 - 1, 5 * 4096 + 7, 7 * 4096] {
+        file.write_all_at(b"x", offset).unwrap();
+    }
+    file.set_len(8 * 4096 + 5).unwrap();
+    drop(file);
+
+    let file = open(there.join("file"));
+    assert_eq!(data(&file), [0..3 * 4096, 5 * 4096..6 * 4096, 7 * 4096..8 * 4096]);
+    for (from, data, hole) in [(11, 11, 12288), (12289, 20480, 12289), (24000, 24000, 24576)] {
+        assert_eq!(seek(&file, SeekFrom::Data(from)), Ok(data));
+        assert_eq!(seek(&file, SeekFrom::Hole(from)), Ok(hole));
+    }
 }
 
 #[test]

@@ -1,7 +1,4 @@
-"""A create that is under way as an outage begins can give EIO after 40 s, and yet leave an empty file. With O_EXCL that is a lock file which nobody holds.
-
-`create` makes the name, and then waits for a read lease in order to open it (`fuse/src/adapter/handles.rs`). It could do both in one step.
-"""
+"""A create that is under way as an outage begins leaves no file if it fails. With O_EXCL that would be a lock file which nobody holds."""
 import errno
 import os
 import resource

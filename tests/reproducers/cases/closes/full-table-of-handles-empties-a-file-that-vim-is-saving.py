@@ -1,6 +1,5 @@
-"""On a mount that has its 524,288 files open, a create gives ENFILE and yet leaves an empty file. Vim then deletes its backup, and the text is gone.
+"""On a mount that has its 524,288 files open, a create gives ENFILE and leaves no empty file, for which Vim would delete its backup.
 
-`create` makes the name before it asks for a handle (`fuse/src/adapter/handles.rs`). It could take the handle's place first.
 The control is the same save, refused by its program's own limit. A machine that is too busy to fill the table in time gives no finding.
 """
 import os

@@ -1,8 +1,4 @@
-"""In an outage, `tarn umount` waits 40 s for each file that has unsaved writes, one after another, before it says that they could not be saved.
-
-Cause: `Filesystem::unmount` commits the files in turn, and each commit has a deadline of its own.
-Possible fix: give them one deadline.
-"""
+"""In an outage, `tarn umount` has one deadline for all the files that have unsaved writes."""
 import subprocess
 import time
 

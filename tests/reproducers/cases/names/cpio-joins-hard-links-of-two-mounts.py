@@ -1,6 +1,5 @@
-"""Files that two mounts have made have inode numbers with the same low 32 bits. If both have hard links, a `cpio` archive restores them as one file.
+"""Files that two mounts have made differ in the low 32 bits of their inode numbers, or `cpio` would restore them as one.
 
-The high half is the mount's id, and the low half its count, which always begins at 0. The count could begin at a random number.
 This compares what the `newc` format keeps, and so needs no `cpio`. The control is two files of one mount.
 """
 import os
