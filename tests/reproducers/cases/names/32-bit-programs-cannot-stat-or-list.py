@@ -29,7 +29,7 @@ def run(rig):
 
     def overflows(directory):
         (directory / "file").touch()
-        status = subprocess.run([program], cwd=directory).returncode
+        status = subprocess.run([program], cwd=directory, check=False).returncode
         assert 0 <= status < 8, f"the program ended with {status}"
         return [name for bit, name in enumerate(CALLS) if status >> bit & 1]
 

@@ -13,7 +13,7 @@ def flaws(rig, here, there):
     wanted = {path.name: path.read_bytes() for path in sorted(there.iterdir())}
     archive = rig.home / "archive.tar"
     subprocess.run(["tar", "--sparse", "-cf", archive, "-C", there, *wanted], check=True)
-    if subprocess.run(["tar", "-tf", archive], capture_output=True).returncode:
+    if subprocess.run(["tar", "-tf", archive], capture_output=True, check=False).returncode:
         yield "tar cannot list its own archive"
     with tarfile.open(archive) as reader:
         found = {member.name: reader.extractfile(member).read() for member in reader}
