@@ -8,13 +8,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Damaged, Epoch, FastLog, ForkId, Identity, Kinship, Manifest, ObjectId, Phase, Run, Seat,
-    StandIn, VolumeId, WriterId, frame,
+    Damaged, Encryption, Epoch, FastLog, ForkId, Identity, Kinship, Manifest, ObjectId, Phase, Run,
+    Seat, StandIn, VolumeId, WriterId, frame,
 };
 
 /// The latest format that this build knows. It writes the earliest that can describe the volume.
-pub const FORMAT_VERSION: u32 = LONG_READ_LEASE_VERSION;
-/// Each format after this one, except [`GENERATIONS_VERSION`], adds an optional field to the end of the head.
+pub const FORMAT_VERSION: u32 = ENCRYPTION_VERSION;
+/// Each format after this one, except [`GENERATIONS_VERSION`], adds optional fields to the end of the head.
 const PLAIN_VERSION: u32 = 1;
 const FAST_LOG_VERSION: u32 = 2;
 const KINSHIP_VERSION: u32 = 3;
@@ -24,6 +24,19 @@ const UNEMPTIED_LOG_VERSION: u32 = 5;
 const GENERATIONS_VERSION: u32 = 6;
 const TESTIMONY_VERSION: u32 = 7;
 const LONG_READ_LEASE_VERSION: u32 = 8;
+const ENCRYPTION_VERSION: u32 = 9;
+/// For each field after those of format 1, in order, the format that added it.
+const LATER_FIELDS: &[u32] = &[
+    FAST_LOG_VERSION,
+    KINSHIP_VERSION,
+    STRANDED_VERSION,
+    UNEMPTIED_LOG_VERSION,
+    TESTIMONY_VERSION,
+    LONG_READ_LEASE_VERSION,
+    // `Encryption` has two.
+    ENCRYPTION_VERSION,
+    ENCRYPTION_VERSION,
+];
 /// How postcard writes `None`, an empty set, zero, or `false`.
 const NONE: u8 = 0;
 
@@ -71,6 +84,8 @@ pub struct Head {
     /// For how many milliseconds after this head was sent a read lease may last, or 0 if no longer than
     /// usual. Format 7 ends before this field.
     pub long_read_lease_ms: u32,
+    /// What every write to the volume asks of the store. Format 8 ends before this field.
+    pub encryption: Encryption,
 }
 
 /// The mount that hands out leases and checkpoints the lanes.
@@ -161,6 +176,7 @@ impl Head {
             has_unemptied_log: false,
             testimony: Vec::new(),
             long_read_lease_ms: 0,
+            encryption: Encryption::default(),
         }
     }
 
@@ -216,6 +232,7 @@ impl Head {
     pub fn encode(&self) -> Bytes {
         let mut body = postcard::to_stdvec(self).expect("a head serialises");
         let version = match (&self.log, &self.kinship) {
+            _ if self.encryption != Encryption::default() => ENCRYPTION_VERSION,
             _ if self.long_read_lease_ms > 0 => LONG_READ_LEASE_VERSION,
             _ if !self.testimony.is_empty() => TESTIMONY_VERSION,
             _ if self.manifest.runs.iter().any(Run::marks_generations) => GENERATIONS_VERSION,
@@ -225,7 +242,7 @@ impl Head {
             (Some(_), None) => FAST_LOG_VERSION,
             (None, None) => PLAIN_VERSION,
         };
-        for _ in formats_with_later_fields(version) {
+        for _ in fields_after(version) {
             assert_eq!(body.pop(), Some(NONE));
         }
         let body = frame::encode(Identity::Head, &body);
@@ -254,7 +271,7 @@ impl Head {
             _ => return Err(Damaged("its format never existed").into()),
         }
         let mut body = Vec::from(frame::decode(Identity::Head, &bytes.slice_ref(body))?);
-        body.extend(formats_with_later_fields(version).map(|_| NONE));
+        body.extend(fields_after(version).map(|_| NONE));
         // The checksum does not cover the version, so a wrong one shows as bytes left over.
         match postcard::take_from_bytes(&body) {
             Ok((head, [])) => Ok(head),
@@ -271,9 +288,9 @@ impl Head {
     }
 }
 
-/// The formats after `version` that each add a field to the head.
-fn formats_with_later_fields(version: u32) -> impl Iterator<Item = u32> {
-    (version + 1..=FORMAT_VERSION).filter(|later| *later != GENERATIONS_VERSION)
+/// One item for each field that a head of format `version` lacks.
+fn fields_after(version: u32) -> impl Iterator<Item = &'static u32> {
+    LATER_FIELDS.iter().filter(move |added_by| **added_by > version)
 }
 
 /// A stored head's format version and frame.

@@ -3,6 +3,7 @@
 //! Nothing here does I/O. `docs/format.md` describes the same things in prose.
 
 mod batch;
+mod encryption;
 mod fast_log;
 pub mod frame;
 mod head;
@@ -19,6 +20,7 @@ mod stand_in;
 mod value;
 
 pub use batch::{Batch, Change, DurableBatch, InlineChunk, LooseBatch};
+pub use encryption::{Cipher, Encryption};
 pub use fast_log::FastLog;
 pub use frame::{Damaged, Identity};
 pub use head::{FORMAT_VERSION, Garbage, Head, HeadError, LaneEnd, Member, Steward};

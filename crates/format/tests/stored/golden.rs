@@ -107,6 +107,20 @@ fn only_a_volume_with_long_read_leases_needs_format_8() {
 }
 
 #[test]
+fn a_volume_that_names_its_encryption_needs_format_9() {
+    let cipher = |key: &str| {
+        let (method, kms_key) = ("aws:kms".to_owned(), Some(key.to_owned()));
+        Some(Box::new(Cipher { method, kms_key, uses_bucket_key: Some(true) }))
+    };
+    let encryption = Encryption { objects: cipher("main"), log: cipher("log") };
+    let head = Head { encryption, ..samples::head() };
+    for stored in golden("head-with-encryption", head.encode()) {
+        assert_eq!(Head::decode(&stored).unwrap(), head);
+        assert!(stored.starts_with(b"TARN\x09\0\0\0"));
+    }
+}
+
+#[test]
 fn a_pin() {
     let Manifest { runs, hint, .. } = samples::head().manifest;
     let base = Base { owner: (VOLUME, ForkId(7)), runs, others: vec![hint.unwrap().object] };
