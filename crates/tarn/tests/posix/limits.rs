@@ -210,9 +210,12 @@ fn an_unlinked_file_is_read_and_searched_across_pages_of_fragments() {
     assert!(content(&file) == b"\0x".repeat(FRAGMENTS as usize));
     (0..FRAGMENTS - 1).for_each(|number| file.write_all_at(b"y", 2 * number).unwrap());
     file.sync_all().unwrap();
-    assert_eq!(seek(&file, SeekFrom::Hole(0)), Ok(2 * FRAGMENTS - 2));
+    assert_eq!(seek(&file, SeekFrom::Hole(0)), Ok(2 * FRAGMENTS));
     assert_eq!(seek(&file, SeekFrom::Hole(2 * FRAGMENTS - 1)), Ok(2 * FRAGMENTS));
     assert!(content(&file) == [&b"yx".repeat(FRAGMENTS as usize - 1)[..], b"\0x"].concat());
+    file.write_all_at(b"z", 1 << 20).unwrap();
+    file.sync_all().unwrap();
+    assert_eq!(seek(&file, SeekFrom::Hole(0)), Ok((2 * FRAGMENTS).next_multiple_of(4096)));
 }
 
 #[test]
