@@ -12,6 +12,7 @@ mod stamps;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::revocation::REVOCATION_TIME;
 use crate::dentry::NodeId;
 use crate::device::Errand;
-use crate::nodes::{Nodes, Protection, UnconditionalReply};
+use crate::nodes::{Nodes, Protection, ReplyMark, UnconditionalReply};
 use crate::notifier::Notifier;
 use crate::own_calls::{OwnCalls, Target};
 use crate::sentinel::Sentinel;
@@ -111,6 +112,12 @@ impl KernelCache {
             })
             .await?;
         }
+        if let Some(caller) = caller {
+            self.nodes.note_write_returned(ino, caller);
+            if let Some(sizes) = self.nodes.untaken_growth(ino, stat.attributes.size) {
+                Box::pin(self.hasten_growth(&stat, mark, sizes)).await;
+            }
+        }
         self.settle_stamp_before(node, &stat, caller).await;
         // Now that the kernel has the size, it leaves alone the pages that it reads again.
         if let Some(overreach) = self.nodes.last_overreach(node) {
@@ -124,6 +131,15 @@ impl KernelCache {
             self.nodes.note_caught_up(ino, mark);
         }
         Ok(stat)
+    }
+
+    /// Gives the kernel the `sizes` that a writer will give it once it runs (see `nodes/growth.rs`). `stat` has them,
+    /// and was read after `mark`.
+    async fn hasten_growth(&self, stat: &Stat, mark: ReplyMark, sizes: Range<u64>) {
+        if let Some(_raising) = self.nodes.begin_raising(stat, mark) {
+            self.notifier.raise_size(stat.ino.into(), sizes.clone()).await;
+            self.nodes.note_growth_taken(stat.ino, sizes.end);
+        }
     }
 
     /// Returns once every mount's kernel knows of this mount's commits to a file, durable or not.

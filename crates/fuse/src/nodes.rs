@@ -6,6 +6,7 @@ mod directories;
 mod family;
 mod former;
 mod former_sizes;
+mod growth;
 mod open_directories;
 mod open_files;
 mod pages;

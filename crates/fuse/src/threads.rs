@@ -117,17 +117,24 @@ impl Thread {
         self.read("status").is_some_and(|status| field(&status, "FDSize:") == Some("0"))
     }
 
-    /// Whether it is seen to have a program's code mapped. It has none while an exit or `exec` closes its files.
-    fn has_code(self) -> bool {
-        let Some(status) = self.read("status") else { return false };
-        ["VmExe:", "VmLib:"].iter().any(|name| field(&status, name).is_some_and(|it| it != "0 kB"))
+    /// How many kB of code it has mapped, unless it has given up its memory or cannot be seen.
+    fn code_size(self) -> Option<u64> {
+        let status = self.read("status")?;
+        let size = |name| field(&status, name)?.strip_suffix(" kB")?.parse::<u64>().ok();
+        Some(size("VmExe:")?.saturating_add(size("VmLib:")?))
+    }
+
+    /// Whether its `exec` has discarded one program, and has yet to load the next. Up to Linux 6.18 at least, it closes
+    /// its files then, under a lock that a look at its `stat` or its call would wait for. This look takes no such lock.
+    pub(crate) fn is_between_programs(self) -> bool {
+        self.code_size() == Some(0)
     }
 
     /// Whether it is seen to be in `close`, which returns the outcome of the FLUSH that it waits for. The kernel
     /// discards that in an exit, `exec`, `dup2` and `close_range`.
     pub(crate) async fn will_hear_of_flush(self) -> bool {
         // This must come first, since a look at its call would block in `exec`.
-        self.has_code()
+        self.code_size().is_some_and(|size| size > 0)
             && !self.is_being_killed()
             && self.waiting_call().await.is_some_and(|call| call.number == libc::SYS_close)
     }

@@ -204,7 +204,7 @@ impl KernelCopy {
     }
 
     /// Records that a WRITE which ends at `end` is about to be staged.
-    pub(crate) fn begin_write(&mut self, end: u64) {
+    pub(super) fn begin_write(&mut self, end: u64) {
         self.note_size_reached(end);
         self.writing_to = Some(end);
     }

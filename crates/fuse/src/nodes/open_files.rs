@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tarn_format::Ino;
 use tarn_fs::Author;
 
+use super::growth::Growth;
 use super::staleness::Staleness;
 use super::{Nodes, Twins};
 use crate::bypass::Bypass;
@@ -37,6 +38,7 @@ pub(super) struct Open {
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
     pub(super) staleness: Staleness,
+    pub(super) growth: Option<Growth>,
     /// Shared by the notifications that are raising the size.
     pub(super) raising: Arc<()>,
 }

@@ -154,7 +154,12 @@ impl Unfinished {
             Fate::Alive | Fate::DumpingCore | Fate::Exiting => Some(Some(false)),
             Fate::Gone => Some(None),
         };
-        if let Some(is_killed) = writer.look_apart(look).await.unwrap_or(Some(false)) {
+        let verdict = match writer.look_apart(look).await {
+            Some(verdict) => verdict,
+            // An `exec` can begin during the look, and then blocks it.
+            None => (self.fate_in_exec(writer) != Some(Fate::Gone)).then_some(false),
+        };
+        if let Some(is_killed) = verdict {
             return is_killed;
         }
         // The thread can no longer tell. But no thread is killed without the rest of its program,
@@ -170,7 +175,17 @@ impl Unfinished {
             }
     }
 
+    /// The fate of the first thread, if its process is seen to be in `exec`. The rest of what it shows may be locked.
+    fn fate_in_exec(self, thread: Thread) -> Option<Fate> {
+        // A lone thread has called `exec` itself, after its `write` had returned.
+        let fate = if self.program.has_one_thread { Fate::Alive } else { Fate::Gone };
+        (thread == self.leader && thread.is_between_programs()).then_some(fate)
+    }
+
     fn fate_of(self, thread: Thread) -> Fate {
+        if let Some(fate) = self.fate_in_exec(thread) {
+            return fate;
+        }
         match Status::of(thread) {
             // The thread that calls `exec` ends all the others, and takes over the first one's id.
             Some(it) if thread == self.leader && self.is_replaced_by(it.program) => Fate::Gone,

@@ -22,6 +22,7 @@ impl Handles {
     ) -> Result<()> {
         let (file, thread) = (self.files.get(handle)?, caller.thread);
         let proof = Proof::Thread(thread);
+        self.nodes.note_write_returned(file.ino, thread);
         self.nodes.note_close(file.ino, file.access);
         file.holders.lock().note_close(lock_owner, thread);
         let is_in_batch = self.filesystem.batches.enter(handle, || batch_tag(thread));
