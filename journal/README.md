@@ -18,6 +18,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [What does one more mount cost, and what gives way at eight times the load?](many-mounts.md) | Wake-ups for news that nobody awaited; then round trips for names, and batches carried by everybody. |
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [What lay behind four slow results?](unexplained-slowness.md) | The benchmark, a close that waited for the steward, and too few processors. |
+| [What may a caller do that the daemon cannot see?](unseen-callers.md) | Read, and nothing else. |
 | [Where do locks live?](locks-as-keys.md) | In an ordinary key of their file. |
 | [When is a silent mount given up?](who-takes-over.md) | Late, so that one mount's trouble is not everybody's. |
 | [How does a takeover fit into four seconds?](quicker-takeovers.md) | The waits stay, and the work around them shrinks. |

@@ -1,10 +1,9 @@
-"""One user keeps hundreds of directories locked with stalled listings, under a daemon in a container."""
+"""One user keeps hundreds of directories locked with stalled listings, under a daemon that may not trace its callers."""
 import contextlib
 import ctypes
 import mmap
 import os
 import signal
-import subprocess
 import threading
 import time
 
@@ -26,13 +25,7 @@ def save_beside_stalled_listings(rig, prepare, provoke):
 
     The user calls prepare(directory) to make each, and provoke(here, there) with its paths on both mounts once it is locked."""
     rig.start(latency="5")
-    a, b = rig.home / "a", rig.mount("b")
-    a.mkdir()
-    container = subprocess.Popen([*rig.host("a"), "unshare", "--pid", "--fork", rig.binary, "mount", rig.url, a, "--foreground",
-                                  "--cache-dir", f"{a}.cache"], env=rig.env)
-    while not a.is_mount():
-        assert container.poll() is None
-        time.sleep(0.1)
+    b, a = rig.mount("b"), rig.mount("a", prefix=rig.without_tracing())
     rig.tarn("create", "s3://b/slow", check=True)
     (rig.mount("maker", url="s3://b/slow") / "page").write_bytes(bytes(4096))
     rig.umount("maker")

@@ -38,7 +38,8 @@ pub struct Batch {
 impl Batch {
     /// Begins a batch on the mount that `directory` is in.
     ///
-    /// Fails with ENOTTY if that is not Tarn, and with ESRCH if its daemon cannot see this process.
+    /// Fails with ENOTTY if that is not Tarn, with EPERM if its daemon cannot see this process, and with
+    /// ESRCH if it cannot read this process's limits.
     pub fn begin(directory: File) -> io::Result<Self> {
         let mut tag = 0u64;
         request(&directory, BEGIN_BATCH, &mut tag)?;

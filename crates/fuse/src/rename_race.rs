@@ -73,7 +73,7 @@ impl Sightings {
 
     /// The other names under which `thread` may be holding what it has just found at `dentry`.
     pub(crate) fn other_names(&self, thread: Thread, dentry: &Dentry, found: Ino) -> Vec<Dentry> {
-        if !thread.is_anonymous() {
+        if !thread.is_unseen() {
             return self.trails.other_name(thread, dentry, found).into_iter().collect();
         }
         let mut others = self.common.dentries_of(found);
@@ -93,7 +93,7 @@ impl Sightings {
         if stale.is_empty() {
             return Verdict::Answer;
         }
-        if thread.is_anonymous() {
+        if thread.is_unseen() {
             stale.iter().for_each(|dentry| self.common.retire(dentry, found));
             // Retiring a sighting waits for its directory's lock. This caller holds the lock of
             // `directory` itself, so it can wait only for the others.
@@ -115,7 +115,7 @@ impl Sightings {
     /// Notes the answer to a lookup, which may be that there is no such name.
     pub(crate) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         match found {
-            _ if !thread.is_anonymous() => self.trails.note(thread, dentry, found),
+            _ if !thread.is_unseen() => self.trails.note(thread, dentry, found),
             Some(ino) => self.common.note(dentry, ino),
             None => {}
         }
@@ -125,7 +125,7 @@ impl Sightings {
     /// refused call also restarts with a GETATTR, so for an anonymous thread this waits until the
     /// stale sightings in `node` have gone, and the call would not be refused again.
     pub(crate) async fn note_stat(&self, thread: Thread, node: NodeId) {
-        match thread.is_anonymous() {
+        match thread.is_unseen() {
             true => self.common.give_way_in(node).await,
             false => self.trails.interrupt(thread),
         }
@@ -140,7 +140,7 @@ impl Sightings {
     /// Notes a RENAME. Returns the inodes that the kernel surely found under its names, and locked.
     pub(crate) fn note_rename(&self, thread: Thread, dentries: [&Dentry; 2]) -> [Option<Ino>; 2] {
         self.trails.interrupt(thread);
-        dentries.map(|dentry| match thread.is_anonymous() {
+        dentries.map(|dentry| match thread.is_unseen() {
             true => self.common.take_only_one_at(dentry),
             false => self.trails.found_at(thread, dentry),
         })

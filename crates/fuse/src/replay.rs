@@ -70,7 +70,7 @@ impl Replay {
     }
 
     pub(crate) fn is_made_by(&self, thread: Thread) -> bool {
-        !thread.is_anonymous() && self.thread.load(SeqCst) == thread.0
+        !thread.is_unseen() && self.thread.load(SeqCst) == thread.0
     }
 
     /// Records that `thread` has been answered a GETATTR, and so may be adding a watch. That is the

@@ -7,6 +7,7 @@ mod queues;
 mod replayed;
 mod replies;
 mod request;
+mod unseen;
 
 use bytes::Bytes;
 use fuse_abi::linux::fuse_opcode::*;

@@ -86,14 +86,14 @@ impl Thread {
         entries.filter_map(|it| Some((Self(it.file_name().to_str()?.parse().ok()?), it.ino())))
     }
 
-    /// Whether it could be any thread. All callers outside our pid namespace have the id 0.
-    pub(crate) fn is_anonymous(self) -> bool {
+    /// Whether it could be any thread. All callers outside our pid namespace have the id 0, and may only read.
+    pub(crate) fn is_unseen(self) -> bool {
         self.0 == 0
     }
 
     /// Whether the methods below can tell anything.
     pub(crate) fn is_visible(self) -> bool {
-        !self.is_anonymous() && *IS_PROC_OURS
+        !self.is_unseen() && *IS_PROC_OURS
     }
 
     pub(crate) fn is_gone(self) -> bool {
@@ -251,11 +251,7 @@ impl Thread {
     }
 
     pub(crate) fn parent(self) -> Option<Self> {
-        field(&self.read("status")?, "PPid:")?
-            .parse()
-            .ok()
-            .map(Self)
-            .filter(|it| !it.is_anonymous())
+        field(&self.read("status")?, "PPid:")?.parse().ok().map(Self).filter(|it| !it.is_unseen())
     }
 
     /// The size beyond which its process may not write to a file, if there is one.

@@ -10,7 +10,7 @@ use std::{io, ptr, slice, thread};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use rustix::mount::{UnmountFlags, unmount};
-use tarn_testbed::{Mount, Signal, Testbed, in_container, run_script, unprivileged, wait_until};
+use tarn_testbed::{Mount, Signal, Testbed, run_script, unprivileged, wait_until, without_tracing};
 
 const TARN: &str = env!("CARGO_BIN_EXE_tarn");
 
@@ -48,11 +48,11 @@ fn calls_from_untouched_memory() {
 
 /// Writes `bytes` `repeats` times over, in `calls` calls each time.
 fn race_closes_against(bytes: &[u8], repeats: usize, calls: usize) {
-    for (is_in_container, flags) in
+    for (is_untraced, flags) in
         [false, true].into_iter().flat_map(|it| [(it, DIRECTLY), (it, THROUGH_PAGES)])
     {
         let testbed = Testbed::with_volume(TARN);
-        let here = if is_in_container { testbed.mount_with(in_container) } else { testbed.mount() };
+        let here = if is_untraced { testbed.mount_with(without_tracing) } else { testbed.mount() };
         race_closes([here, testbed.mount()], flags, bytes, repeats, calls);
     }
 }
@@ -124,10 +124,10 @@ fn stall_half_way(flags: i32, first_piece: usize) {
     let bytes = first_piece + 16_000;
     let testbed = Testbed::with_volume(TARN);
     let [elsewhere, slow, plain] = testbed.mounts();
-    let [contained, both] = testbed.mounts_in_containers();
+    let [untraced, both] = testbed.mounts_without_tracing();
     let detached = testbed.mount_with(unprivileged);
     for (name, here) in
-        [("plain", plain), ("contained", contained), ("detached", detached), ("both", both)]
+        [("plain", plain), ("untraced", untraced), ("detached", detached), ("both", both)]
     {
         let source = format!("{name}-source");
         fs::write(elsewhere.join(&source), vec![7; bytes]).unwrap();
@@ -192,13 +192,13 @@ fn a_writer_that_has_moved_on() {
     }
 }
 
-/// A daemon that cannot see the writer has no way into a mount that is out of the tree, so it ends
+/// A daemon that may not trace the writer has no way into a mount that is out of the tree, so it ends
 /// the writer's call where the commit cut it.
 #[test]
 fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
     let testbed = Testbed::with_volume(TARN);
     let (here, elsewhere) =
-        (testbed.mount_with(|it| in_container(unprivileged(it))), testbed.mount());
+        (testbed.mount_with(|it| without_tracing(unprivileged(it))), testbed.mount());
     let file = File::create(here.join("file")).unwrap();
     unmount(here.path(), UnmountFlags::DETACH).unwrap();
     let (mut ends, mut committed) = (vec![0], Vec::new());
@@ -223,7 +223,7 @@ fn on_a_detached_mount_a_commit_holds_what_the_calls_returned() {
 #[test]
 fn a_daemon_can_be_killed_while_it_waits_for_a_call_of_its_own() {
     let testbed = Testbed::with_volume(TARN);
-    let (elsewhere, here) = (testbed.mount(), testbed.mount_with(in_container));
+    let (elsewhere, here) = (testbed.mount(), testbed.mount_with(without_tracing));
     let mut file = File::create(here.join("file")).unwrap();
     file.write_all(b"x").unwrap();
     fs::set_permissions(elsewhere.join("file"), Permissions::from_mode(0o600)).unwrap();

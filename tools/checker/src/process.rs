@@ -2,8 +2,6 @@
 
 use std::fs::File;
 use std::io::{Read, Seek};
-use std::os::fd::AsFd;
-use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process};
-use rustix::thread::move_into_link_name_space;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -29,17 +26,6 @@ pub(crate) fn wait(child: &mut Child, limit: Duration) -> Option<ExitStatus> {
 /// A process that has ended meanwhile needs no signal.
 pub(crate) fn signal(id: u32, signal: Signal) {
     Pid::from_raw(id as i32).map(|pid| kill_process(pid, signal));
-}
-
-/// Starts a child of ours inside a process-id namespace, if one is given.
-pub(crate) fn spawn_in(namespace: Option<&Path>, command: &mut Command) -> Result<Child> {
-    let Some(namespace) = namespace else { return Ok(command.spawn()?) };
-    // The move holds for all of a thread's later children, so it gets a thread of its own.
-    let spawn = || {
-        move_into_link_name_space(File::open(namespace)?.as_fd(), None)?;
-        Ok(command.spawn()?)
-    };
-    thread::scope(|scope| scope.spawn(spawn).join().expect("spawning does not panic"))
 }
 
 /// Runs a command to success and returns its stdout. An error carries all that it printed.

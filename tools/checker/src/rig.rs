@@ -4,7 +4,6 @@
 //! clears everything away however it ends.
 
 mod cache;
-mod container;
 mod damage;
 mod forks;
 mod imports;
@@ -69,7 +68,6 @@ pub(crate) fn play(
     let count = writers + scenario.readers;
     let mut random = Rng::with_seed(options.seed);
     network::build(count)?;
-    let container = scenario.contained.then(|| container::build(scratch)).transpose()?;
     let mut stores = vec![Store::start(Side::Main, options, scratch, evidence)?];
     let volume = Volume { tarn: options.tarn.clone(), url: store::volume_url() };
     let has_quota = matches!(scenario.finale, Some(Finale::Quota));
@@ -99,8 +97,8 @@ pub(crate) fn play(
                 "TARN_LOG_ACCESS_KEY_ID=reader".into(),
             ]);
         }
-        if container.is_some() {
-            launcher.extend(container::LAUNCHER.map(String::from));
+        if scenario.untraced {
+            launcher.extend(["setpriv", "--bounding-set=-sys_ptrace"].map(String::from));
         }
         if scenario.powerless {
             launcher.extend(
@@ -113,13 +111,7 @@ pub(crate) fn play(
         let mut mount_flags = vec!["--listen".into(), format!("{}:0", network::address(node))];
         let flags = if node < writers { scenario.writer_flags } else { scenario.reader_flags };
         mount_flags.extend(flags[node as usize % flags.len()].split_whitespace().map(String::from));
-        let machine = Machine {
-            node,
-            launcher,
-            mount_flags,
-            process_namespace: container.clone(),
-            ..surveyor.clone()
-        };
+        let machine = Machine { node, launcher, mount_flags, ..surveyor.clone() };
         nodes.push(Node {
             machine,
             nodes: writers,

@@ -41,8 +41,8 @@ pub(crate) struct Scenario {
     pub reader_flags: &'static [&'static str],
     /// This many of the readers have keys that may only read.
     pub read_only_mounts: u32,
-    /// The programs are outside the daemons' process-id namespace.
-    pub contained: bool,
+    /// The daemons may not trace the programs, and so cannot read their calls.
+    pub untraced: bool,
     /// The daemons lack root's power to pass over permissions.
     pub powerless: bool,
     /// The volume keeps its lanes in a second store.
@@ -98,7 +98,7 @@ const USUAL: Scenario = Scenario {
     writer_flags: &[""],
     reader_flags: &[""],
     read_only_mounts: 0,
-    contained: false,
+    untraced: false,
     powerless: false,
     fast_log: false,
     finale: None,
@@ -271,9 +271,9 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         ..USUAL
     },
     Scenario {
-        name: "containers",
+        name: "untraced",
         readers: 1,
-        contained: true,
+        untraced: true,
         tracks: &[ASSORTED, KILLS],
         calm_seconds: 12,
         ..VARIED
@@ -385,7 +385,7 @@ pub(crate) const SCENARIOS: &[Scenario] = &[
         tracks: &[ASSORTED, SHORT_PAUSES],
         ..LOGS
     },
-    Scenario { name: "contained-logs", contained: true, tracks: &[ASSORTED], ..LOGS },
+    Scenario { name: "untraced-logs", untraced: true, tracks: &[ASSORTED], ..LOGS },
     Scenario {
         name: "fast-log",
         fast_log: true,

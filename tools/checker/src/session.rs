@@ -42,8 +42,6 @@ pub(crate) struct Machine {
     pub scratch: PathBuf,
     /// A command that runs the daemon, such as `nsenter`.
     pub launcher: Vec<String>,
-    /// If set, the daemon runs in this namespace, and cannot see the programs that call it.
-    pub process_namespace: Option<PathBuf>,
     pub mount_flags: Vec<String>,
 }
 
@@ -132,7 +130,7 @@ impl<'a> Session<'a> {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);
-        let mut daemon = process::spawn_in(machine.process_namespace.as_deref(), &mut command)?;
+        let mut daemon = command.spawn()?;
         let mounted = recorder.operation("", &Action::Mount(machine.mode()), |_| {
             outcome(await_mount(machine, &mut daemon))
         });

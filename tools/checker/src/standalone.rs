@@ -37,15 +37,7 @@ impl StandaloneArgs {
         fs::create_dir_all(&evidence)?;
         fs::create_dir_all(&scratch)?;
         let scratch = fs::canonicalize(scratch)?;
-        Ok(Machine {
-            volume,
-            node,
-            evidence,
-            scratch,
-            launcher: Vec::new(),
-            process_namespace: None,
-            mount_flags,
-        })
+        Ok(Machine { volume, node, evidence, scratch, launcher: Vec::new(), mount_flags })
     }
 }
 

@@ -9,10 +9,18 @@ use rustix::thread::{
 };
 
 /// Has `tarn mount` start its daemon in a pid namespace of its own, as a container would. The
-/// kernel then gives it 0 as the id of every caller.
+/// kernel then gives it 0 as the id of every caller, and those may only read.
 pub fn in_container(mount: &mut Command) -> &mut Command {
     // SAFETY: it makes one system call, which leaves the file table alone.
     unsafe { mount.pre_exec(|| Ok(unshare_unsafe(UnshareFlags::NEWPID)?)) }
+}
+
+/// Keeps the daemon from reading its callers' calls, memory and descriptors, as Yama does to one
+/// without root.
+pub fn without_tracing(mount: &mut Command) -> &mut Command {
+    let give_up = || Ok(remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE)?);
+    // SAFETY: it makes one system call.
+    unsafe { mount.pre_exec(give_up) }
 }
 
 /// Keeps the daemon from opening a directory by its number.

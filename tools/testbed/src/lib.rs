@@ -18,7 +18,7 @@ use std::{array, env, thread};
 
 pub use fast_log::FAST_LOG;
 pub use forked::Forked;
-pub use handicaps::{in_container, unprivileged, without_handles};
+pub use handicaps::{in_container, unprivileged, without_handles, without_tracing};
 pub use mount::{Mount, Placement};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
@@ -120,9 +120,9 @@ impl Testbed {
         array::from_fn(|_| self.mount())
     }
 
-    /// Several mounts, each of which cannot see its callers. See [`in_container`].
-    pub fn mounts_in_containers<const N: usize>(&self) -> [Mount<'_>; N] {
-        array::from_fn(|_| self.mount_with(in_container))
+    /// Several mounts, none of which may trace its callers. See [`without_tracing`].
+    pub fn mounts_without_tracing<const N: usize>(&self) -> [Mount<'_>; N] {
+        array::from_fn(|_| self.mount_with(without_tracing))
     }
 
     /// Unmounts `mounts`, checks the store with `tarn fsck --data`, and mounts afresh, so that

@@ -119,7 +119,8 @@ impl Ioctls {
 ///
 /// The thread is waiting for our reply, so its id cannot have passed to another.
 pub(super) fn batch_tag(thread: Thread) -> Option<BatchTag> {
-    if thread.is_anonymous() {
+    // To `prlimit`, 0 means the daemon itself.
+    if thread.is_unseen() {
         return None;
     }
     let mut limit = libc::rlimit64 { rlim_cur: 0, rlim_max: 0 };

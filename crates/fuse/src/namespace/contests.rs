@@ -95,7 +95,7 @@ impl Namespace {
         }
         // A rename that can be seen is let through.
         if caller.waiting_call().await.is_none_or(|call| call.changes_names() && !call.renames()) {
-            if caller.is_anonymous() {
+            if caller.is_unseen() {
                 sleep(RETURN_TIME).await;
             }
             self.contests.with_queued(directory, |queued| queued.insert(caller));

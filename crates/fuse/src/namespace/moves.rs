@@ -190,7 +190,7 @@ impl Namespace {
             sleep(LOOK_INTERVAL).await;
         }
         // Its next request could not be told from that of another rename, which has the lock by then.
-        if !thread.is_anonymous() {
+        if !thread.is_unseen() {
             self.moves.obstructors.lock().push(thread);
         }
     }

@@ -389,7 +389,7 @@ impl KernelCopy {
 
     /// Records a request from `thread`, which proves that the kernel has taken its last reply.
     pub(crate) fn note_request(&mut self, thread: Thread) {
-        self.conclude(|reply| reply.thread == thread && !thread.is_anonymous());
+        self.conclude(|reply| reply.thread == thread && !thread.is_unseen());
     }
 
     /// Records a program's request that names the inode. It could not before the reply that made the

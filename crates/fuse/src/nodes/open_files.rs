@@ -124,7 +124,7 @@ impl Nodes {
     pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {
         let has_only_stores = self
             .with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_rewritten_by_stores));
-        if thread.is_anonymous() && has_only_stores {
+        if thread.is_unseen() && has_only_stores {
             Author::Bystander
         } else {
             self.author(ino, thread)

@@ -53,7 +53,7 @@ impl Receipts {
             given_at,
         });
         // All callers outside our pid namespace have one id, so a request from that proves nothing.
-        if !thread.is_anonymous() {
+        if !thread.is_unseen() {
             *self.slot(thread).lock() = Some(receipt.clone());
         }
         (receipt, unsent)

@@ -36,7 +36,7 @@ impl Whereabouts {
         may_look: bool,
         is_followed: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        if caller.is_anonymous() {
+        if caller.is_unseen() {
             return None;
         }
         // The threads of one program have neighbouring ids, and should not share a cache line.

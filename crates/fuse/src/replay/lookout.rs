@@ -100,7 +100,7 @@ impl Callers {
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
     pub(super) async fn note(&self, thread: Thread) {
-        if !thread.is_anonymous() && !self.threads.contains_key(&thread) {
+        if !thread.is_unseen() && !self.threads.contains_key(&thread) {
             let call = Box::pin(thread.waiting_call()).await;
             if call.is_some_and(|call| call.number == libc::SYS_inotify_add_watch) {
                 self.adders.lock().insert(thread);

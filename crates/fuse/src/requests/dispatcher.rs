@@ -78,6 +78,9 @@ impl Dispatcher {
     /// Returns nothing if the request has to wait, and a task will answer it, or if it needs no answer.
     pub(crate) fn dispatch(&'static self, request: Request<'_>) -> Option<Answer> {
         let (id, is_release) = (request.id(), request.is_release());
+        if let Err(refusal) = self.admit(&request) {
+            return Some(Answer(id, Err(refusal)));
+        }
         if request.begins_change() && self.start_after_vetting(&request) {
             return None;
         }

@@ -150,7 +150,7 @@ impl<'a> Request<'a> {
     }
 
     /// The first argument, if the request is of this `kind`.
-    fn peek<T: FromBytes>(&self, kind: fuse_opcode) -> Option<T> {
+    pub(super) fn peek<T: FromBytes>(&self, kind: fuse_opcode) -> Option<T> {
         (self.kind() == Ok(kind)).then(|| Some(T::read_from_prefix(self.arguments).ok()?.0))?
     }
 

@@ -176,7 +176,7 @@ impl Piece {
 
     pub(super) fn is_last_given(&self, proof: Proof) -> bool {
         match proof {
-            Proof::Thread(thread) => !thread.is_anonymous() && thread == self.writer.thread,
+            Proof::Thread(thread) => !thread.is_unseen() && thread == self.writer.thread,
             Proof::Released(handle) => handle == self.handle,
             Proof::Locked => true,
             Proof::Nothing | Proof::InTheWay | Proof::InDirectory => false,

@@ -97,8 +97,14 @@ fn begin(path: &Path) -> Result<Result<Batch, Unbatched>, Failure> {
         Err(error) => error,
     };
     let reason = match error.raw_os_error() {
-        Some(libc::ESRCH) => "the mount's daemon cannot see the processes of this pid namespace",
+        Some(libc::ESRCH) => "the mount's daemon cannot read this process's limits",
         Some(libc::EAGAIN) => "the mount has too many batches",
+        Some(libc::EPERM) => {
+            let failure = Failure::new("programs outside the daemon's pid namespace may only read");
+            let remedy =
+                "Run the daemon with hostPID or --pid=host, or in a shared process namespace.";
+            return Err(cannot_begin(failure.hint(remedy)));
+        }
         Some(libc::ENOTTY) => return Err(cannot_begin(not_in_a_mount(path))),
         _ => return Err(cannot_begin(Failure::at(path, error))),
     };

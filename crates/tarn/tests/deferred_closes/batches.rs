@@ -111,14 +111,12 @@ fn without_limits_of_others(mount: &mut Command) -> &mut Command {
 }
 
 #[test]
-fn under_a_daemon_that_cannot_see_its_callers_it_warns_and_every_close_waits() {
-    let rig @ Rig { tarn, fill, testbed } = &Rig::new();
+fn under_a_daemon_that_cannot_see_its_callers_it_says_so_and_runs_nothing() {
+    let Rig { tarn, testbed, .. } = &Rig::new();
     let mount = testbed.mount_with(in_container);
-    let run = || {
-        let said = mount.run(&format!("{tarn} batch . -- {fill} files 2>&1"));
-        assert!(said.starts_with("Warning: every close will wait for the store"), "{said}");
-    };
-    assert!(rig.waits(&mount, run));
+    let said = mount.run(&format!("{tarn} batch . -- echo ran 2>&1 || echo status $?"));
+    assert!(said.contains("hostPID") && said.ends_with("status 125"), "{said}");
+    assert!(!said.lines().any(|line| line == "ran"), "{said}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 use serde_json::json;
-use tarn_testbed::{VOLUME, in_container, run_script, succeed};
+use tarn_testbed::{VOLUME, run_script, succeed};
 
 use crate::{AS_NOBODY, FILES, Rig, assert_filled, open_to_all};
 
@@ -14,8 +14,7 @@ fn a_mark_is_stored_in_the_volume_and_covers_all_that_is_below_it() {
     first.crash();
     testbed.collect_garbage();
 
-    // Unlike a batch, a mark works for callers that the daemon cannot see.
-    let (here, there) = (testbed.mount_with(in_container), testbed.mount());
+    let [here, there] = testbed.mounts();
     assert!(!rig.script_waits(&here, &format!("{fill} app/target/old/new")));
     assert_filled(&there, "app/target/old/new");
     assert!(!rig.script_waits(&here, &format!("{fill} app/target/old/new")), "they exist now");

@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, Uid, XattrFlags, fsetxattr, 
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::thread::set_thread_uid;
-use tarn_testbed::{Mount, Testbed, in_container, unprivileged, wait_until, without_handles};
+use tarn_testbed::{Mount, Testbed, unprivileged, wait_until, without_handles, without_tracing};
 
 use crate::{TARN, amid, mount_with_shim, set_mode};
 
@@ -50,10 +50,10 @@ fn nor_if_it_then_has_no_path_to_the_directory() {
     unmount(&covered, UnmountFlags::empty()).unwrap();
 }
 
-/// The first daemon cannot see its callers, and the second cannot mount.
+/// The first daemon may not trace its callers, and the second cannot mount.
 #[test]
 fn nor_if_its_mount_is_out_of_the_tree() {
-    for configure in [in_container, unprivileged] {
+    for configure in [without_tracing, unprivileged] {
         let testbed = Testbed::with_volume(TARN);
         let race = Race::new(&testbed, "directory", configure);
         unmount(race.here.path(), UnmountFlags::DETACH).unwrap();
@@ -85,7 +85,7 @@ fn an_unprivileged_daemon_goes_the_way_that_its_caller_went() {
 #[test]
 fn a_daemon_with_no_way_at_all_gives_an_error() {
     let testbed = Testbed::with_volume(TARN);
-    let race = Race::new(&testbed, "directory", |mount| in_container(unprivileged(mount)));
+    let race = Race::new(&testbed, "directory", |mount| without_tracing(unprivileged(mount)));
     unmount(race.here.path(), UnmountFlags::DETACH).unwrap();
     let change = || set_mode(&race.elsewhere, "directory", 0o700);
     assert_eq!(race.run(OLD_CALLS[0], change, search), Err(Errno::STALE));

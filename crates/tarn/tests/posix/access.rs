@@ -13,7 +13,7 @@ use callers::Caller;
 use cases::Case;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{chdir, fchdir, umask};
-use tarn_testbed::{Forked, Mount, Testbed, in_container, side_by_side, unprivileged};
+use tarn_testbed::{Forked, Mount, Testbed, side_by_side, unprivileged, without_tracing};
 
 use crate::testbed;
 
@@ -76,25 +76,25 @@ fn files_that_another_mount_made() {
     compare(&testbed, [&maker, &user], &callers::ordinary()[2..], cases::all);
 }
 
-/// Such a daemon cannot look up its callers' groups and capabilities.
+/// Such a daemon cannot see which user namespace a caller is in.
 #[test]
-fn a_daemon_in_a_container() {
+fn a_daemon_that_may_not_trace() {
     let testbed = testbed();
-    let mount = testbed.mount_with(in_container);
+    let mount = testbed.mount_with(without_tracing);
     compare(&testbed, [&mount, &mount], &hard_to_judge(), cases::all_but_moves);
 }
 
 #[test]
-fn renames_under_a_daemon_in_a_container() {
+fn renames_under_a_daemon_that_may_not_trace() {
     let testbed = testbed();
-    let mount = testbed.mount_with(in_container);
+    let mount = testbed.mount_with(without_tracing);
     compare(&testbed, [&mount, &mount], &hard_to_judge(), cases::moving);
 }
 
 #[test]
-fn capabilities_that_a_daemon_in_a_container_cannot_see() {
+fn capabilities_under_a_daemon_that_may_not_trace() {
     let testbed = testbed();
-    let mount = testbed.mount_with(in_container);
+    let mount = testbed.mount_with(without_tracing);
     let callers = [&callers::empowered()[2..4], &callers::namespace_roots()[4..]].concat();
     compare(&testbed, [&mount, &mount], &callers, cases::all);
 }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::mount::{UnmountFlags, unmount};
-use tarn_testbed::{Mount, VOLUME, in_container, succeed, unprivileged, wait_until};
+use tarn_testbed::{Mount, VOLUME, succeed, unprivileged, wait_until, without_tracing};
 
 use crate::testbed;
 
@@ -49,9 +49,9 @@ fn an_open_log_reaches_the_store_and_survives_a_crash() {
 /// Each call is several requests long, and the writer is nearly always inside one.
 #[test]
 fn a_log_is_committed_between_calls() {
-    for is_in_container in [false, true] {
+    for is_untraced in [false, true] {
         let testbed = testbed();
-        let here = if is_in_container { testbed.mount_with(in_container) } else { testbed.mount() };
+        let here = if is_untraced { testbed.mount_with(without_tracing) } else { testbed.mount() };
         let there = testbed.mount();
         let (log, is_done) = (open_log(&here), AtomicBool::new(false));
         let mut sizes = vec![0];
@@ -76,7 +76,7 @@ fn a_log_is_committed_between_calls() {
 #[test]
 fn a_daemon_with_no_way_into_its_mount_does_not_interrupt_a_log() {
     let testbed = testbed();
-    let here = testbed.mount_with(|it| in_container(unprivileged(it)));
+    let here = testbed.mount_with(|it| without_tracing(unprivileged(it)));
     let (log, is_done) = (open_log(&here), AtomicBool::new(false));
     unmount(here.path(), UnmountFlags::DETACH).unwrap();
     thread::scope(|scope| {

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use rustix::thread::{
     CapabilitySet, CapabilitySets, set_capabilities, set_keep_capabilities, set_thread_uid,
 };
-use tarn_testbed::{Mount, in_container};
+use tarn_testbed::{Mount, without_tracing};
 
 use crate::testbed;
 
@@ -91,9 +91,9 @@ fn an_open_descriptor_does_not_keep_its_user_the_owner() {
 }
 
 #[test]
-fn nor_does_it_under_a_daemon_that_cannot_see_its_callers() {
+fn nor_does_it_under_a_daemon_that_may_not_trace_its_callers() {
     let testbed = testbed();
-    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    let (here, there) = (testbed.mount(), testbed.mount_with(without_tracing));
     for is_looked_at in [false, true] {
         here.run("rm -f file; install -o 1001 -m 4755 /dev/null file");
         let file = File::options().write(true).open(there.join("file")).unwrap();
@@ -110,9 +110,9 @@ fn nor_does_it_under_a_daemon_that_cannot_see_its_callers() {
 }
 
 #[test]
-fn a_group_that_the_daemon_cannot_see_keeps_its_rights_through_another_mounts_changes() {
+fn a_supplementary_group_keeps_its_rights_through_another_mounts_changes() {
     let testbed = testbed();
-    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    let (here, there) = (testbed.mount(), testbed.mount_with(without_tracing));
     here.run("install -d -m 770 -g 500 team team/inner team/other");
     here.run("install -m 660 -g 500 /dev/null team/file");
     there.run("install -o 1001 /dev/null team/own");
@@ -140,9 +140,9 @@ fn a_group_that_the_daemon_cannot_see_keeps_its_rights_through_another_mounts_ch
 }
 
 #[test]
-fn a_capability_that_the_daemon_cannot_see_counts_on_a_file_that_has_changed_hands() {
+fn a_capability_counts_on_a_file_that_has_changed_hands() {
     let testbed = testbed();
-    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    let (here, there) = (testbed.mount(), testbed.mount_with(without_tracing));
     there.run("touch file; mkdir directory");
     here.run("chown 1002 file directory");
     let root = File::open(there.path()).unwrap();
@@ -156,9 +156,9 @@ fn a_capability_that_the_daemon_cannot_see_counts_on_a_file_that_has_changed_han
 }
 
 #[test]
-fn a_capability_that_the_daemon_cannot_see_counts_in_a_sticky_directory() {
+fn a_capability_counts_in_a_sticky_directory() {
     let testbed = testbed();
-    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    let (here, there) = (testbed.mount(), testbed.mount_with(without_tracing));
     there.run("mkdir tmp tmp/directory directory; touch tmp/file file; chmod 1777 . tmp");
     here.run("chown 1002 tmp/* file directory");
     let root = File::open(there.path()).unwrap();
@@ -181,10 +181,10 @@ fn become_user_with_fowner() {
 }
 
 #[test]
-fn a_sticky_directory_protects_a_new_file_from_a_caller_that_the_daemon_cannot_see() {
+fn a_sticky_directory_protects_a_new_file_from_a_caller_that_races_for_its_name() {
     const FILES: usize = 200;
     let testbed = testbed();
-    let (here, there) = (testbed.mount(), testbed.mount_with(in_container));
+    let (here, there) = (testbed.mount(), testbed.mount_with(without_tracing));
     here.run("install -d -m 1777 tmp");
     let (directory, current) = (File::open(there.join("tmp")).unwrap(), AtomicUsize::new(0));
     let attack = || {

@@ -129,9 +129,9 @@ fn one_mount_wins_each_rename() {
 }
 
 #[test]
-fn one_mount_wins_each_rename_though_no_daemon_can_see_its_callers() {
+fn one_mount_wins_each_rename_though_no_daemon_may_trace_its_callers() {
     let testbed = testbed();
-    race_renames(&testbed, testbed.mounts_in_containers());
+    race_renames(&testbed, testbed.mounts_without_tracing());
 }
 
 fn race_renames(testbed: &Testbed, mounts: [Mount; 4]) {
@@ -154,39 +154,10 @@ fn race_renames(testbed: &Testbed, mounts: [Mount; 4]) {
     testbed.start_cold(mounts);
 }
 
-/// To such a daemon all callers are one, so the others must not make it lose track of a rename.
 #[test]
-fn one_mount_wins_each_rename_among_other_unseen_callers() {
+fn untraced_callers_read_a_file_that_they_had_found_under_its_temporary_name() {
     let testbed = testbed();
-    let mounts = testbed.mounts_in_containers::<3>();
-    mounts[0].run("mkdir jobs other; touch other/a other/b");
-    let start = Barrier::new(3);
-    for round in 0..300 {
-        let [job, claimed] = ["job", "claimed"].map(|name| format!("jobs/{name}-{round}"));
-        let path = mounts[round % 3].join(&job);
-        if round % 5 == 0 { fs::create_dir(path) } else { fs::write(path, "") }.unwrap();
-        let outcomes = side_by_side(&mounts, |_, mount| {
-            assert!(mount.join(&job).exists());
-            start.wait();
-            thread::scope(|scope| {
-                let renamer = scope
-                    .spawn(|| rename(mount.join(&job), mount.join(&claimed), RenameFlags::empty()));
-                while !renamer.is_finished() {
-                    assert!(mount.join("other/a").exists() && mount.join("other/b").exists());
-                }
-                renamer.join().unwrap()
-            })
-        });
-        let losers = outcomes.iter().filter(|outcome| **outcome == Err(Errno::NOENT));
-        assert!(outcomes.contains(&Ok(())) && losers.count() == 2, "round {round}: {outcomes:?}");
-    }
-    testbed.start_cold(mounts);
-}
-
-#[test]
-fn unseen_callers_read_a_file_that_they_had_found_under_its_temporary_name() {
-    let testbed = testbed();
-    let [here, there] = testbed.mounts_in_containers();
+    let [here, there] = testbed.mounts_without_tracing();
     for round in (0..100).map(|round| round.to_string()) {
         fs::write(there.join("temporary"), &round).unwrap();
         assert!(here.join("temporary").exists());

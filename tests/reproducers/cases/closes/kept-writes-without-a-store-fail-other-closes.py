@@ -25,7 +25,7 @@ except OSError:
 def run(rig):
     rig.start(latency="5")
     rig.mount("steward")
-    mounts = {"seen": rig.mount("seen"), "unseen": rig.mount("unseen", prefix=rig.container())}
+    mounts = {"seen": rig.mount("seen"), "untraced": rig.mount("untraced", prefix=rig.without_tracing())}
     for name, mount in mounts.items():
         (mount / name).write_text("old")
     writers = [start(WRITER, mount / name) for name, mount in mounts.items()]

@@ -1,7 +1,7 @@
 """SQLite's commits in WAL mode are kept if their program ends without closing the database, while another mount is waiting for it with `locking_mode=EXCLUSIVE`.
 
 The program has `synchronous=NORMAL`, and an output file whose descriptor lies between the database's and the log's. The controls
-are a local disk, and a waiter with the normal locking mode. It must also hold under a daemon in another pid namespace.
+are a local disk, and a waiter with the normal locking mode. It must also hold under a daemon that may not trace its callers.
 """
 import contextlib
 import sqlite3
@@ -57,9 +57,7 @@ def run(rig):
         assert len(rows_kept(*control)) == 3, "a control failed"
     kept = rows_kept(a, b, "exclusive")
     rig.expect(len(kept) == 3, f"of three committed rows, the database has {kept}")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    contained = rig.mount("contained", prefix=("nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"))
-    (contained / "unseen").mkdir()
-    kept = rows_kept(contained / "unseen", b / "unseen", "exclusive")
-    rig.expect(len(kept) == 3, f"under a daemon that cannot see the program, the database has {kept}")
+    untraced = rig.mount("untraced", prefix=rig.without_tracing())
+    (untraced / "untraced").mkdir()
+    kept = rows_kept(untraced / "untraced", b / "untraced", "exclusive")
+    rig.expect(len(kept) == 3, f"under a daemon that may not trace the program, the database has {kept}")

@@ -1,4 +1,4 @@
-"""An `fstat` succeeds if it gets no thread to wait for its file's lock, and an unseen truncation and another mount's `chmod` then come while it waits."""
+"""An `fstat` succeeds if it gets no thread to wait for its file's lock, and an untraced truncation and another mount's `chmod` then come while it waits."""
 import ctypes
 import os
 import threading
@@ -27,7 +27,7 @@ ssize_t writev(int descriptor, const struct iovec *parts, int count) {
 def run(rig):
     rig.start(latency="5")
     shim = rig.compile(SHIM, "-shared", "-fPIC", f'-DHOME="{rig.home}"')
-    a, b = rig.mount("a", prefix=rig.container(), env={"LD_PRELOAD": str(shim)}), rig.mount("b")
+    a, b = rig.mount("a", prefix=rig.without_tracing(), env={"LD_PRELOAD": str(shim)}), rig.mount("b")
     page, pool = rig.stalled_page(), ThreadPoolExecutor(8)
 
     def hold(length, start):

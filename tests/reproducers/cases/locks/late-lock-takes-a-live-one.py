@@ -49,11 +49,9 @@ def is_held(path):
 
 def run(rig):
     rig.start(latency="5")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
     a = rig.mount("a")
-    contained = rig.mount("contained", prefix=("nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"))
-    paths = {mount / f"{mount.name}-{how}-{length}": (how, length) for mount in (a, contained) for how in ("same", "other", "duplicate") for length in "12"}
+    untraced = rig.mount("untraced", prefix=rig.without_tracing())
+    paths = {mount / f"{mount.name}-{how}-{length}": (how, length) for mount in (a, untraced) for how in ("same", "other", "duplicate") for length in "12"}
     holders, programs = [open(path, "w") for path in paths], {}
     for holder, (path, words) in zip(holders, paths.items()):
         fcntl.lockf(holder, fcntl.LOCK_EX, 1, 1)

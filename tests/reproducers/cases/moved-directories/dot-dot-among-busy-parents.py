@@ -51,4 +51,4 @@ def run(rig):
     rig.start(latency="5")
     a, b = rig.mount("a"), rig.mount("b")
     race(rig, a / "seen", b / "seen")
-    race(rig, rig.mount("contained", prefix=rig.container()) / "unseen", b / "unseen")
+    race(rig, rig.mount("untraced", prefix=rig.without_tracing()) / "untraced", b / "untraced")

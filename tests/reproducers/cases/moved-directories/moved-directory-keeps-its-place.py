@@ -1,7 +1,7 @@
 """Whoever is inside a directory that another mount has moved finds its true ancestors, and its lock and its watch stay with it.
 
 That holds however the directory is next met: from inside, by `mkdir -p`, by a further rename, or after another has taken its name.
-It holds under a daemon that cannot see its callers too.
+It holds under a daemon that may not trace its callers too.
 """
 import ctypes
 import fcntl
@@ -71,8 +71,8 @@ def hears_move(rig, here, there, name, target, watched, expected):
 def run(rig):
     rig.start(latency="5")
     a, b = rig.mount("a"), rig.mount("b")
-    contained = rig.mount("contained", prefix=rig.container())
-    for kind, here in ("seen", a), ("unseen", contained):
+    untraced = rig.mount("untraced", prefix=rig.without_tracing())
+    for kind, here in ("seen", a), ("untraced", untraced):
         follows(rig, here, b, f"{kind}-inside", lambda *_: None)
         follows(rig, here, b, f"{kind}-stat", lambda here, _: (here / "far/new/task/inner").stat())
         follows(rig, here, b, f"{kind}-mkdir", lambda here, _: (here / "far/new/task").mkdir(exist_ok=True))

@@ -1,4 +1,4 @@
-"""A moved directory's lock has one holder under a daemon in a container, though another user keeps 64 directories open in which it has been left behind.
+"""A moved directory's lock has one holder under a daemon that may not trace its callers, though another user keeps 64 directories open in which it has been left behind.
 """
 import fcntl
 import os
@@ -11,7 +11,7 @@ USER = 1000
 
 
 def run(rig):
-    there, here = busy_parent.prepare(rig, rig.container)
+    there, here = busy_parent.prepare(rig, rig.without_tracing)
     names = [str(number) for number in range(OTHERS + 1)]
     for name in names:
         (here / "old" / name).mkdir(), (here / "new" / name).mkdir()

@@ -1,10 +1,9 @@
 """A member of a directory's group can `bind` a socket in it, and set its attributes, after another mount has taken it from them.
 
-That holds for a caller outside the daemon's container, whose groups the daemon cannot see. The kernel makes neither call again after ESTALE.
+That holds for a caller whom the daemon may not trace. The kernel makes neither call again after ESTALE.
 """
 import os
 import socket
-import subprocess
 
 CALLS = {
     "bind": lambda path, held: socket.socket(socket.AF_UNIX).bind(f"{path}/socket"),
@@ -14,9 +13,7 @@ CALLS = {
 
 def run(rig):
     rig.start(latency="5")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    a, b = rig.mount("a"), rig.mount("b", prefix=["nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"])
+    a, b = rig.mount("a"), rig.mount("b", prefix=rig.without_tracing())
     for name, call in CALLS.items():
         here, there = b / name, a / name
         there.mkdir(), there.chmod(0o775), os.chown(there, 1000, 500)

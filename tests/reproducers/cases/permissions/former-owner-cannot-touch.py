@@ -1,6 +1,5 @@
-"""A member of a file's group can set its times to the present after another mount has taken the file from them, even if the daemon cannot see their groups."""
+"""A member of a file's group can set its times to the present after another mount has taken the file from them, even if the daemon may not trace them."""
 import os
-import subprocess
 
 
 def error_of_touch(here, there):
@@ -20,9 +19,7 @@ def error_of_touch(here, there):
 
 def run(rig):
     rig.start(latency="5")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    a, b = rig.mount("a"), rig.mount("b", prefix=["nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"])
+    a, b = rig.mount("a"), rig.mount("b", prefix=rig.without_tracing())
     assert not error_of_touch(rig.home / "file", rig.home / "file"), "the control failed"
     error = error_of_touch(b / "file", a / "file")
     rig.expect(not error, f"futimens failed: {os.strerror(error)}")

@@ -1,6 +1,6 @@
 """A group's member can make, move and remove names in a directory while another mount keeps changing what only others may do there.
 
-That holds for a caller outside the daemon's container, whose groups the daemon cannot see.
+That holds for a caller whom the daemon may not trace.
 """
 import os
 import subprocess
@@ -18,9 +18,7 @@ while time.monotonic() < end:
 
 def run(rig):
     rig.start(latency="2")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    a, b = rig.mount("a"), rig.mount("b", prefix=["nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"])
+    a, b = rig.mount("a"), rig.mount("b", prefix=rig.without_tracing())
     (a / "team").mkdir(), os.chown(a / "team", 0, 500), (a / "team").chmod(0o2770)
     member = subprocess.Popen([*IN_GROUP, sys.executable, "-I", "-c", BUSTLE], cwd=b / "team", stderr=subprocess.PIPE, text=True)
     while member.poll() is None:

@@ -1,6 +1,6 @@
 """A user with CAP_FOWNER can remove or move, in a sticky directory, what was theirs until another mount gave it away.
 
-That holds at the first try, even for a caller outside the daemon's container, whose capability the daemon cannot see.
+That holds at the first try, even for a caller whom the daemon may not trace.
 """
 import os
 import subprocess
@@ -17,14 +17,12 @@ def succeeds(code, path):
 
 def run(rig):
     rig.start(latency="5")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    a, b = rig.mount("a"), rig.mount("b", prefix=["nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"])
+    a, b = rig.mount("a"), rig.mount("b", prefix=rig.without_tracing())
     (a / "tmp").mkdir()
     for parent in ".", "tmp":
         (a / parent).chmod(0o1777)
         for number, (kind, call) in enumerate(CALLS):
-            # The kernel's taking of the reply to a change of times is hard to prove, for a caller that cannot be seen.
+            # The kernel's taking of the reply to a change of times is hard to prove, for a caller that cannot be traced.
             for is_dated in False, True:
                 name = f"{parent}/{number}-{is_dated}"
                 assert succeeds(MAKING[kind] + "; os.utime(path, (1, 1))" * is_dated, b / name)

@@ -1,6 +1,6 @@
 """`flock FILE cat FILE` commits a rewrite that its user has just begun, so other mounts see an empty file.
 
-So does `flock -s` under a daemon in another pid namespace. The control reads without a lock.
+So does `flock -s` under a daemon that may not trace its callers. The control reads without a lock.
 
 Such a lock may be what guards the rewrite. It could leave alone a file that another process has emptied and not yet written.
 """
@@ -11,8 +11,8 @@ OLD = b"the old bytes"
 
 def run(rig):
     rig.start(latency="5")
-    b, a, unseen = rig.mount("b"), rig.mount("a"), rig.mount("unseen", prefix=rig.container())
-    for path, lock in (a / "control", ""), (a / "exclusive", 'flock "$0"'), (unseen / "shared", 'flock -s "$0"'):
+    b, a, untraced = rig.mount("b"), rig.mount("a"), rig.mount("untraced", prefix=rig.without_tracing())
+    for path, lock in (a / "control", ""), (a / "exclusive", 'flock "$0"'), (untraced / "shared", 'flock -s "$0"'):
         path.write_bytes(OLD)
         # It starts before the open, since its `exec` would close a duplicate.
         reader = subprocess.Popen(["sh", "-c", f'read go; {lock} cat "$0"; sleep 0.3', path], stdin=subprocess.PIPE)

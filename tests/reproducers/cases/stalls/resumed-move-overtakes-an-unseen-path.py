@@ -1,4 +1,4 @@
-"""Each of several callers outside the daemon's pid namespace makes its file at its path, though a stalled mount makes a move again in the middle of that path.
+"""Each of several callers whom the daemon may not trace makes its file at its path, though a stalled mount makes a move again in the middle of that path.
 """
 import contextlib
 import os
@@ -23,20 +23,20 @@ def overtake(rig):
     may_store = threading.Event()
     may_store.set()
     held = rig.proxy(lambda method, path, headers, forward: forward() if may_store.is_set() or "/log/" not in path else None)
-    b, unseen, a = rig.mount("b"), rig.mount("unseen", prefix=rig.container()), rig.mount("a", env=held)
+    b, untraced, a = rig.mount("b"), rig.mount("untraced", prefix=rig.without_tracing()), rig.mount("a", env=held)
     rig.tarn("create", "s3://b/other", check=True)
     other = rig.mount("other", url="s3://b/other")
     (a / "dir/detour").mkdir(parents=True)
     (a / "dir/old").write_text("")
     sh("mount", "--bind", other, b / "dir/detour")
-    sh("mount", "--bind", other, unseen / "dir/detour")
+    sh("mount", "--bind", other, untraced / "dir/detour")
     may_store.clear()
     os.rename(a / "dir", a / "dir.old"), (a / "dir/detour").mkdir(parents=True)
     rig.pause("a")
     assert (b / "dir/old").exists(), "the move was stored before the pause"
     rig.pause("other")
     makers = {"socket": subprocess.Popen([sys.executable, "-c", BIND, "dir/detour/../socket"], cwd=b)}
-    makers |= {name: subprocess.Popen(["sh", "-c", ': > "$0"', f"{unseen}/dir/detour/../{name}"]) for name in ("first", "second", "third")}
+    makers |= {name: subprocess.Popen(["sh", "-c", ': > "$0"', f"{untraced}/dir/detour/../{name}"]) for name in ("first", "second", "third")}
     time.sleep(1)
     assert all(maker.poll() is None for maker in makers.values()), "a walk was not held up"
     may_store.set()

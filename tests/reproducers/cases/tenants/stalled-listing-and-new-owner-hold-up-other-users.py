@@ -1,4 +1,4 @@
-"""Under a daemon in a container, a user who keeps a directory locked, and opens it again and again after another mount's `chgrp`, holds up nobody else.
+"""Under a daemon that may not trace its callers, a user who keeps a directory locked, and opens it again and again after another mount's `chgrp`, holds up nobody else.
 
 For each such open the daemon has a thread wait for the directory's lock. One user must not take all of those threads.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

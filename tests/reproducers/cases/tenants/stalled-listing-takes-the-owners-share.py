@@ -1,4 +1,4 @@
-"""Under a daemon in a container, a user who keeps somebody else's directory locked cannot make calls on that owner's other files fail.
+"""Under a daemon that may not trace its callers, a user who keeps somebody else's directory locked cannot make calls on that owner's other files fail.
 
 Another mount changes the directory's group, and the user then opens it again and again.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     (a / "locked").mkdir()
 
     def stall():

@@ -1,4 +1,4 @@
-"""Under a daemon in a container, a user who keeps a hundred of somebody else's directories locked cannot make calls on that owner's other inodes fail.
+"""Under a daemon that may not trace its callers, a user who keeps a hundred of somebody else's directories locked cannot make calls on that owner's other inodes fail.
 
 This mount has set the attributes of each, and another has changed its group since. The user then opens them all.
 """
@@ -13,7 +13,7 @@ NAMES = [str(number) for number in range(100)]
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     for name in NAMES:
         (a / name).mkdir()
 

@@ -1,4 +1,4 @@
-"""Under a daemon in a container, somebody with many user ids cannot make another user's `stat` fail by keeping directories locked.
+"""Under a daemon that may not trace its callers, somebody with many user ids cannot make another user's `stat` fail by keeping directories locked.
 
 That user's file has had its attributes set on both mounts, so only a thread that takes its lock can prove the kernel's copy right.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

@@ -1,4 +1,4 @@
-"""Under a daemon in a container, a user whose stalled writes are to files that another mount has resized cannot hold up another user's close.
+"""Under a daemon that may not trace its callers, a user whose stalled writes are to files that another mount has resized cannot hold up another user's close.
 
 After such a change the daemon has a thread wait for the file's lock, to outlast the appends that began at the old size.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

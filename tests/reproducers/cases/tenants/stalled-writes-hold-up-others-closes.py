@@ -1,4 +1,4 @@
-"""One user's stalled writes do not hold up another user's close, even if the daemon is in another pid namespace.
+"""One user's stalled writes do not hold up another user's close, even if the daemon may not trace its callers.
 
 A close beside an unfinished `write` takes one of the daemon's threads until that call is over. The user stalls 550 calls on a buffer
 that is mapped from a paused mount, and closes each file meanwhile. Then root closes a file that another of its threads has filled with `sendfile`.
@@ -38,9 +38,7 @@ int main(int count, char **words) {
 
 def run(rig):
     rig.start(latency="5")
-    container = subprocess.Popen(["unshare", "--pid", "--fork", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
-    container.stdout.readline()
-    a = rig.mount("a", prefix=("nsenter", f"--pid=/proc/{container.pid}/ns/pid_for_children"))
+    a = rig.mount("a", prefix=rig.without_tracing())
     a.chmod(0o1777)
     rig.tarn("create", "s3://b/other", check=True)
     other = rig.mount("other", url="s3://b/other")

@@ -1,4 +1,4 @@
-"""Under a daemon in a container, somebody with many user ids and stalled writes cannot make another user's `stat` fail, whether or not the file is open.
+"""Under a daemon that may not trace its callers, somebody with many user ids and stalled writes cannot make another user's `stat` fail, whether or not the file is open.
 
 This mount has set the file's mode, and another has changed it since.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

@@ -1,4 +1,4 @@
-"""Under a daemon in a container, somebody with many user ids and stalled writes cannot make another user's `stat` of a file that was truncated here fail.
+"""Under a daemon that may not trace its callers, somebody with many user ids and stalled writes cannot make another user's `stat` of a file that was truncated here fail.
 
 Only the file's lock can prove that the kernel has taken a truncation. This needs a kernel whose `chown` can be killed while it waits for that lock.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, b, page = rig.mount("a", prefix=rig.container()), rig.mount("b"), rig.stalled_page()
+    a, b, page = rig.mount("a", prefix=rig.without_tracing()), rig.mount("b"), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

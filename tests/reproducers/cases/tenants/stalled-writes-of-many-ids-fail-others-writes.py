@@ -1,4 +1,4 @@
-"""Under a daemon in a container, somebody with many user ids cannot make another user's `write` fail, if it follows a close of a duplicate.
+"""Under a daemon that may not trace its callers, somebody with many user ids cannot make another user's `write` fail, if it follows a close of a duplicate.
 
 They take every thread that can wait for a file's lock, so the close has no proof from that lock that the earlier call is over.
 """
@@ -12,7 +12,7 @@ libc = ctypes.CDLL(None)
 
 def run(rig):
     rig.start(latency="5")
-    a, page = rig.mount("a", prefix=rig.container()), rig.stalled_page()
+    a, page = rig.mount("a", prefix=rig.without_tracing()), rig.stalled_page()
     a.chmod(0o1777)
 
     def stall():

@@ -10,8 +10,9 @@ import time
 
 def run(rig):
     rig.start(latency="5")
+    (rig.mount("maker") / "file").write_bytes(b"old")
+    rig.umount("maker")
     a = rig.mount("a", prefix=rig.container())
-    (a / "file").write_bytes(b"old")
     pages = mmap.mmap(os.open(a / "file", os.O_RDONLY), 0, prot=mmap.PROT_READ)
     pages.madvise(mmap.MADV_RANDOM)
     assert pages[:] == b"old"

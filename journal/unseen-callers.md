@@ -1,0 +1,36 @@
+# A caller that the daemon cannot see may only read
+
+## The problem
+
+The kernel puts the id 0 in every request from outside the daemon's pid namespace. The daemon then cannot tell such callers
+apart, read their calls, or look up their groups and capabilities. At a8b8603e it served them all the same, by fallbacks: calls
+were sent back to the kernel with `ESTALE` and inodes reserved for their second try ([who checks permissions](who-checks-permissions.md)),
+and one table held every such caller's lookups ([renaming](renaming.md)). Each fallback had its own races. The mode had 76
+reproducers, of which 26 still failed, and it raised no inotify events without saying so.
+
+## The options
+
+| Option | What it would leave |
+| --- | --- |
+| Mend each case | No fix was known for most, since two different calls send the very same requests. |
+| Trust user 0 | It ends four needless `ESTALE`s, and reopens the races in which a root without capabilities changes a stranger's file. |
+| Refuse to mount in a pid namespace | The daemon cannot know at mount time where its callers will be, and one container for both is sound. |
+| **Refuse changes and locks from id 0** | Reads only. Chosen: every platform has `hostPID` or a shared namespace, and the refusal is immediate and loud. |
+
+The rule is `Dispatcher::admit`, ahead of every request. It never refuses a write-back, FLUSH, FSYNC, RELEASE or unlock. The kernel
+sends write-backs and releases with id 0 for everybody, and the others only finish what a seen caller began.
+
+## What we guessed wrong
+
+**We took all 26 open cases for the mode's own.** A daemon that sees its callers but may not trace them (no `CAP_SYS_PTRACE`, or no root
+under Yama) cannot read their calls either. So we ran the cases on a8b8603e with that daemon in place of the container, leaving out the 14 in which root
+is sent back for its permissions. Of the 22 open ones that ran, 13 failed in the same way. Those, and the guards of fixed bugs that such a daemon can meet,
+are now in `untraced-callers`. The journal has their stories under `unseen`. Twelve open cases went with the mode. Two are about reads, and stay.
+
+**We thought that a refused write changes nothing.** Through a descriptor with `O_WRONLY` and `O_DSYNC` that was sent out of the namespace, the kernel
+copies the bytes into its pages before it asks, and a mapping went on showing them. The refusal now drops those pages.
+
+## What the kernel does without asking
+
+It grants locks on directories by itself. And it reports success for a `rename` whose two names lead to one inode, before it checks anything. So
+an unseen caller's `rename` can return 0, having changed nothing, if another mount makes the very same rename between its two lookups.

@@ -1,7 +1,0 @@
-"""Under a daemon that cannot see its callers, calls in a directory do not stall when another mount changes its mode, while its times are being set."""
-
-
-def run(rig):
-    rig.start(latency="5")
-    b, a = rig.mount("b"), rig.mount("a", prefix=rig.container())
-    rig.race_directory_chmod(a / "d", b / "d")

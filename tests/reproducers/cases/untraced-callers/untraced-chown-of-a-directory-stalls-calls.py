@@ -1,0 +1,28 @@
+"""Under a daemon that may not trace its callers, calls in a directory stall for 9 s if another mount changes its mode while this one is changing its owner.
+
+Cause: the daemon cannot see that the reply to the `chown` has been taken. That has no stamp if another call has seen the new owner first
+(crates/fuse/src/kernel_cache/stamps.rs), and the call that waits for the proof has the directory's lock.
+"""
+import os
+import threading
+
+
+def run(rig):
+    rig.start(latency="5")
+    b, a = rig.mount("b"), rig.mount("a", prefix=rig.without_tracing())
+    is_over = threading.Event()
+
+    def change_group():
+        group = 0
+        while not is_over.wait(0.001):
+            group = 1 - group
+            try:
+                os.chown(a / "d", -1, group)
+            except OSError:
+                pass
+
+    thread = threading.Thread(target=change_group)
+    thread.start()
+    rig.race_directory_chmod(a / "d", b / "d")
+    is_over.set()
+    thread.join()
