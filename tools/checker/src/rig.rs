@@ -84,7 +84,6 @@ pub(crate) fn play(
         evidence: evidence.into(),
         scratch: scratch.into(),
         launcher: Vec::new(),
-        process_namespace: None,
         mount_flags: vec!["--listen".into(), format!("{}:0", network::HUB_ADDRESS)],
     };
     let mut nodes = Vec::new();
