@@ -32,7 +32,7 @@ impl Nodes {
 
     /// Notes a request from `thread` that is no WRITE, so that its last `write` has returned.
     pub(crate) fn note_write_returned(&self, ino: Ino, thread: Thread) {
-        self.end_growth_if(ino, |growth| growth.writer == thread && !thread.is_anonymous());
+        self.end_growth_if(ino, |growth| growth.writer == thread);
     }
 
     /// The sizes up to `size` that the kernel may lack, if anybody could map the file.
