@@ -31,7 +31,7 @@ pub(crate) async fn serve(tasks: Tasks, network: Arc<dyn Network>, fetcher: Arc<
     let links = Arc::new(Semaphore::new(LINKS_MAX));
     let all_spans = Arc::new(Semaphore::new(SPANS_MAX));
     loop {
-        let Link { outgoing, incoming } = network.accept(Channel::Bulk).await;
+        let Link { outgoing, incoming, .. } = network.accept(Channel::Bulk).await;
         let Ok(seat) = links.clone().try_acquire_owned() else { continue };
         let client = Client {
             fetcher: fetcher.clone(),

@@ -495,7 +495,7 @@ impl Election {
 }
 
 /// An address without its port.
-fn machine_of(address: &str) -> &str {
+pub(crate) fn machine_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(machine, _)| machine)
 }
 

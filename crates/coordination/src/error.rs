@@ -52,10 +52,6 @@ pub enum Unavailable {
     /// Neither a steward nor the store answered in time.
     #[error("the volume cannot be reached")]
     Unreachable,
-    /// Another mount's change to an open file had been shown here, and both mounts were suspended before
-    /// either had stored it. The other has not made it again.
-    #[error("a change to the file was lost with another mount's unsaved changes")]
-    Vanished,
     /// An object is missing or damaged.
     #[error("stored data cannot be read")]
     Unreadable,

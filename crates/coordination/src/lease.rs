@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tarn_format::{Change, Entry, Ino, Key, KeyRange, Kind, Part, Value};
+use tarn_format::{Entry, Ino, Key, KeyRange, Kind, Part, Value};
 
 /// What a lease allows. An exclusive lease is also a shared one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -95,13 +95,6 @@ impl Claim {
 pub(crate) fn is_leased(key: &Key) -> bool {
     // Inode 0 has the pack table and the quota's accounts.
     key.ino() != Ino(0) && !matches!(key.part(), Some(Part::Tally(_) | Part::Chunk(_)))
-}
-
-/// Whether this change can put a key back exactly as it was, so that comparing values would miss
-/// that it had been used. A lock file that is made and removed is the case that matters. Attributes
-/// cannot come back, since every change to them sets their time.
-pub(crate) fn leaves_no_trace((key, value): &Change) -> bool {
-    matches!(key.part(), Some(Part::Entry(_))) && value.is_none()
 }
 
 pub(crate) fn overlap(left: &KeyRange, right: &KeyRange) -> bool {

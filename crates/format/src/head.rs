@@ -78,7 +78,7 @@ pub struct Head {
     /// Set in a retired head until its fast log has nothing left but the anchor. Until then, a log
     /// that is not found has not been deleted. Format 4 ends before this field.
     pub has_unemptied_log: bool,
-    /// What a steward that has closed the volume knew about the writers that it left suspended, as a
+    /// What the steward knows about the suspended writers, as a
     /// message to its successor. One that cannot read it does without. Format 6 ends before this field.
     pub testimony: Vec<u8>,
     /// For how many milliseconds after this head was sent a read lease may last, or 0 if no longer than

@@ -152,7 +152,7 @@ pub enum LockFamily {
     Queued,
 }
 
-/// An advisory lock. It stands in nobody's way while its writer's lane is ended.
+/// An advisory lock. It stands in nobody's way once the head no longer lists its writer, or that has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileLock {
     /// The mount that holds it.
@@ -169,26 +169,4 @@ pub struct FileLock {
     pub first: u64,
     /// The last byte.
     pub last: u64,
-}
-
-impl FileLock {
-    /// The entry that ends a file's list of locks, when that replaces `previous`. It belongs to no
-    /// writer, and counts the changes in its `owner`, so that the list never repeats itself.
-    pub fn counter_after(previous: &[Self]) -> Self {
-        let writer = WriterId::default();
-        let count = previous.last().filter(|last| last.writer == writer).map_or(0, |it| it.owner);
-        let (owner, family) = (count.wrapping_add(1), LockFamily::Queued);
-        Self { writer, owner, pid: 0, family, exclusive: false, first: 0, last: 0 }
-    }
-
-    /// The entry which records that this lock was held as of `counter`. It belongs to no writer, and so
-    /// excludes nobody. Its `pid` is the writer that held the lock.
-    pub fn trace(self, counter: &Self) -> Self {
-        Self { pid: self.writer.0, writer: counter.writer, owner: counter.owner, ..self }
-    }
-
-    /// Whether this is such an entry.
-    pub fn is_trace(&self) -> bool {
-        self.writer == WriterId::default() && self.family != LockFamily::Queued
-    }
 }

@@ -5,7 +5,7 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Reservation, Transaction, Use};
+use tarn_coordination::{Reservation, Transaction};
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
@@ -95,7 +95,6 @@ impl Inodes {
         self.context
             .inspect(|transaction| {
                 inode::load(transaction, ino)?;
-                transaction.note_use(ino, Use::Read);
                 transaction.get_bytes(&Key::new(ino, Part::Target))?.ok_or(Errno(libc::EINVAL))
             })
             .await
@@ -131,15 +130,12 @@ impl Inodes {
             if old.kind == Kind::Directory && modified.is_some() {
                 // Starts a new generation of tallies, or the old ones would override the time.
                 new.version = self.context.host.random();
-                // This brings other mounts' earlier changes of names, which a redo would otherwise take for later ones.
+                // This brings other mounts' earlier changes of names, so that none can be stored after it and taken for a later one.
                 transaction.scan(&Key::family(ino, Part::Entry(b"")), 0)?;
             }
             inode::store(transaction, ino, &new);
             if (new.uid, new.gid) != (old.uid, old.gid) {
                 transaction.change_owner(ino);
-            }
-            if old.kind == Kind::File && matches!(modified, Some(SetTime::Now)) {
-                transaction.note_dated(ino);
             }
             Ok(new)
         };

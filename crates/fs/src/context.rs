@@ -58,12 +58,22 @@ impl Context {
     /// Runs an operation that changes something, giving it the time to record.
     pub(crate) async fn change<T>(
         &self,
-        mut operation: impl FnMut(&mut Transaction<'_>, Time) -> Result<T>,
+        operation: impl FnMut(&mut Transaction<'_>, Time) -> Result<T>,
     ) -> Result<T> {
+        self.change_then(operation, |value| value).await
+    }
+
+    /// The same, for one that also changes something outside the transaction. See [`Mount::transact_then`].
+    pub(crate) async fn change_then<T, U>(
+        &self,
+        mut operation: impl FnMut(&mut Transaction<'_>, Time) -> Result<T>,
+        finish: impl FnMut(T) -> U,
+    ) -> Result<U> {
         if self.options.read_only {
             return Err(Errno(libc::EROFS));
         }
-        self.mount.transact(|transaction| operation(transaction, self.host.wall_clock_ns())).await
+        let now = || self.host.wall_clock_ns();
+        self.mount.transact_then(|transaction| operation(transaction, now()), finish).await
     }
 
     /// The attributes of `ino`, with this mount's staged writes laid over them.

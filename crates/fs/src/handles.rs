@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Unavailable, Use};
-use tarn_format::{Ino, Key, Kind, Part};
+use tarn_coordination::Unavailable;
+use tarn_format::{Ino, Key, Part};
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -18,7 +18,7 @@ use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, blank, inode, orphans, uses};
+use crate::{Errno, Handle, Result, blank, inode, orphans};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -62,14 +62,9 @@ impl Handles {
         require(!(writes && self.context.options.read_only), libc::EROFS)?;
         let slot = self.context.open.take_slot()?;
         let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
-        let mut is_anybody_absent = false;
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
-                // The kernel may have the bytes already, and then sends no read.
-                if stat.attributes.kind == Kind::File {
-                    transaction.note_use(ino, Use::Read);
-                }
                 if stat.attributes.size == 0 {
                     let committed = inode::load(transaction, ino)?;
                     blank::note_shown(transaction, ino, &committed);
@@ -78,11 +73,6 @@ impl Handles {
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
-            transaction.note_use(ino, Use::Write);
-            is_anybody_absent = transaction.is_anybody_absent();
-            if let Some(directory) = self.rebuildable.directory_of(ino) {
-                uses::note_write_in(transaction, directory)?;
-            }
             Ok((
                 stat,
                 (transaction.life(), transaction.hearing()),
@@ -92,11 +82,8 @@ impl Handles {
         let (mut stat, moment, stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
-        } else if is_anybody_absent {
-            Box::pin(uses::confirm_open(&self.context, ino, moment.1)).await?;
         }
         let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
-        self.note_directory(handle, ino)?;
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -118,14 +105,7 @@ impl Handles {
         let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
         let stat = latest.await.unwrap_or(stat);
         let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
-        self.note_directory(handle, ino).map(|()| (handle, stat))
-    }
-
-    fn note_directory(&self, handle: Handle, ino: Ino) -> Result<()> {
-        if let Some(directory) = self.rebuildable.directory_of(ino) {
-            *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
-        }
-        Ok(())
+        Ok((handle, stat))
     }
 
     /// Whether no program has anything open.
@@ -217,15 +197,10 @@ impl Handles {
         self.unless_deferred(ino, async { Ok(self.context.mount.store_changes().await?) }).await
     }
 
-    /// The next best thing to [`Self::store_as_close_would`], in the time of a round trip to the steward.
-    pub async fn entrust_changes(&self) {
-        self.context.mount.entrust_changes().await;
-    }
-
     /// Waits until the inode would survive a crash, as this mount has shown it and where it has.
     async fn await_saved(&self, open: &OpenHandle) -> Result<()> {
         let mount = &self.context.mount;
-        let settle = || mount.settle_as_shown(open.opening());
+        let settle = || mount.settle_with_path(open.file.ino);
         let settled = match settle().await {
             // A lapse ends every wait, whatever it has taken. Another look shows whether this file has lost anything.
             Err(Unavailable::Lapsed) if !open.may_have_written() => Box::pin(settle()).await,

@@ -5,7 +5,7 @@ use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Tally, Time, Usage};
 
 use crate::errno::require;
 use crate::limits::NAME_BYTES_MAX;
-use crate::{Errno, Result, usage, uses};
+use crate::{Errno, Result, usage};
 
 /// Roughly what an inode's own keys take in the index.
 const INODE_BYTES: u64 = 128;
@@ -59,7 +59,6 @@ pub(crate) fn set_entry(
     now: Time,
 ) -> Result<()> {
     let version = load_directory(transaction, key.ino())?.version;
-    uses::note_write_in(transaction, key.ino())?;
     match new {
         Some(entry) => transaction.put(key.clone(), &entry),
         None => transaction.delete(key.clone()),

@@ -27,7 +27,6 @@ mod inode;
 mod limits;
 mod lineage;
 mod locks;
-mod lookups;
 mod losses;
 mod merge;
 mod names;
@@ -47,7 +46,6 @@ mod spilled;
 mod staged;
 mod streams;
 mod usage;
-mod uses;
 mod watch;
 mod write;
 mod xattr;
@@ -58,8 +56,8 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Reservation, Setup,
-    Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    Alert, Alerts, Began, CallerId, Feed, Leases, MountError, MountState, Mounted, Reservation,
+    Setup, Suspension, Tenure, Timing, Vitals, VolumeStatus, unless_interrupted,
 };
 use tarn_format::Totals;
 
@@ -73,8 +71,7 @@ pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
-pub use lookups::CallerId;
-pub use names::rename::{RenameMode, Renamed};
+pub use names::rename::RenameMode;
 pub use names::{Listed, Made, Names, NewNode};
 pub use permissions::{Permissions, Place, Trusted};
 pub use privileges::CAPABILITIES;

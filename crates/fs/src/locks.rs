@@ -1,11 +1,12 @@
 //! Advisory locks, kept in an ordinary key of their file.
 //!
 //! So they need no protocol of their own: they move with leases, survive a change of steward, and
-//! reach the next holder after everything that the last one wrote.
+//! reach the next holder after everything that the last one wrote. A suspended mount keeps its locks, as a
+//! stopped process does. They end with its writer's id.
 //!
 //! An exclusive lock ends only once its mount's changes are stored. A program takes the end of its
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
-//! stall with that work unsaved, the next holder would find it half done.
+//! crash with that work unsaved, the next holder would find it half done.
 
 mod table;
 
@@ -21,10 +22,10 @@ use tokio::time::timeout;
 
 pub use self::table::LockRequest;
 use self::table::Locks;
+use crate::Result;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
-use crate::{Result, uses};
 
 /// A waiter checks this often that the holder is still alive.
 const SUSPICION: Duration = Duration::from_secs(1);
@@ -63,6 +64,13 @@ pub(crate) struct Held(Mutex<BTreeMap<(Ino, u64), Holding>>);
 impl Held {
     fn lock(&self) -> MutexGuard<'_, BTreeMap<(Ino, u64), Holding>> {
         self.0.lock()
+    }
+
+    fn note(&self, key: (Ino, u64), holding: Option<Holding>) {
+        match holding {
+            Some(holding) => self.lock().insert(key, holding),
+            None => self.lock().remove(&key),
+        };
     }
 
     pub(crate) fn any_lost(&self, transaction: &Transaction<'_>, ino: Ino) -> bool {
@@ -112,7 +120,7 @@ impl FileLocks {
         self.context.mount.finish_releases_with(finish);
     }
 
-    /// Takes a lock, or fails with EAGAIN. May be dropped.
+    /// Takes a lock, or fails with EAGAIN. It may be ended by [`unless_interrupted`](crate::unless_interrupted).
     pub async fn try_lock(&self, ino: Ino, request: LockRequest) -> Result<()> {
         if !request.exclusive && self.holds_lock(ino, request.owner) {
             // Going from exclusive to shared lets readers in, just as unlocking does.
@@ -122,7 +130,7 @@ impl FileLocks {
         require(obstacle.is_none(), libc::EAGAIN)
     }
 
-    /// Waits for a lock. May be dropped, which is how it is interrupted, and must then be
+    /// Waits for a lock. It may be ended by [`unless_interrupted`](crate::unless_interrupted), and must then be
     /// followed by [`Self::leave_queue`].
     ///
     /// It commits nothing, so an owner that already holds a lock calls [`Self::try_lock`] first.
@@ -231,10 +239,11 @@ impl FileLocks {
             // is no room for that, and keeps the lock.
             match locks.within_limit(Locks::remove_requested) {
                 Ok(()) => self.store_locks(transaction, ino, locks).map(Ok),
-                refusal => Ok(refusal),
+                Err(refusal) => Ok(Err(refusal)),
             }
         };
-        let unlocked = self.context.mount.transact(unlock).await;
+        let note = |left: Result<_>| left.map(|left| self.held.note((ino, request.owner), left));
+        let unlocked = self.context.mount.transact_then(unlock, note).await;
         // A lease that has not moved in a whole deadline never will, but a call may have had less than that.
         let was_hurried = || Began::current().is_some() && self.context.mount.is_in_outage();
         if unlocked.is_err() && (self.context.mount.is_out_of_reach() || was_hurried()) {
@@ -257,39 +266,44 @@ impl FileLocks {
         request: LockRequest,
         manners: Manners,
     ) -> Result<Option<(FileLock, impl Future<Output = ()> + use<>)>> {
-        let attempt = self.context.mount.transact(|transaction| {
+        let attempt = |transaction: &mut Transaction<'_>| {
             let mut locks = Locks::load(transaction, ino, request)?;
             let has_overtaken = manners.overtakes.is_some_and(|waiter| locks.dequeue(&waiter));
             let ahead = || locks.waiter_ahead().filter(|_| manners.defers);
             let Some(obstacle) = locks.conflict().or_else(ahead) else {
                 locks.within_limit(Locks::add_requested)?;
-                let directory = self.context.open.file(ino).and_then(|it| *it.found_in.lock());
-                uses::note_lock(transaction, ino, directory)?;
-                return self.store_locks(transaction, ino, locks).map(|()| None);
+                return self.store_locks(transaction, ino, locks).map(Ok);
             };
             if (manners.queues && locks.enqueue()) | has_overtaken {
                 locks.store(transaction, ino);
             }
-            Ok(Some((obstacle, transaction.watch(Key::new(ino, Part::Locks)))))
-        });
-        Ok(attempt.await?.inspect(|(obstacle, _)| {
+            Ok(Err((obstacle, transaction.watch(Key::new(ino, Part::Locks)))))
+        };
+        let note = |outcome: std::result::Result<_, _>| {
+            outcome.map(|holding| self.held.note((ino, request.owner), holding)).err()
+        };
+        Ok(self.context.mount.transact_then(attempt, note).await?.inspect(|(obstacle, _)| {
             if obstacle.family != LockFamily::Queued {
                 self.context.mount.suspect(obstacle.writer);
             }
         }))
     }
 
-    fn store_locks(&self, transaction: &mut Transaction<'_>, ino: Ino, locks: Locks) -> Result<()> {
+    /// Returns what the owner will then hold.
+    fn store_locks(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        locks: Locks,
+    ) -> Result<Option<Holding>> {
         locks.store(transaction, ino);
-        let (mut held, key) = (self.held.lock(), (ino, locks.owner()));
         let life = transaction.life();
-        require(held.get(&key).is_none_or(|holding| holding.life == life), libc::EIO)?;
+        require(
+            self.held.lock().get(&(ino, locks.owner())).is_none_or(|it| it.life == life),
+            libc::EIO,
+        )?;
         let _stake = transaction.confirm_with_lock(ino)?;
         let exclusive = locks.exclusive_locks_of_owner();
-        match locks.owner_holds_any() {
-            true => held.insert(key, Holding { life, exclusive, _stake }),
-            false => held.remove(&key),
-        };
-        Ok(())
+        Ok(locks.owner_holds_any().then_some(Holding { life, exclusive, _stake }))
     }
 }

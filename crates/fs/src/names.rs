@@ -1,20 +1,17 @@
 //! Looking up, listing, making and removing names.
 
-mod remade;
 pub(crate) mod rename;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Hearing, Life, Stake, Transaction, Use};
+use tarn_coordination::{Hearing, Life, Stake, Transaction};
 use tarn_format::{Attributes, Entry, Ino, Key, Kind, Part, Usage};
 
-use self::remade::Remade;
 use crate::commit::Commits;
 use crate::context::Context;
 use crate::errno::require;
 use crate::limits::require_room_in_index;
-use crate::lookups::{CallerId, Lookups};
 use crate::open::Slot;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
@@ -66,8 +63,6 @@ pub struct Names {
     quotas: Arc<Quotas>,
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
-    lookups: Lookups,
-    remade: Remade,
 }
 
 impl Names {
@@ -77,14 +72,7 @@ impl Names {
         commits: Arc<Commits>,
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
-        Self {
-            context,
-            quotas,
-            commits,
-            rebuildable,
-            lookups: Lookups::default(),
-            remade: Remade::default(),
-        }
+        Self { context, quotas, commits, rebuildable }
     }
 
     /// What `name` refers to in `parent`.
@@ -94,44 +82,9 @@ impl Names {
             .inspect(|transaction| {
                 let entry: Entry = transaction.get(&key)?.ok_or(Errno(libc::ENOENT))?;
                 self.rebuildable.note_name(entry, &key);
-                self.lookups.note(&self.context, transaction, &key, entry)?;
                 self.context.stat_in(transaction, entry.ino)
             })
             .await
-    }
-
-    /// Comes between a lookup and an open for writing. ESTALE, once, if a mount that is back from a
-    /// stall may have taken `file` from the path by which it was found.
-    pub async fn confirm_lookup(&self, caller: CallerId, file: Ino) -> Result<()> {
-        let found_at = self.rebuildable.name_of(file);
-        self.lookups.confirm(&self.context, caller, (file, found_at)).await
-    }
-
-    /// Notes that the path which `caller` is walking may lead through `link`, which it has just found at `name` in `parent`.
-    /// `may_write` tells whether its call may lead to a write, and is awaited only if that matters.
-    pub async fn note_followed(
-        &self,
-        caller: CallerId,
-        link: Ino,
-        (parent, name): (Ino, &[u8]),
-        may_write: impl Future<Output = bool>,
-    ) -> Result<()> {
-        if self.lookups.is_active() && may_write.await {
-            let found = (link, inode::entry_key(parent, name)?);
-            Box::pin(self.lookups.note_followed(&self.context, caller, found)).await?;
-        }
-        Ok(())
-    }
-
-    /// Comes before a change of names in `directories`. ESTALE, once, if a mount that is back from a
-    /// stall may have moved one of them while `caller` was on its way there. `name` is the first that changes.
-    pub async fn confirm_paths(
-        &self,
-        caller: CallerId,
-        directories: &[Ino],
-        name: &[u8],
-    ) -> Result<()> {
-        self.lookups.confirm_paths(&self.context, caller, directories, name).await
     }
 
     /// The inode that `name` refers to in `parent`, without its attributes.
@@ -139,14 +92,6 @@ impl Names {
         let key = inode::entry_key(parent, name)?;
         self.context
             .inspect(|transaction| Ok(transaction.get::<Entry>(&key)?.map(|entry| entry.ino)))
-            .await
-    }
-
-    /// Whether the path to `name` has a change that is not yet stored. If it is free, the store may still have what it named.
-    pub async fn is_unsaved(&self, parent: Ino, name: &[u8]) -> Result<bool> {
-        let key = inode::entry_key(parent, name)?;
-        self.context
-            .inspect(|transaction| Ok(self.remade.unsaved_on_path(transaction, &key).is_some()))
             .await
     }
 
@@ -182,7 +127,6 @@ impl Names {
         }
         self.context
             .inspect(|transaction| {
-                transaction.note_use(directory, Use::Read);
                 let mut listing = Vec::new();
                 for (key, bytes) in transaction.scan(&range, limit)? {
                     let Entry { ino, kind } = transaction.decode(&key, &bytes)?;
@@ -258,9 +202,6 @@ impl Names {
                     version: 0,
                 };
                 inode::store(transaction, ino, &attributes);
-                if node.kind == Kind::File {
-                    transaction.note_dated(ino);
-                }
                 usage::tally(transaction, Usage::of(&attributes))?;
                 if node.kind == Kind::Symlink {
                     transaction.put_bytes(
@@ -271,9 +212,6 @@ impl Names {
                 let entry = Entry { ino, kind: node.kind };
                 inode::set_entry(transaction, &key, None, Some(entry), now)?;
                 self.rebuildable.note_name(entry, &key);
-                if is_directory && transaction.confirm().is_ok() {
-                    self.remade.note(transaction, &key, ino);
-                }
                 finish(transaction, Stat { ino, attributes })
             })
             .await

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
+use tarn_coordination::{Generation, Hearing, InUse, Life, Stake};
 use tarn_format::{Ino, Kind};
 
 use crate::errno::require;
@@ -22,8 +22,6 @@ pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
     /// The mount's hearing when the first of them was opened.
     pub(crate) hearing: Hearing,
-    /// The directory in which it was found for its latest open, if that is known.
-    pub(crate) found_in: Mutex<Option<Ino>>,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
     /// Whoever holds it must not use [`OpenFiles`], whose lock comes first.
     pub(crate) staged: Mutex<Staged>,
@@ -31,8 +29,6 @@ pub(crate) struct OpenFile {
     pub(crate) turn: tokio::sync::Mutex<()>,
     /// Counts from 1, and rises whenever the staged writes are committed or discarded.
     pub(crate) round: AtomicU64,
-    /// The last round in which anything was written, and the oldest handle that wrote in it.
-    first_writer: Mutex<Option<(u64, Opening)>>,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -78,7 +74,7 @@ pub(crate) struct OpenHandle {
     pub(crate) whole_in: Mutex<Option<Generation>>,
     /// Present if it is open for writing.
     stake: Option<Stake>,
-    in_use: InUse,
+    _in_use: InUse,
     _slot: Slot,
 }
 
@@ -111,24 +107,12 @@ impl OpenFile {
         let round = self.round.load(Ordering::Relaxed);
         *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
     }
-
-    /// The oldest handle through which any of the staged writes came.
-    pub(crate) fn oldest_writer(&self) -> Option<Opening> {
-        let (round, oldest) = (*self.first_writer.lock())?;
-        (round == self.round.load(Ordering::Relaxed)).then_some(oldest)
-    }
 }
 
 impl OpenHandle {
     pub(crate) fn note_write(&self) {
-        let oldest = self.file.oldest_writer().unwrap_or(self.opening()).min(self.opening());
         let round = self.file.round.load(Ordering::Relaxed);
-        *self.file.first_writer.lock() = Some((round, oldest));
         self.wrote_in.store(round, Ordering::Relaxed);
-    }
-
-    pub(crate) fn opening(&self) -> Opening {
-        self.in_use.opening()
     }
 
     pub(crate) fn is_writable(&self) -> bool {
@@ -220,11 +204,9 @@ impl OpenFiles {
             Arc::new(OpenFile {
                 ino,
                 hearing,
-                found_in: Mutex::default(),
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
                 round: AtomicU64::new(1),
-                first_writer: Mutex::default(),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 largest_size: AtomicU64::new(0),
@@ -257,7 +239,7 @@ impl OpenFiles {
             stream: Mutex::default(),
             whole_in: Mutex::default(),
             stake,
-            in_use,
+            _in_use: in_use,
             _slot: slot,
         };
         tables.handles.insert(handle, Arc::new(open));

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rangemap::RangeSet;
 use tarn_chunks::ReadError;
-use tarn_coordination::{ChunkSource, Generation, Transaction, Unavailable, Use};
+use tarn_coordination::{ChunkSource, Generation, Transaction, Unavailable};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
 use tokio::sync::Semaphore;
 use tokio::task::coop::consume_budget;
@@ -164,7 +164,6 @@ impl Reads {
         loop {
             let planned = self.context.inspect(|transaction| {
                 let plan = self.plan(transaction, open, range.clone())?;
-                transaction.note_use(open.file.ino, Use::Read);
                 let upcoming = ahead
                     .clone()
                     .map(|ahead| stored_chunks(transaction, open.file.ino, ahead))

@@ -116,16 +116,6 @@ impl Rebuildable {
         self.recent_names.note(entry, name);
     }
 
-    /// The directory in which `file` was last found, if that was lately.
-    pub(crate) fn directory_of(&self, file: Ino) -> Option<Ino> {
-        self.name_of(file).map(|name| name.ino())
-    }
-
-    /// The name by which `file` was last found, if that was lately.
-    pub(crate) fn name_of(&self, file: Ino) -> Option<Key> {
-        self.recent_names.of(file)
-    }
-
     /// Whether `file` has unsaved changes, and its only name is surely below a marked directory.
     ///
     /// This future may be dropped.

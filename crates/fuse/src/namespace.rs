@@ -108,16 +108,6 @@ impl Namespace {
         if self.nodes.is_stand_in(entry.node) {
             return Ok(Found(entry, None));
         }
-        if entry.stat.attributes.kind == Kind::Symlink {
-            // The kernel keeps a link's target, so this is all that shows that the link is followed.
-            let may_write =
-                async { !thread.waiting_call().await.is_some_and(|it| it.only_looks()) };
-            let (link, found_at) =
-                (entry.stat.ino, (self.nodes.ino(dentry.directory), &*dentry.name));
-            let noted =
-                self.filesystem.names.note_followed(thread.into(), link, found_at, may_write);
-            noted.await.inspect_err(|_| self.nodes.forget(entry.node, 1))?;
-        }
         if entry.stat.attributes.kind != Kind::Directory {
             return Ok(Found(entry, None));
         }

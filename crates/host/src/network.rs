@@ -1,5 +1,8 @@
 //! The connections between the mounts of a volume.
 
+use std::fmt::Debug;
+use std::sync::Weak;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -25,6 +28,14 @@ pub struct Link {
     pub outgoing: mpsc::UnboundedSender<Bytes>,
     /// Messages from the peer. Ends when the connection does.
     pub incoming: mpsc::UnboundedReceiver<Bytes>,
+    /// A quicker way to send, if the connection leaves this process.
+    pub outlet: Option<Weak<dyn Outlet>>,
+}
+
+/// Sends on the caller's own thread. What is in a socket is delivered even if this process is then stopped.
+pub trait Outlet: Debug + Send + Sync {
+    /// Sends `message` after all that is queued. Returns whether it is all in the socket. If not, the rest follows.
+    fn send_now(&self, message: Bytes) -> bool;
 }
 
 impl Link {
@@ -36,8 +47,8 @@ impl Link {
         let (to_right, from_left) = mpsc::unbounded_channel();
         let (to_left, from_right) = mpsc::unbounded_channel();
         (
-            Self { outgoing: to_right, incoming: from_right },
-            Self { outgoing: to_left, incoming: from_left },
+            Self { outgoing: to_right, incoming: from_right, outlet: None },
+            Self { outgoing: to_left, incoming: from_left, outlet: None },
         )
     }
 }

@@ -1,13 +1,18 @@
 //! Whole messages over a byte stream: a four-byte length, then the bytes.
 
-use std::io;
-use std::pin::pin;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
+use std::{fmt, io};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use rustix::net::sockopt;
-use tarn_host::Link;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tarn_host::{Link, Outlet};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
@@ -27,13 +32,21 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 
 /// Carries messages over `stream` in the background, until either side closes it.
 pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Link {
-    let (near, far) = Link::pair();
+    let ((mut near, far), (reader, writer)) = (Link::pair(), tokio::io::split(stream));
+    let sending = Arc::new(SharedSending(Mutex::new(Sending {
+        writer: BufWriter::with_capacity(COALESCED_BYTES_MAX, Box::pin(writer)),
+        queue: far.incoming,
+        unwritten: VecDeque::new(),
+        task: Waker::noop().clone(),
+        failure: None,
+    })));
+    near.outlet = Some(Arc::downgrade(&sending) as _);
     tokio::spawn(async move {
-        let (reader, writer) = tokio::io::split(stream);
         let mut receiving = pin!(receive(reader, far.outgoing));
         let ending = tokio::select! {
             received = &mut receiving => received,
-            sent = send(writer, far.incoming) => {
+            sent = poll_fn(|context| sending.0.lock().poll_to_end(context)) => {
+                drop(sending);
                 let _ = timeout(LINGER, receiving).await;
                 sent
             }
@@ -43,19 +56,80 @@ pub(crate) fn link(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Link
     near
 }
 
-async fn send(
-    writer: impl AsyncWrite + Unpin,
-    mut messages: UnboundedReceiver<Bytes>,
-) -> io::Result<()> {
-    let mut writer = BufWriter::with_capacity(COALESCED_BYTES_MAX, writer);
-    while let Some(message) = messages.recv().await {
-        writer.write_u32(checked(message.len())? as u32).await?;
-        writer.write_all(&message).await?;
-        if messages.is_empty() {
-            writer.flush().await?;
+/// The sending half of a link, which its task drives, and so does any caller that cannot wait for that.
+struct SharedSending(Mutex<Sending>);
+
+struct Sending {
+    writer: BufWriter<Pin<Box<dyn AsyncWrite + Send>>>,
+    queue: UnboundedReceiver<Bytes>,
+    /// Lengths and messages that come before those in the queue.
+    unwritten: VecDeque<Bytes>,
+    /// Woken for whatever a caller has left unfinished.
+    task: Waker,
+    failure: Option<io::ErrorKind>,
+}
+
+impl Sending {
+    fn push(&mut self, message: Bytes) {
+        match checked(message.len()) {
+            Ok(length) => {
+                let length = Bytes::copy_from_slice(&(length as u32).to_be_bytes());
+                self.unwritten.extend([length, message].into_iter().filter(|it| !it.is_empty()));
+            }
+            Err(error) => self.failure = Some(error.kind()),
         }
     }
-    writer.shutdown().await
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(failure) = self.failure {
+            return Poll::Ready(Err(failure.into()));
+        }
+        while let Some(bytes) = self.unwritten.front_mut() {
+            match ready!(Pin::new(&mut self.writer).poll_write(context, bytes))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => bytes.advance(written),
+            }
+            self.unwritten.pop_front_if(|bytes| bytes.is_empty());
+        }
+        Pin::new(&mut self.writer).poll_flush(context)
+    }
+
+    fn poll_to_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.task.clone_from(context.waker());
+        let is_closed = loop {
+            match self.queue.poll_recv(context) {
+                Poll::Ready(Some(message)) => self.push(message),
+                ending => break ending.is_ready(),
+            }
+        };
+        ready!(self.poll_flush(context))?;
+        if is_closed { Pin::new(&mut self.writer).poll_shutdown(context) } else { Poll::Pending }
+    }
+}
+
+impl Outlet for SharedSending {
+    fn send_now(&self, message: Bytes) -> bool {
+        let sending = &mut *self.0.lock();
+        while let Ok(earlier) = sending.queue.try_recv() {
+            sending.push(earlier);
+        }
+        sending.push(message);
+        let task = sending.task.clone();
+        match sending.poll_flush(&mut Context::from_waker(&task)) {
+            Poll::Ready(Err(error)) => {
+                sending.failure = Some(error.kind());
+                task.wake();
+                false
+            }
+            flushed => flushed.is_ready(),
+        }
+    }
+}
+
+impl fmt::Debug for SharedSending {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an outlet")
+    }
 }
 
 async fn receive(

@@ -140,13 +140,9 @@ pub(crate) async fn chunks_in(
     Ok(chunks)
 }
 
-/// A sealed writer may rely on its locks for as long as it has a read lease, and looks at them
-/// again if it resumes, which it can for as long as it is listed. It then needs the traces too, and
-/// the head does not show when it is done with them.
+/// A writer's locks last for as long as it is listed. One that was sealed may rely on them until its read lease ends, too.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    !head.stray_read_lease
-        && head.members.iter().all(|member| member.end.is_none_or(|end| !end.sealed))
-        && locks.iter().all(|lock| head.member(lock.writer).is_none() && !lock.is_trace())
+    !head.stray_read_lease && locks.iter().all(|lock| head.member(lock.writer).is_none())
 }
 
 impl Compacted {

@@ -44,7 +44,7 @@ fn specimens<M: Message>() -> Vec<Vec<u8>> {
 /// What a receiver makes of a peer that sends `messages` and hangs up.
 fn receive<M: Message + Debug>(version: u32, messages: Vec<Vec<u8>>) -> Vec<String> {
     let ((outgoing, _), (peer, incoming)) = (unbounded_channel(), unbounded_channel());
-    let (_, mut receiver) = split(Link { outgoing, incoming });
+    let (_, mut receiver) = split(Link { outgoing, incoming, outlet: None });
     for message in [version.encode()].into_iter().chain(messages.into_iter().map(Bytes::from)) {
         peer.send(message).expect("the link is open");
     }

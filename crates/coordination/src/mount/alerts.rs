@@ -63,7 +63,7 @@ impl Mount {
         let mut look = None;
         let mut is_over = |state: &mut State| {
             let has_term = || state.now < self.shared.liveness.lock().pages_term_end();
-            state.is_valid() || state.polling.is_some() && has_term() || {
+            state.has_read_lease() || state.polling.is_some() && has_term() || {
                 let look = *look.get_or_insert(state.next_look());
                 has_looked(&self.shared, state, look)
             }

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::shared::Shared;
 use crate::election::Event;
-use crate::message::{Greeting, split};
+use crate::message::{Greeting, ToSteward, split};
 use crate::steward::{self, Applicant};
 use crate::timing::LEASE;
 
@@ -24,6 +24,13 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                 Greeting::Join(join) => {
                     let applicant = Applicant { join, sender, receiver, is_host: false };
                     shared.tell_steward(steward::Event::Applied(applicant));
+                }
+                Greeting::Died(writer) => {
+                    shared.with_state(|state| {
+                        state.dead.insert(writer);
+                        state.send(&ToSteward::Died(writer));
+                    });
+                    sender.send(&true);
                 }
                 Greeting::Status => shared.tell_steward(steward::Event::Status(sender)),
                 Greeting::Checkpoint(segments) => {

@@ -11,9 +11,8 @@ use std::time::Duration;
 use futures::future::try_join;
 use tarn_format::{Ino, Key, WriterId};
 use tarn_host::Moment;
-use tokio::time::timeout;
 
-use super::doubts::Opening;
+use super::copies::Urge;
 use super::losses::Loss;
 use super::outbox::Pending;
 use super::pacing::Role;
@@ -24,7 +23,7 @@ use crate::Unavailable;
 use crate::lease::Mode;
 use crate::message::ToSteward;
 use crate::previews::{News, Preview};
-use crate::timing::{FLUSH, MOMENT};
+use crate::timing::FLUSH;
 
 /// The most that is normally offered at once. More would hold up the lease messages that queue
 /// behind it on the link.
@@ -35,8 +34,8 @@ const SEGMENT_BYTES_MAX: usize = 4 << 20;
 /// A point in a writer's history that can be waited for.
 struct Barrier {
     writer: WriterId,
-    /// How often the writer had been suspended by then. After a suspension its changes are in
-    /// different batches, so the barrier must be found again.
+    /// How often the writer had been suspended by then. A suspension can void a batch and give
+    /// its number to another, so the barrier must be found again.
     suspensions: u64,
     /// The batches up to this ticket must be durable.
     ticket: u64,
@@ -61,7 +60,7 @@ impl Mount {
             if !state.lost.is_empty() {
                 return Err(Unavailable::Lapsed);
             }
-            let has_any = |writer: &Writer| writer.outbox.redo.has_changes_besides_locks();
+            let has_any = |writer: &Writer| writer.outbox.has_own_besides_locks();
             if !state.writer.as_ref().is_some_and(has_any) {
                 return Ok(None);
             }
@@ -69,18 +68,6 @@ impl Mount {
             Ok(everything.map(|barrier| Barrier { sequence: 0, ..barrier }))
         })
         .await
-    }
-
-    /// Hands this mount's changes to the steward, which stores them even if this mount then stalls. For a
-    /// caller that cannot wait for the store. It does nothing for the steward's own mount, or for large changes.
-    pub async fn entrust_changes(&self) {
-        let is_offered = self.shared.with_state(|state| {
-            state.session.as_ref().is_some_and(|session| !session.hosts_steward)
-                && self.shared.reveal_if_small(state).is_none()
-        });
-        if is_offered {
-            let _ = timeout(MOMENT, self.shared.round_trip()).await;
-        }
     }
 
     /// Succeeds only if this mount may still write, which takes a steward's recent word: a lane
@@ -91,30 +78,9 @@ impl Mount {
         self.check_lease()
     }
 
-    /// Like [`Self::settle`], for the inode and its path. It also fails if either has lost a change by another mount
-    /// that this one had shown. Nothing is left to wait for then, and yet the file is not saved.
-    pub async fn settle_as_shown(&self, open: Opening) -> Result<(), Unavailable> {
-        let doubts_raised = || self.shared.in_use.with_doubts(|doubts| doubts.raised);
-        loop {
-            let before = doubts_raised();
-            if self.shared.in_use.is_in_doubt(open) {
-                let check = self.transact(|transaction| {
-                    match transaction
-                        .is_as_shown(open)
-                        .and_then(|it| Ok(it && transaction.is_where_shown(open)?))
-                    {
-                        Ok(true) => Ok(()),
-                        Ok(false) => Err(Unavailable::Vanished),
-                        Err(_) => Err(Unavailable::Unreadable),
-                    }
-                });
-                Box::pin(check).await?;
-            }
-            try_join(self.settle(open.ino), self.settle_paths()).await?;
-            if doubts_raised() == before {
-                return Ok(());
-            }
-        }
+    /// Like [`Self::settle`], for the inode and its path.
+    pub async fn settle_with_path(&self, ino: Ino) -> Result<(), Unavailable> {
+        try_join(self.settle(ino), self.settle_paths()).await.map(drop)
     }
 
     /// Waits until the last change to `ino` is durable and shown everywhere. Free if it is.
@@ -125,12 +91,10 @@ impl Mount {
             }
             let Some(writer) = &state.writer else { return Ok(None) };
             let last = state.view.last_write(&Key::first_of(ino));
-            if last == Some(writer.outbox.open_id()) {
+            if last.is_some_and(|last| writer.outbox.is_gathered(last)) {
                 return Ok(self.shared.barrier_after_everything(state));
             }
-            let pending =
-                writer.outbox.closed().find(|pending| Some(pending.loose.batch.id) == last);
-            let ticket = pending.map_or(0, |pending| pending.ticket);
+            let ticket = last.and_then(|last| writer.outbox.ticket_of(last)).unwrap_or(0);
             // The last change may be another mount's, made on top of this one's.
             let sequence = writer.outbox.sequence_through(ticket);
             Ok(Barrier::unless_passed(state, ticket, sequence))
@@ -176,9 +140,7 @@ impl Mount {
             let writer = state.writer.as_ref().filter(|it| it.changed_files.contains(&ino));
             let due_at = writer.and_then(|writer| writer.outbox.close_at);
             let Some(due_at) = due_at.filter(|_| !state.is_alone_with(ino)) else { return };
-            self.shared.close_batch(state);
-            let closed = state.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut());
-            closed.last().into_iter().for_each(|pending| pending.due_at = due_at);
+            state.announce_gathered(due_at);
             self.shared.dispatch(state);
         });
     }
@@ -200,25 +162,6 @@ impl Mount {
             }
             let last = state.writer.as_ref().and_then(|it| it.outbox.last_change_of_paths());
             Ok(last.and_then(|ticket| Barrier::unless_passed(state, ticket, 0)))
-        })
-        .await
-    }
-
-    /// Waits until a marker that follows all this mount's uses is durable (`uses.rs`).
-    pub(super) async fn store_marker(&self) -> Result<(), Unavailable> {
-        self.pass(|state| {
-            if state.session.is_none() {
-                return Ok(None);
-            }
-            if state.uses.take_unmarked() {
-                self.shared.close_batch(state);
-                // An open batch that is due is closed even if it is empty.
-                state.writer.iter_mut().for_each(|it| it.outbox.close_at = Some(state.now));
-                self.shared.barrier_after_everything(state);
-            }
-            let closed = state.writer.iter().flat_map(|writer| writer.outbox.closed());
-            let last = closed.rev().find(|pending| pending.loose.batch.changes.is_empty());
-            Ok(last.and_then(|marker| Barrier::unless_passed(state, marker.ticket, 0)))
         })
         .await
     }
@@ -321,25 +264,25 @@ impl Shared {
         Barrier::unless_passed(state, ticket, sequence)
     }
 
+    /// Has all the changes so far announced, and stored as soon as may be.
     pub(super) fn close_batch(&self, state: &mut State) {
-        let Some(writer) = &mut state.writer else { return };
-        let Some(batch) = writer.outbox.close(state.now, state.view.stamp + 1) else { return };
-        state.view.note_applied(&batch);
-        let (sequence, files) = (batch.id.sequence, std::mem::take(&mut writer.changed_files));
-        let given_away = std::mem::take(&mut writer.given_away);
-        let news = News { previews: Preview::all_in(&batch), files, given_away };
-        if !news.is_empty() {
-            writer.unannounced.push_back((sequence, news.clone()));
-            state.send(&ToSteward::Announce { sequence, news });
-        }
+        state.announce_gathered(state.now);
     }
 
     /// Hands the steward every closed batch that it does not have.
     pub(super) fn offer_all(&self, state: &mut State) {
-        let (Some(writer), Some(session)) = (&mut state.writer, &state.session) else { return };
-        for pending in writer.outbox.closed_mut().filter(|pending| !pending.offered) {
-            pending.offered = true;
-            session.sender.send(&ToSteward::Offer(pending.loose.clone()));
+        let Some(is_host) = state.session.as_ref().map(|it| it.hosts_steward) else { return };
+        if !is_host {
+            state.send_copies(Urge::Offer);
+        }
+        let closed = state.writer.iter_mut().flat_map(|writer| writer.outbox.closed_mut());
+        let (mut has_any, mut uncopied) = (false, Vec::new());
+        for pending in closed.filter(|pending| !pending.offered) {
+            (pending.offered, has_any) = (true, true);
+            uncopied.extend(is_host.then(|| pending.loose.clone()));
+        }
+        if has_any {
+            state.send(&ToSteward::Offer(uncopied));
         }
     }
 
@@ -352,11 +295,10 @@ impl Shared {
 
     /// Returns when there will be more to send.
     pub(super) fn dispatch_due(self: &Arc<Self>, state: &mut State) -> Option<Moment> {
-        let close_at = state.writer.as_ref()?.outbox.close_at;
+        let close_at = state.writer.as_ref().filter(|writer| !writer.is_suspended)?.outbox.close_at;
         if close_at.is_some_and(|at| at <= state.now || !state.is_in_touch()) {
             self.close_batch(state);
         }
-        self.report_if_redone(state);
         if state.should_offer() {
             self.offer_all(state);
         }
@@ -404,23 +346,6 @@ impl Shared {
         None
     }
 
-    /// Ends this writer's absence, once the changes that it has made again are durable.
-    fn report_if_redone(&self, state: &mut State) {
-        let is_due = |writer: &Writer| !writer.is_suspended && writer.outbox.redo.is_unreported();
-        if state.session.is_none() || !state.writer.as_ref().is_some_and(is_due) {
-            return;
-        }
-        if state.writer.as_ref().is_some_and(|it| it.outbox.redo.last_batch.is_none()) {
-            self.close_batch(state);
-        }
-        let outbox = &mut state.writer.as_mut().expect("just seen").outbox;
-        let closed_through = outbox.open_id().sequence - 1;
-        if *outbox.redo.last_batch.get_or_insert(closed_through) <= outbox.sequence_through(0) {
-            outbox.redo.end_absence();
-            state.send(&ToSteward::Redone);
-        }
-    }
-
     fn leave_if_ready(&self, state: &mut State) {
         if let (true, Some(writer), Some(session)) =
             (state.is_leaving, &state.writer, &mut state.session)
@@ -432,7 +357,6 @@ impl Shared {
             && !std::mem::replace(&mut session.has_asked_to_leave, true)
         {
             tracing::debug!(is_sending = writer.lane.is_sending(), "asking to leave");
-            state.uses.report(&session.sender);
             self.report_reads(state);
             state.send(&ToSteward::Leave);
         }
@@ -440,13 +364,34 @@ impl Shared {
 }
 
 impl State {
-    /// Whether, after a suspension, it cannot yet be said which batches hold this writer's changes.
+    /// Whether, after a suspension, it cannot yet be said which of this writer's batches have survived.
     fn is_finding_its_changes(&self) -> bool {
-        self.must_redo()
-            || self.writer.as_ref().is_some_and(|writer| {
-                writer.is_suspended
-                    && (writer.outbox.redo.has_changes() || !writer.unannounced.is_empty())
-            })
+        self.writer.as_ref().is_some_and(|writer| {
+            writer.is_suspended && (!writer.outbox.is_empty() || !writer.unannounced.is_empty())
+        })
+    }
+
+    pub(super) fn close_open_batch(&mut self) {
+        let Some(writer) = &mut self.writer else { return };
+        let Some(batch) = writer.outbox.close(self.now, self.view.stamp + 1) else { return };
+        self.view.note_applied(&batch);
+        Preview::all_in(&batch).into_iter().for_each(|preview| writer.previews.insert(preview));
+    }
+
+    /// Announces the gathered changes, and has them leave for the store at `due_at`.
+    fn announce_gathered(&mut self, due_at: Moment) {
+        self.close_open_batch();
+        let Some(writer) = &mut self.writer else { return };
+        let Some(sequence) = writer.outbox.end_gathering(self.now, due_at) else { return };
+        let news = News {
+            previews: std::mem::take(&mut writer.previews).to_vec(),
+            files: std::mem::take(&mut writer.changed_files),
+            given_away: std::mem::take(&mut writer.given_away),
+        };
+        if !news.is_empty() {
+            writer.unannounced.push_back((sequence, news.clone()));
+            self.send(&ToSteward::Announce { sequence, news });
+        }
     }
 
     /// Whether there is no other mount whose kernel could have `ino` open.

@@ -31,7 +31,7 @@ impl Mount {
         let (now, writer, session) =
             (shared.setup.host.now(), state.writer.as_ref()?, state.session.as_ref()?);
         // A read-only mount must first wait for what it carries to be stored.
-        let may_answer = shared.setup.may_store && !state.is_leaving && state.is_valid();
+        let may_answer = shared.setup.may_store && !state.is_leaving && state.has_read_lease();
         if !may_answer || now >= session.valid_until || now - state.used_at > BOOKKEEPING_INTERVAL {
             return None;
         }
@@ -52,7 +52,6 @@ impl Mount {
         let effects = transaction.effects;
         effects.is_plain_read().then(|| {
             session.holdings.note_reads(effects.leases.into_iter().map(|lease| lease.range.start));
-            state.uses.note(&effects.uses);
             outcome
         })
     }

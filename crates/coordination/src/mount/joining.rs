@@ -3,22 +3,23 @@
 #[cfg(test)]
 pub(super) mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Ino, Key, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Key, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
+use super::copies::Copies;
+use super::deputy::Kept;
 use super::holdings::Holdings;
-use super::own_lane::OwnLane;
 use super::session::Session;
 use super::shared::Shared;
 use super::state::State;
 use super::view::View;
 use super::writer::Writer;
 use crate::lease::{Mode, is_leased};
-use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Watermark, Welcome};
+use crate::message::{Heartbeat, Join, Progress, Sender, ToSteward, Welcome};
 use crate::previews::{News, Preview, Previews};
 
 /// A mount joins only once it has no more than this that is not durable, since all of it may have
@@ -51,7 +52,9 @@ impl Shared {
             if state.link_number != link_number {
                 return Some(None);
             }
-            let bytes = state.writer.as_ref().map_or(0, |writer| writer.outbox.bytes());
+            // A suspended mount can store nothing, and brings only its own batches, which are few enough.
+            let storing = state.writer.as_ref().filter(|writer| !writer.is_suspended);
+            let bytes = storing.map_or(0, |writer| writer.outbox.bytes());
             (bytes <= UNDURABLE_BYTES_MAX)
                 .then(|| Some(self.describe(state, link_number, hosts_steward, reserved)))
         })
@@ -65,8 +68,13 @@ impl Shared {
         hosts_steward: bool,
         reserved: Option<WriterId>,
     ) -> (Join, Joining) {
-        let (mut leases, mut offers) = Default::default();
-        if let Some(writer) = &mut state.writer {
+        self.close_batch(state);
+        let (mut leases, mut offers, mut resumption) = (Vec::new(), Vec::new(), None);
+        if let Some(writer) = state.writer.as_ref().filter(|writer| writer.is_suspended) {
+            let request;
+            (request, offers) = writer.ask_to_resume();
+            resumption = Some(request);
+        } else if let Some(writer) = &mut state.writer {
             if state.is_leaving {
                 // If the mount has asked to leave, the last steward may have given its keys to
                 // others without recording that in the head.
@@ -76,7 +84,9 @@ impl Shared {
             (leases, offers) = (writer.retained.leases().collect(), writer.offer_afresh());
         }
         let lane = state.writer.as_ref().map(|writer| &writer.lane);
-        let suspended = state.writer.as_ref().filter(|writer| writer.is_suspended);
+        // Their maker has them too, so it takes a second fault to lose those that do not fit.
+        let bytes = offers.iter().map(LooseBatch::size).sum::<usize>() + state.kept.bytes();
+        let kept = if bytes <= UNDURABLE_BYTES_MAX { state.kept.in_order() } else { Vec::new() };
         let heartbeat = self.liveness.lock().heartbeat(state.now);
         let join = Join {
             writer: state.writer_id().or(reserved),
@@ -84,18 +94,16 @@ impl Shared {
             epoch: state.epoch,
             number: link_number,
             segments: lane.iter().flat_map(|lane| lane.uncheckpointed_after(0)).collect(),
-            progress: state.progress().filter(|_| self.setup.may_store && suspended.is_none()),
+            progress: state.progress().filter(|_| self.setup.may_store && resumption.is_none()),
             leases,
             offers,
+            kept,
             lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,
-            resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
-            testimony: state.uses.testimony(&state.roster),
             next_report: state.reporting.next,
             unheard: state.reporting.unconfirmed(),
-            suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
-            next_index: state.uses.next_index.clone(),
+            resumption,
             read_leases_left: state
                 .read_leases_end
                 .map(|(revision, end)| (revision, end - state.now)),
@@ -116,7 +124,8 @@ impl Shared {
         state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();
-        state.uses.note_welcome(&welcome);
+        // The steward now has these on offer.
+        state.kept = Kept::default();
         state.alert(None, Vec::new());
         let last_holdings = state.reporting.take_last_holdings(welcome.next_report);
         let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
@@ -131,21 +140,16 @@ impl Shared {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),
         }
-        let is_listed = |writer| welcome.watermarks.iter().any(|it| it.writer == writer);
-        let gone = welcome.published.iter().filter(|it| !is_listed(it.writer));
-        state.view.applied.extend(gone.map(|it| (it.writer, it.sequence)));
         let writer = state.writer.get_or_insert_with(|| Writer::new(welcome.writer, welcome.seat));
         assert_eq!(
             writer.id, welcome.writer,
             "a steward welcomes a writer under its own id, or not at all"
         );
+        let is_whole = !writer.is_suspended || writer.resume(&welcome);
+        if !is_whole {
+            return self.lapse(state, "a change was lost after its call had given up waiting");
+        }
         writer.catch_up(&mut state.view, &welcome, joining.settled_slot);
-        if writer.is_suspended {
-            writer.resume(&mut state.view, &welcome, &self.in_use.locked());
-        }
-        if writer.outbox.redo.is_pending() && !welcome.knows_reads {
-            writer.outbox.redo.meanwhile.note_unknown_reads();
-        }
         state.view.add_previews(welcome.previews);
         writer.note_checkpointed(&welcome.watermarks, &self.setup);
         writer
@@ -169,6 +173,7 @@ impl Shared {
             sender,
             hosts_steward: joining.hosts_steward,
             has_asked_to_leave: false,
+            copies: Copies::default(),
             holdings: std::mem::take(&mut writer.retained).resumed(state.now),
             requests: BTreeMap::new(),
             recalls: Vec::new(),
@@ -178,6 +183,8 @@ impl Shared {
         });
         self.reader.set_epoch(welcome.epoch);
         self.handle_roster(state, welcome.roster);
+        state.dead.iter().for_each(|writer| state.send(&ToSteward::Died(*writer)));
+        state.start_copying();
         state.first_new_writer = None;
         if let Some(hint) = welcome.manifest.trusted_hint().filter(|_| state.is_mounting()) {
             self.reader.follow_hint(hint);
@@ -203,23 +210,6 @@ impl State {
 }
 
 impl Writer {
-    /// Carries on from where the head says that this writer's lane and its batches now stand.
-    fn resume(&mut self, view: &mut View, welcome: &Welcome, locked: &BTreeSet<Ino>) {
-        let watermark = welcome.watermarks.iter().find(|watermark| watermark.writer == self.id);
-        let Watermark { sequence, slot, .. } =
-            *watermark.expect("a writer is welcomed once it is listed");
-        tracing::info!(writer = self.id.0, sequence, "resuming after the batches that survived");
-        // The welcome lists only the keys that were missed during this suspension. That is not
-        // enough if steps are left over from an earlier one.
-        let missed = welcome.missed.as_ref().filter(|_| !self.outbox.redo.is_pending());
-        self.outbox.restart(BatchId { writer: self.id, sequence: sequence + 1 });
-        self.outbox.redo.resume(self.id, sequence, locked);
-        view.missed =
-            missed.filter(|_| self.outbox.redo.is_pending()).map(|it| it.iter().cloned().collect());
-        self.unannounced.retain(|(announced, _)| *announced <= sequence);
-        (self.lane, self.is_suspended) = (OwnLane::after(slot), false);
-    }
-
     /// The batches that a steward must have before it frees the keys that this writer does not
     /// declare. Those are all that were on offer. If the link broke in the middle of a release, the
     /// batches that were never offered are included too.
@@ -234,15 +224,16 @@ impl Writer {
 
     /// Queues every announcement again, since a new steward knows of no previews, and a batch may
     /// become durable before the steward hears that it has.
-    fn announce_afresh(&mut self) {
-        let own = (self.outbox.closed().map(|pending| &pending.loose.batch))
-            .filter(|batch| batch.id.writer == self.id)
-            .map(|batch| {
-                (batch.id.sequence, News { previews: Preview::all_in(batch), ..News::default() })
-            })
-            .filter(|(_, news)| !news.is_empty());
-        let all: BTreeMap<_, _> = own.chain(self.unannounced.drain(..)).collect();
-        self.unannounced.extend(all);
+    pub(super) fn announce_afresh(&mut self) {
+        let mut all = BTreeMap::from_iter(self.unannounced.drain(..));
+        let batches = self.outbox.closed().map(|pending| &pending.loose.batch);
+        for batch in batches.filter(|batch| batch.id.writer == self.id) {
+            let news: &mut News = all.entry(batch.id.sequence).or_default();
+            if news.previews.is_empty() {
+                news.previews = Preview::all_in(batch);
+            }
+        }
+        self.unannounced.extend(all.into_iter().filter(|(_, news)| !news.is_empty()));
     }
 
     /// Brings `view` and the outbox up to date with a welcome. The steward has yet to hear of the

@@ -11,7 +11,6 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::in_use::{FindHeld, InUse, Registry};
-use super::redo::replay::redo_whatever_is_lost;
 use super::shared::{Mount, Shared};
 use super::state::State;
 use super::ticker;
@@ -66,7 +65,6 @@ impl Mount {
             Task::spawn(&host, callers::answer_callers(shared.clone())),
             Task::spawn(&host, ticker::beat(shared.clone())),
             Task::spawn(&host, ticker::tick(shared.clone())),
-            Task::spawn(&host, redo_whatever_is_lost(shared.clone())),
             Task::spawn(&host, shared.clone().fetch_small_files()),
         ];
         let mount = Self { shared, _tasks: tasks };
@@ -164,7 +162,7 @@ impl Mount {
         let _ = self.shared.in_use.find_held.set(find_held);
     }
 
-    /// Has the steward seal `writer`, and so free its locks, if it has fallen silent.
+    /// Has the steward suspend `writer`, and so find out whether it is dead, if it has fallen silent.
     pub fn suspect(&self, writer: WriterId) {
         self.shared.with_state(|state| state.send(&ToSteward::Suspect(writer)));
     }

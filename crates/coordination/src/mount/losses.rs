@@ -1,12 +1,13 @@
 //! The three ways in which a mount can lose some of what it has.
 //!
 //! If its link breaks, a mount loses its read lease. If it is suspended, it also loses its leases
-//! on keys, and must redo the changes that it had not stored. If it lapses, it loses those changes,
+//! on keys, and cannot store its changes until it has resumed. If it lapses, it loses those changes,
 //! and with them its right to write.
 
 use tarn_format::WriterId;
 use tarn_host::Moment;
 
+use super::deputy::Kept;
 use super::own_lane::OwnLane;
 use super::shared::Shared;
 use super::state::State;
@@ -57,14 +58,13 @@ impl Shared {
         }
         tracing::warn!(%writer, "this mount has been suspended, and will ask to resume");
         self.disconnect(state);
+        self.close_batch(state);
+        // The steward that has sealed this mount may have voided them, and their numbers will be used again.
+        state.kept = Kept::default();
         let writer = state.writer.as_mut().expect("just seen");
-        self.in_use.doubt(&writer.outbox, &state.view);
-        let carried = writer.outbox.carried().map(|(key, batch)| (key.clone(), batch)).collect();
-        writer.outbox.redo.suspend(&state.view, writer.seat, carried);
-        writer.outbox.restart(writer.outbox.open_id());
+        writer.promised_by_suspension = writer.outbox.promised;
         writer.lane = OwnLane::after(writer.lane.settled_slot());
         state.reporting.note_suspension(std::mem::take(&mut writer.retained));
-        (writer.changed_files, writer.given_away) = Default::default();
         (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
         self.tell_election(Event::Restart);
     }
@@ -82,6 +82,11 @@ impl Shared {
             self.lapse(state, "it was suspended, and did not come back within its lease");
         } else {
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
+            // Nothing shows any more whether what it carried was stored, so no fsync may say that it was.
+            let carried = state.writer.iter().flat_map(|writer| writer.outbox.losses());
+            let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
+            let open = self.in_use.open_among(shown);
+            state.lost_earlier.extend(open);
             self.start_afresh(state);
         }
     }
@@ -89,7 +94,7 @@ impl Shared {
     /// Whether this mount has a write lease to lose: it has unsaved changes, locks or files open
     /// for writing, or it changed something in the lease's length before `as_of`.
     pub(super) fn holds_write_lease(&self, state: &State, as_of: Moment) -> bool {
-        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.redo.has_changes());
+        let has_unsaved = state.writer.as_ref().is_some_and(|it| it.outbox.has_own());
         let has_changed = state.changed_at.is_some_and(|at| as_of - at < LEASE);
         state.lapse.is_none() && (has_unsaved || has_changed || self.in_use.has_stakes())
     }
@@ -108,9 +113,8 @@ impl Shared {
 
     fn start_afresh(&self, state: &mut State) {
         state.send(&ToSteward::Forfeit);
-        if let Some(writer) = state.writer.take() {
-            self.in_use.doubt(&writer.outbox, &state.view);
-        }
+        state.dead.extend(state.writer.take().map(|writer| writer.id));
+        state.kept = Kept::default();
         self.disconnect(state);
         self.tell_election(Event::Restart);
     }

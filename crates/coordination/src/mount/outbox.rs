@@ -2,26 +2,24 @@
 //!
 //! They stay in the order in which the view took them, and leave by any route in that order. So
 //! no lane ever holds a batch without those that it depends on, unless they are already durable.
+//!
+//! Changes that nobody waits for are *gathered* for a while, and then announced and stored together. A lone writer
+//! gathers them in one open batch. Any other closes a batch for each, since its keeper must have a copy at once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tarn_format::{
-    Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value, WriterId,
-};
+use tarn_format::{Batch, BatchId, Entry, Ino, Key, KeyRange, Kind, LooseBatch, Part, Value};
 use tarn_host::Moment;
 
 use super::losses::Loss;
 use super::record::Record;
-use super::redo::Redo;
-use super::view::View;
 use crate::lease::is_leased;
 use crate::timing::UNSYNCED;
 
-/// The open batch is closed at this size, so that a segment or a message stays modest.
+/// Changes are gathered up to this size, so that a segment or a message stays modest.
 const BATCH_BYTES_MAX: usize = 2 << 20;
 
 pub(super) struct Outbox {
@@ -30,21 +28,23 @@ pub(super) struct Outbox {
     open: Record,
     open_bytes: usize,
     open_changes_paths: bool,
-    /// When the open batch must be closed, if it holds anything.
+    /// When the gathered changes must leave, if there are any.
     pub(super) close_at: Option<Moment>,
+    /// The first of this writer's batches that has gathered changes, and the size of all those changes.
+    gathered_from: u64,
+    gathered_bytes: usize,
     closed: VecDeque<Pending>,
+    tickets: BTreeMap<BatchId, u64>,
     closed_bytes: usize,
     tickets_issued: u64,
     /// The last ticket that may have been given up before it was durable.
     abandoned_through: u64,
-    /// For each carried batch, and each inode that it changes and that is open or has a new path: whether an
-    /// operation has looked at that inode since. Operations that only read set these side by side.
-    sightings: BTreeMap<(Ino, BatchId), AtomicBool>,
-    /// The new paths in the carried batches, in order.
-    new_paths: Vec<NewPath>,
-    /// This writer's own changes in those batches, transaction by transaction, in case they must be
-    /// redone.
-    pub(super) redo: Redo,
+    /// The ticket of this writer's own last batch.
+    pub(super) last_own_ticket: u64,
+    /// This writer's last batch that does more than take or give up a lock.
+    last_besides_locks: u64,
+    /// This writer's last batch whose call has returned. It and all before it must survive, or the mount lapses.
+    pub(super) promised: u64,
 }
 
 pub(super) struct Pending {
@@ -62,30 +62,6 @@ pub(super) struct Pending {
     changes_paths: bool,
 }
 
-/// A name that a carried batch gives to a symbolic link, or to a directory that it moves.
-pub(super) struct NewPath {
-    pub(super) name: Key,
-    pub(super) batch: BatchId,
-    ino: Ino,
-    /// How many times an inode had been opened before this mount knew the name.
-    pub(super) openings: u64,
-}
-
-impl NewPath {
-    /// Those in `batch`, which is not in the `view` yet.
-    pub(super) fn all_in(batch: &Batch, view: &View, openings: u64) -> Vec<Self> {
-        // Whatever is in a new directory has been made or moved there, and is in doubt for that.
-        let is_new_directory = |it: &Entry| {
-            it.kind == Kind::Directory && matches!(view.get(&Key::first_of(it.ino)), Ok(None))
-        };
-        let paths = batch.changes.iter().filter_map(|(name, value)| {
-            let Entry { ino, .. } = waypoint((name, value)).filter(|it| !is_new_directory(it))?;
-            Some(Self { name: name.clone(), batch: batch.id, ino, openings })
-        });
-        paths.collect()
-    }
-}
-
 impl Outbox {
     /// An empty outbox, whose first batch will be `open_id`.
     pub(super) fn new(open_id: BatchId) -> Self {
@@ -95,19 +71,28 @@ impl Outbox {
             open_bytes: 0,
             open_changes_paths: false,
             close_at: None,
+            gathered_from: open_id.sequence,
+            gathered_bytes: 0,
             closed: VecDeque::new(),
+            tickets: BTreeMap::new(),
             closed_bytes: 0,
             tickets_issued: 0,
             abandoned_through: 0,
-            sightings: BTreeMap::new(),
-            new_paths: Vec::new(),
-            redo: Redo::default(),
+            last_own_ticket: 0,
+            last_besides_locks: 0,
+            promised: 0,
         }
     }
 
-    /// Gives up every batch, and keeps only what is needed to make this writer's changes again.
-    pub(super) fn restart(&mut self, open_id: BatchId) {
-        *self = Self { redo: std::mem::take(&mut self.redo), ..Self::new(open_id) };
+    /// Carries on after a suspension. This writer's batches up to `last` are durable or on offer, and the rest are void.
+    pub(super) fn resume_after(&mut self, last: u64) {
+        let writer = self.open_id.writer;
+        let ids = self.closed.iter().map(|pending| pending.loose.batch.id);
+        let void = Vec::from_iter(ids.filter(|id| id.writer == writer && id.sequence > last));
+        void.into_iter().rev().for_each(|id| _ = self.remove(id));
+        self.closed.iter_mut().for_each(|it| (it.in_lane, it.offered) = (false, true));
+        (self.open_id.sequence, self.gathered_from, self.promised) = (last + 1, last + 1, last);
+        self.last_besides_locks = self.last_besides_locks.min(last);
     }
 
     pub(super) fn open_id(&self) -> BatchId {
@@ -115,14 +100,18 @@ impl Outbox {
     }
 
     pub(super) fn append(&mut self, now: Moment, record: Record) {
-        let chunk_bytes: usize = record.chunks.iter().map(|(_, frame)| frame.len()).sum();
-        self.open_bytes += record.metadata_bytes() + chunk_bytes;
+        let bytes = record.metadata_bytes() + record.chunk_bytes();
+        self.open_bytes += bytes;
+        self.gathered_bytes += bytes;
+        if record.changes.keys().any(|key| key.part() != Some(Part::Locks)) {
+            self.last_besides_locks = self.open_id.sequence;
+        }
         self.open_changes_paths |= record.changes.iter().any(|it| waypoint(it).is_some());
         self.open.changes.extend(record.changes);
         self.open.chunks.extend(record.chunks);
         self.open.freed_bytes += record.freed_bytes;
         self.close_at.get_or_insert(now + UNSYNCED);
-        if self.open_bytes >= BATCH_BYTES_MAX {
+        if self.gathered_bytes >= BATCH_BYTES_MAX {
             self.close_within(now, Duration::ZERO);
         }
     }
@@ -137,10 +126,10 @@ impl Outbox {
         waiting.map(|pending| pending.due_at = deadline).count() > 0
     }
 
-    /// Closes the open batch, if it holds anything.
+    /// Closes the open batch, if it holds anything. It stays among the gathered changes.
     pub(super) fn close(&mut self, now: Moment, stamp: u64) -> Option<Arc<Batch>> {
-        self.close_at.take()?;
-        let Record { changes, chunks, freed_bytes, .. } = std::mem::take(&mut self.open);
+        let due_at = self.close_at.filter(|_| !self.open.changes.is_empty())?;
+        let Record { changes, chunks, freed_bytes } = std::mem::take(&mut self.open);
         let (chunks, frames) = chunks.into_iter().unzip();
         let batch = Arc::new(Batch {
             id: self.open_id,
@@ -151,14 +140,37 @@ impl Outbox {
         });
         self.open_id.sequence += 1;
         (self.open_bytes, self.open_changes_paths) = (0, false);
-        self.push(now, LooseBatch { batch: batch.clone(), frames });
+        self.push(now, LooseBatch { batch: batch.clone(), frames }).due_at = due_at;
+        self.last_own_ticket = self.tickets_issued;
         Some(batch)
     }
 
-    pub(super) fn push(&mut self, now: Moment, loose: LooseBatch) {
+    /// Has the gathered batches, which must all be closed, leave at `due_at`. Returns the number of the first.
+    pub(super) fn end_gathering(&mut self, now: Moment, due_at: Moment) -> Option<u64> {
+        self.close_at.take()?;
+        let first = std::mem::replace(&mut self.gathered_from, self.open_id.sequence);
+        self.gathered_bytes = 0;
+        let own = self
+            .closed
+            .iter_mut()
+            .rev()
+            .filter(|it| it.loose.batch.id.writer == self.open_id.writer);
+        for pending in own.take_while(|pending| pending.loose.batch.id.sequence >= first) {
+            (pending.since, pending.due_at) = (now, pending.due_at.min(due_at));
+        }
+        Some(first)
+    }
+
+    /// Whether `batch` has gathered changes, which may be durable but have yet to be announced.
+    pub(super) fn is_gathered(&self, batch: BatchId) -> bool {
+        batch.writer == self.open_id.writer && batch.sequence >= self.gathered_from
+    }
+
+    pub(super) fn push(&mut self, now: Moment, loose: LooseBatch) -> &mut Pending {
         self.tickets_issued += 1;
         let (bytes, offered) = (loose.size(), loose.batch.id.writer != self.open_id.writer);
         self.closed_bytes += bytes;
+        self.tickets.insert(loose.batch.id, self.tickets_issued);
         self.closed.push_back(Pending {
             ticket: self.tickets_issued,
             changes_paths: loose
@@ -173,48 +185,27 @@ impl Outbox {
             in_lane: false,
             offered,
         });
-    }
-
-    /// Takes in another writer's batch, whose new `paths` and changes to the `open` inodes no program has seen yet.
-    pub(super) fn carry(
-        &mut self,
-        now: Moment,
-        loose: LooseBatch,
-        open: Vec<Ino>,
-        paths: Vec<NewPath>,
-    ) {
-        let unseen = open.into_iter().chain(paths.iter().map(|path| path.ino));
-        self.sightings.extend(unseen.map(|ino| ((ino, loose.batch.id), AtomicBool::new(false))));
-        self.new_paths.extend(paths);
-        self.push(now, loose);
-    }
-
-    pub(super) fn note_seen(&self, ino: Ino) {
-        let first = BatchId { writer: WriterId::default(), sequence: 0 };
-        let sightings = self.sightings.range((ino, first)..).take_while(|((it, _), _)| *it == ino);
-        sightings.for_each(|(_, is_seen)| is_seen.store(true, Ordering::Relaxed));
-    }
-
-    /// Whether a program may have seen what the carried `batch` does to `ino`.
-    pub(super) fn may_have_shown(&self, ino: Ino, batch: BatchId) -> bool {
-        self.sightings.get(&(ino, batch)).is_none_or(|is_seen| is_seen.load(Ordering::Relaxed))
-    }
-
-    /// The new paths in the carried batches that a program may have followed.
-    pub(super) fn followed_paths(&self) -> impl Iterator<Item = &NewPath> {
-        self.new_paths.iter().filter(|path| self.may_have_shown(path.ino, path.batch))
+        self.closed.back_mut().expect("just pushed")
     }
 
     /// Takes out a batch that has become durable. False if it was not here.
     pub(super) fn remove(&mut self, batch: BatchId) -> bool {
-        let position = self.closed.iter().position(|pending| pending.loose.batch.id == batch);
-        if position.is_some() && batch.writer == self.open_id.writer {
-            self.redo.note_durable(batch.sequence);
-        }
-        self.sightings.retain(|(_, carried), _| *carried != batch);
-        self.new_paths.retain(|path| path.batch != batch);
-        let removed = position.and_then(|position| self.closed.remove(position));
-        removed.inspect(|pending| self.closed_bytes -= pending.bytes).is_some()
+        let Some(ticket) = self.tickets.remove(&batch) else { return false };
+        let removed = self.closed.remove(self.position_after(ticket - 1));
+        self.closed_bytes -= removed.expect("each ticket has its batch").bytes;
+        true
+    }
+
+    fn position_after(&self, ticket: u64) -> usize {
+        self.closed.partition_point(|pending| pending.ticket <= ticket)
+    }
+
+    pub(super) fn after(&self, ticket: u64) -> impl Iterator<Item = &Pending> {
+        self.closed.range(self.position_after(ticket)..)
+    }
+
+    pub(super) fn ticket_of(&self, batch: BatchId) -> Option<u64> {
+        self.tickets.get(&batch).copied()
     }
 
     /// Gives up the closed batches of a mount that has none of its own.
@@ -223,8 +214,7 @@ impl Outbox {
         // but a wait for that batch covers these earlier ones too.
         if !std::mem::take(&mut self.closed).is_empty() {
             tracing::debug!("dropping what this read-only mount carried");
-            self.sightings.clear();
-            self.new_paths.clear();
+            self.tickets.clear();
             (self.abandoned_through, self.closed_bytes) = (self.tickets_issued, 0);
         }
     }
@@ -255,13 +245,12 @@ impl Outbox {
 
     /// The last of this writer's own batches that is durable once those up to `ticket` are.
     pub(super) fn sequence_through(&self, ticket: u64) -> u64 {
-        let later = self.closed.iter().filter(|pending| pending.ticket > ticket);
-        let mut ids = later.map(|pending| pending.loose.batch.id);
+        let mut ids = self.after(ticket).map(|pending| pending.loose.batch.id);
         ids.find(|id| id.writer == self.open_id.writer).unwrap_or(self.open_id).sequence - 1
     }
 
     pub(super) fn holds(&self, batch: BatchId) -> bool {
-        batch == self.open_id || self.closed().any(|pending| pending.loose.batch.id == batch)
+        batch == self.open_id || self.tickets.contains_key(&batch)
     }
 
     /// Whether the open batch gives a directory or a symbolic link a name, and so may change the paths of many files.
@@ -276,11 +265,16 @@ impl Outbox {
 
     /// Whether any of this writer's own changes is not yet durable.
     pub(super) fn has_own(&self) -> bool {
-        self.close_at.is_some() || self.sequence_through(0) + 1 < self.open_id.sequence
+        !self.open.changes.is_empty() || self.sequence_through(0) + 1 < self.open_id.sequence
     }
 
-    /// Whether `range` has a *secret*: a change that is neither durable nor on offer, and so is
-    /// known to this mount alone.
+    /// Whether any of those does more than take or give up a lock.
+    pub(super) fn has_own_besides_locks(&self) -> bool {
+        self.last_besides_locks > self.sequence_through(0)
+    }
+
+    /// Whether `range` has a *secret*: a change that is neither durable nor on offer, and so would
+    /// not reach the next holder.
     pub(super) fn has_secret_in(&self, range: &KeyRange) -> bool {
         self.open.changes.range(range.clone()).any(|(key, _)| is_leased(key))
             || self.closed.iter().any(|pending| {
@@ -288,22 +282,14 @@ impl Outbox {
             })
     }
 
-    /// The attributes and names that the carried batches change, each with its batch, in order.
-    pub(super) fn carried(&self) -> impl Iterator<Item = (&Key, BatchId)> {
-        let batches = self.closed.iter().map(|pending| &pending.loose.batch);
-        let carried = batches.filter(|batch| batch.id.writer != self.open_id.writer);
-        let changes =
-            carried.flat_map(|batch| batch.changes.iter().map(|(key, _)| (key, batch.id)));
-        changes.filter(|(key, _)| matches!(key.part(), Some(Part::Attributes | Part::Entry(_))))
-    }
-
     /// What each inode that has changes here would lose with them. An inode may come several times.
     pub(super) fn losses(&self) -> impl Iterator<Item = (Ino, Loss)> {
-        let closed =
-            self.closed.iter().flat_map(|pending| &pending.loose.batch.changes).map(|(key, _)| key);
-        let all = self.open.changes.keys().chain(closed).map(|key| (key, Loss::Carried));
-        let own = self.redo.keys().map(|key| (key, Loss::Own));
-        all.chain(own).map(|(key, loss)| {
+        let closed = self.closed.iter().map(|pending| &pending.loose.batch).flat_map(|batch| {
+            let is_own = batch.id.writer == self.open_id.writer;
+            let loss = if is_own { Loss::Own } else { Loss::Carried };
+            batch.changes.iter().map(move |(key, _)| (key, loss))
+        });
+        self.open.changes.keys().map(|key| (key, Loss::Own)).chain(closed).map(|(key, loss)| {
             (key.ino(), if key.part() == Some(Part::Locks) { Loss::Lock } else { loss })
         })
     }

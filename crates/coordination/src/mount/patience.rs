@@ -161,7 +161,7 @@ impl Shared {
 
 impl State {
     fn is_out_of_reach(&self) -> bool {
-        self.may_go_on() && !(self.is_valid() && self.has_room())
+        self.may_go_on() && !(self.has_read_lease() && self.has_room())
     }
 
     pub(super) fn may_go_on(&self) -> bool {

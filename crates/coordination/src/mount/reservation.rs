@@ -29,7 +29,8 @@ impl Mount {
         let mode = if to_change { Mode::Exclusive } else { Mode::Shared };
         let lease = Lease { range: Key::first_of(ino).alone(), mode };
         let asked = shared.with_state(|state| {
-            let may_write = shared.setup.may_store && state.lapse.is_none() && state.is_valid();
+            let may_write =
+                shared.setup.may_store && state.lapse.is_none() && state.has_read_lease();
             let asked = may_write.then(|| state.ask_for(vec![lease], &[]));
             let Some(Lack::Grant { request, granted, .. }) = asked else { return None };
             state.session.as_mut()?.requests.get_mut(&request)?.is_reservation = true;
@@ -51,7 +52,7 @@ impl Mount {
         for _ in 0..REQUESTS_MAX {
             let _waiting = shared.waiting();
             shared
-                .wait(|state| (state.is_valid() || is_hopeless(state)).then_some(()))
+                .wait(|state| (state.has_read_lease() || is_hopeless(state)).then_some(()))
                 .await
                 .ok()?;
             if let Some(reservation) =

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::holdings::Tenure;
-use super::outbox::Outbox;
+use super::in_flight::Flight;
 use super::polling;
 use super::session::Request;
 use super::shared::{Mount, Shared};
@@ -19,8 +19,9 @@ use super::state::{Look, State};
 use super::transaction::{Effects, Transaction};
 use super::view::Generation;
 use crate::Unavailable;
+use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
-use crate::message::{Absence, ToSteward};
+use crate::message::ToSteward;
 use crate::timing::{CHECKPOINTING, COMPLAINT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
@@ -36,14 +37,22 @@ pub(super) enum Lack {
     Backlog(usize),
     /// The attempt needs the read leases of sealed mounts to have run out.
     Quiet,
-    /// The attempt needs one of these absences to end.
-    Maker(Vec<Absence>),
+    /// The attempt needs a call in flight to end, as so many have before.
+    Call(u64),
     Blocks(Box<(Index, Miss)>, Generation),
     Grant {
         request: u64,
         granted: oneshot::Receiver<()>,
         continues: bool,
     },
+}
+
+/// An attempt that had all that it needed.
+enum Ran<T, U, E> {
+    Finished(Result<U, E>),
+    InFlight(T, Flight),
+    /// A read-only mount's, which may have seen a batch that is not durable.
+    Carrying(Result<T, E>),
 }
 
 /// Keeps a mount in use for as long as an operation waits.
@@ -57,12 +66,24 @@ pub(super) struct Pin<'a> {
 
 impl Mount {
     /// Runs `operation` atomically with respect to every mount. It may be run several times, with
-    /// the state locked; only the last run counts. Dropping the future before it ends does nothing.
+    /// the state locked; only the last run counts. If it changes anything, it returns once that has a second copy.
+    /// If it fails for want of one, or is dropped while it waits for one, the change takes effect all the same.
     pub async fn transact<T, E: From<Unavailable>>(
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.shared.run(State::is_valid, operation).await
+        self.shared.run(operation, |value| value).await
+    }
+
+    /// Like [`Self::transact`], for an operation that also changes something outside the transaction. It does so in
+    /// `finish`, which is called once, with the state locked, when the run that counts can no longer be voided. No
+    /// other transaction sees that run's keys before then.
+    pub async fn transact_then<T, U, E: From<Unavailable>>(
+        &self,
+        operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
+        finish: impl FnMut(T) -> U,
+    ) -> Result<U, E> {
+        self.shared.run(operation, finish).await
     }
 
     /// Whether the read lease has run out, so that nothing may stay cached.
@@ -82,12 +103,11 @@ impl Mount {
 }
 
 impl Shared {
-    /// Runs a transaction, at a moment when the state `is_ready` for it.
-    pub(super) async fn run<T, E: From<Unavailable>>(
+    async fn run<T, U, E: From<Unavailable>>(
         self: &Arc<Self>,
-        is_ready: impl Fn(&State) -> bool + Copy,
         mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<T, E> {
+        mut finish: impl FnMut(T) -> U,
+    ) -> Result<U, E> {
         let shared = self;
         let (mut waiting, mut pins, mut blocks) = (None, Vec::new(), Vec::new());
         let (mut first_look, mut turns) = (None, 0);
@@ -95,27 +115,33 @@ impl Shared {
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                let outcome = shared.attempt(
-                    state,
-                    is_ready(state),
-                    may_be_slowed,
-                    look,
-                    &pins,
-                    &mut operation,
-                );
+                let outcome = shared.attempt(state, may_be_slowed, look, &pins, &mut operation);
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
                     state.shorten(&pins, PIN * (1 << turns.min(3)));
                 }
+                let outcome = outcome.map(|(result, flight)| match (result, flight) {
+                    (Ok(value), Some(flight)) => Ran::InFlight(value, flight),
+                    (result, _) if shared.setup.may_store => Ran::Finished(result.map(&mut finish)),
+                    (result, _) => Ran::Carrying(result),
+                });
                 (look, outcome)
             });
             let lack = match outcome {
-                Ok(result) if shared.setup.may_store => return result,
-                Ok(result) => {
+                Ok(Ran::Finished(result)) => return result,
+                Ok(Ran::InFlight(value, flight)) => {
+                    let landing = Box::pin(self.land(flight, value, &mut finish));
+                    pins.clear();
+                    match landing.await? {
+                        Some(finished) => return Ok(finished),
+                        None => continue,
+                    }
+                }
+                Ok(Ran::Carrying(result)) => {
                     pins.clear();
                     match self.await_carried().await? {
-                        true => return result,
+                        true => return result.map(finish),
                         false => continue,
                     }
                 }
@@ -127,12 +153,16 @@ impl Shared {
                 pins.clear();
             }
             match lack {
-                Lack::ReadLease => shared.wait_for_steward(look, is_ready).await?,
+                Lack::ReadLease => shared.wait_for_steward(look, State::has_read_lease).await?,
                 Lack::Quiet => {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
                 }
-                Lack::Maker(absent) => {
-                    shared.wait_for_steward(look, |state| state.roster.absent != absent).await?
+                Lack::Call(ended) => {
+                    let has_ended = |state: &State| {
+                        let in_flight = state.writer.as_ref().map(|writer| &writer.in_flight);
+                        in_flight.is_none_or(|it| it.ended != ended || it.is_empty())
+                    };
+                    shared.wait_for_steward(look, has_ended).await?
                 }
                 Lack::Room => shared.wait_for_steward(look, State::has_room).await?,
                 Lack::Checkpoint => {
@@ -148,7 +178,6 @@ impl Shared {
                 Lack::Blocks(missed, generation) => {
                     match self.await_fetch(pin!(missed.0.load(missed.1))).await? {
                         Ok(loaded) => blocks.push(loaded),
-                        // A redo must be able to tell an outage from damage, since it outlasts the first.
                         Err(error @ ReadError::Store(_)) => {
                             self.note_failed_read(&error);
                             tracing::error!("{error}");
@@ -208,19 +237,21 @@ impl Shared {
     fn attempt<T, E: From<Unavailable>>(
         self: &Arc<Self>,
         state: &mut State,
-        is_ready: bool,
         may_be_slowed: bool,
         look: Look,
         pins: &[Pin<'_>],
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
-    ) -> Result<Result<T, E>, Lack> {
+    ) -> Result<(Result<T, E>, Option<Flight>), Lack> {
+        let fail = |error: Unavailable| Ok((Err(error.into()), None));
         state.used_at = state.now;
         self.note_use(state.now);
         if state.is_leaving {
-            return Ok(Err(Unavailable::Unreachable.into()));
+            return fail(Unavailable::Unreachable);
         }
         let (writer, holdings) = match (&state.writer, &state.session, state.polling_since(look)) {
-            (Some(writer), Some(session), _) if is_ready => (writer, &session.holdings),
+            (Some(writer), Some(session), _) if state.has_read_lease() => {
+                (writer, &session.holdings)
+            }
             (_, _, Some(polling)) => (&polling.nobody, &polling.holdings),
             _ => return Err(Lack::ReadLease),
         };
@@ -234,8 +265,8 @@ impl Shared {
             in_use: &self.in_use,
             has_leases: self.setup.may_store,
             may_write,
-            // These go through many commits in turn, whose bytes programs have already written.
-            may_be_slowed: may_be_slowed && !state.must_redo() && !state.is_unmounting,
+            // That goes through many commits in turn, whose bytes programs have already written.
+            may_be_slowed: may_be_slowed && !state.is_unmounting,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),
@@ -245,9 +276,9 @@ impl Shared {
         if let Some(miss) = effects.miss.take() {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
         } else if effects.writes && !self.setup.may_store {
-            Ok(Err(Unavailable::Forbidden.into()))
+            fail(Unavailable::Forbidden)
         } else if effects.writes && state.lapse.is_some() {
-            Ok(Err(Unavailable::Lapsed.into()))
+            fail(Unavailable::Lapsed)
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
         } else if is_slowed {
@@ -256,17 +287,23 @@ impl Shared {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {
             Err(state.ask_for(effects.leases, pins))
-        } else if effects.awaits_maker {
-            Err(Lack::Maker(state.roster.absent.clone()))
+        } else if effects.awaits_call {
+            Err(Lack::Call(writer.in_flight.ended))
         } else if effects.is_damaged {
-            Ok(Err(Unavailable::Unreadable.into()))
+            fail(Unavailable::Unreadable)
         } else {
-            self.conclude(state, effects, result.is_ok());
-            Ok(result)
+            let flight = self.conclude(state, effects, result.is_ok());
+            Ok((result, flight))
         }
     }
 
-    fn conclude(self: &Arc<Self>, state: &mut State, effects: Effects, succeeded: bool) {
+    /// Makes the attempt count. Returns its change, if the call must wait for a second copy of that.
+    fn conclude(
+        self: &Arc<Self>,
+        state: &mut State,
+        mut effects: Effects,
+        succeeded: bool,
+    ) -> Option<Flight> {
         if let Some(shown) = effects.shown {
             // A mount that polls has nobody to tell, and names the file when it joins.
             self.in_use.note_shown(shown);
@@ -274,63 +311,63 @@ impl Shared {
             // Heartbeats are sent without the state's lock, so only a time from after the send will do.
             state.reporting.note_said(shown.ino, self.setup.host.now());
         }
-        let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
         let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);
-        state.uses.note(if succeeded { &effects.uses } else { &[] });
-        if effects.writes {
-            // What a program writes may outlast this mount, and so must the word of what it has used.
-            state.uses.report(&session.sender);
+        let holdings = &mut state.session.as_mut()?.holdings;
+        for lease in &effects.leases {
+            holdings.note_use(used_at, lease.range.start.clone(), lease.mode);
         }
-        let record = effects.record;
-        let has_changes = succeeded && !record.changes.is_empty();
-        if has_changes {
-            let (sequence, fresh) = (writer.outbox.open_id().sequence, writer.fresh_keys());
-            writer.outbox.redo.log(&state.view, sequence, &effects.leases, &fresh, record.clone());
-            state.changed_at = Some(state.now);
-            tracing::trace!(writer = writer.id.0, sequence, "made a change");
-        }
-        // While a step is pending, the transaction can only have been that step.
-        if let Some(files) =
-            succeeded.then(|| writer.outbox.redo.finish_step(&effects.namesakes)).flatten()
-        {
-            writer.changed_files.extend(files);
-            if !writer.outbox.redo.is_pending() {
-                tracing::info!("this mount has made again all that it had not stored");
-                state.view.missed = None;
-                self.rearm.notify_one();
-                self.progress.notify_waiters();
-            }
-        }
-        for lease in effects.leases {
-            session.holdings.note_use(used_at, lease.range.start, lease.mode);
-        }
-        if has_changes {
-            record.changes.keys().for_each(|key| _ = state.watches.remove(key));
-            state.view.write(writer.outbox.open_id(), record.changes.clone().into_iter());
-            record
-                .chunks
-                .iter()
-                .for_each(|(chunk, frame)| state.view.add_frame(chunk.id, frame.clone()));
-            if effects.ends_tenure {
-                session.holdings.tenure = Tenure::default();
-            }
-            let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
-            made.for_each(|ino| session.holdings.note_made(ino));
-            effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
-            writer.inodes_created += effects.inodes_created;
-            writer.changed_files.extend(effects.changed_file);
-            writer.given_away.extend(effects.given_away);
-            writer.outbox.append(state.now, record);
-            if writer.outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
-                self.dispatch(state);
-            }
-        }
-        for (key, watch) in effects.watches {
+        let watches = std::mem::take(&mut effects.watches);
+        let has_changes = succeeded && !effects.record.changes.is_empty();
+        let flight = has_changes.then(|| self.make_change(state, effects)).flatten();
+        for (key, watch) in watches {
             let watches = state.watches.entry(key).or_default();
             watches.retain(|watch| !watch.is_closed());
             watches.push(watch);
         }
+        flight
+    }
+
+    fn make_change(self: &Arc<Self>, state: &mut State, effects: Effects) -> Option<Flight> {
+        let is_lone = matches!(state.keeper(), Keeper::Needless);
+        if !is_lone {
+            // What is left from when it was lone has returned, and this change has not.
+            state.close_open_batch();
+        }
+        let (writer, session) = state.writer.as_mut().zip(state.session.as_mut())?;
+        let (batch, record) = (writer.outbox.open_id(), effects.record);
+        tracing::trace!(writer = writer.id.0, sequence = batch.sequence, "made a change");
+        state.changed_at = Some(state.now);
+        record.changes.keys().for_each(|key| _ = state.watches.remove(key));
+        state.view.write(batch, record.changes.clone().into_iter());
+        record
+            .chunks
+            .iter()
+            .for_each(|(chunk, frame)| state.view.add_frame(chunk.id, frame.clone()));
+        if effects.ends_tenure {
+            session.holdings.tenure = Tenure::default();
+        }
+        let made = (0..effects.inodes_created).filter_map(|new| writer.fresh_ino(new));
+        made.for_each(|ino| session.holdings.note_made(ino));
+        effects.changed_file.inspect(|ino| session.holdings.make_private(*ino));
+        writer.inodes_created += effects.inodes_created;
+        writer.changed_files.extend(effects.changed_file);
+        writer.given_away.extend(effects.given_away);
+        writer.outbox.append(state.now, record);
+        let flight = if is_lone { None } else { state.copy_change(batch, effects.leases) };
+        let outbox = &mut state.writer.as_mut()?.outbox;
+        if flight.is_none() {
+            tracing::trace!(
+                writer = batch.writer.0,
+                sequence = batch.sequence,
+                "promised a change"
+            );
+            outbox.promised = batch.sequence;
+        }
+        if outbox.close_at.is_some_and(|at| at < state.ticker_wakes_at) {
+            self.dispatch(state);
+        }
+        flight
     }
 
     /// Waits for something that only a steward can bring about, for as long as there is hope.
@@ -388,8 +425,7 @@ impl Shared {
 impl State {
     /// Whether more changes may be made, as far as getting them stored goes.
     pub(super) fn has_room(&self) -> bool {
-        let bytes = |outbox: &Outbox| outbox.bytes().max(outbox.redo.logged_bytes());
-        self.writer.as_ref().is_none_or(|writer| bytes(&writer.outbox) < UNDURABLE_BYTES_MAX)
+        self.writer.as_ref().is_none_or(|writer| writer.outbox.bytes() < UNDURABLE_BYTES_MAX)
             && self.is_in_touch()
     }
 
@@ -444,7 +480,8 @@ impl State {
                 _ if session.holdings.covers(&needed, mode) => needed.clone(),
                 Mode::Exclusive if fresh.contains(&needed.start) => {
                     tracing::debug!("asking for this mount's fresh inode numbers");
-                    fresh.clone()
+                    // All are needed, since a grant may be kept from growing.
+                    return Claim { needed: fresh.clone(), wanted: fresh.clone(), mode };
                 }
                 _ => session.holdings.wish(self.now, &needed, mode),
             };

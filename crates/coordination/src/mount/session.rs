@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tarn_host::Moment;
 use tokio::sync::oneshot;
 
+use super::copies::Copies;
 use super::holdings::Holdings;
 use crate::lease::Claim;
 use crate::message::Sender;
@@ -15,6 +16,7 @@ pub(super) struct Session {
     /// Whether the steward is in this process, so that this mount's lane is the shared one.
     pub(super) hosts_steward: bool,
     pub(super) has_asked_to_leave: bool,
+    pub(super) copies: Copies,
 
     pub(super) holdings: Holdings,
     pub(super) requests: BTreeMap<u64, Request>,

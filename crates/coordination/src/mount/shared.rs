@@ -22,7 +22,7 @@ use crate::{Setup, steward};
 /// A mount's view of the volume, and its right to change it. Dropping it is a crash.
 pub struct Mount {
     pub(super) shared: Arc<Shared>,
-    pub(super) _tasks: [Task; 6],
+    pub(super) _tasks: [Task; 5],
 }
 
 pub(super) struct Shared {

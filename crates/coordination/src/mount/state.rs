@@ -10,16 +10,18 @@ use tarn_format::{Epoch, Head, Ino, Key, KeyRange, WriterId};
 use tarn_host::{Moment, Task};
 use tokio::sync::{mpsc, oneshot};
 
+use super::bursts::Bursts;
+use super::deputy::Kept;
 use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::losses::Loss;
 use super::session::Session;
 use super::shown::Reporting;
-use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
 use crate::MountError;
+use crate::keeper::Deputy;
 use crate::message::{Roster, ToSteward};
 use crate::timing::drift_over;
 
@@ -43,7 +45,13 @@ pub(super) struct State {
     pub(super) roster: Roster,
     /// Set while mounts that the roster cannot list may have pages of files older than this writer.
     pub(super) first_new_writer: Option<WriterId>,
-    pub(super) uses: Uses,
+    /// Set by the steward that this mount last started.
+    pub(super) deputy: Deputy,
+    /// What this mount keeps as a deputy itself.
+    pub(super) kept: Kept,
+    pub(super) bursts: Bursts,
+    /// The writers that will never be back, for as long as a steward may still list them.
+    pub(super) dead: BTreeSet<WriterId>,
     /// Whether small batches go to the shared lane, as the steward last said.
     pub(super) shares_lane: bool,
 
@@ -112,7 +120,10 @@ impl State {
             read_leases_end: None,
             roster: Roster::default(),
             first_new_writer: None,
-            uses: Uses::default(),
+            deputy: Deputy::default(),
+            kept: Kept::default(),
+            bursts: Bursts::default(),
+            dead: BTreeSet::new(),
             shares_lane: false,
             changed_at: None,
             lapse: None,
@@ -171,17 +182,8 @@ impl State {
     }
 
     /// Whether this mount may answer from what it knows.
-    pub(super) fn is_valid(&self) -> bool {
-        self.has_read_lease() && !self.must_redo()
-    }
-
     pub(super) fn has_read_lease(&self) -> bool {
         self.session.as_ref().is_some_and(|session| self.now < session.valid_until)
-    }
-
-    /// Whether the view lacks changes that programs have been told of.
-    pub(super) fn must_redo(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.outbox.redo.is_pending())
     }
 
     pub(super) fn is_in_touch(&self) -> bool {

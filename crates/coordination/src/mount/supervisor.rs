@@ -15,6 +15,7 @@ use super::shared::{Shared, Signal};
 use crate::MountError;
 use crate::election::{Action, Answer, Claim, Election, Event, Facts, Succession};
 use crate::head::{self, Precedence, Swap, Versioned};
+use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
 use crate::timing::{COMPLAINT, EXCHANGE, READ_LEASE};
@@ -190,7 +191,9 @@ impl Supervisor {
         let (shared, epoch) = (&self.shared, current.head.epoch);
         let signals = shared.signals.clone();
         let ended = move || _ = signals.send(Signal::Election(Event::TermEnded(epoch)));
+        let deputy = Deputy::default();
         let shares_lane = shared.with_state(|state| {
+            state.deputy = deputy.clone();
             state.took_office_unseated = claim.writer.is_none();
             state.shares_lane
         });
@@ -199,7 +202,7 @@ impl Supervisor {
             let inherited = shared.with_state(|state| state.first_new_writer);
             claim.first_new_writer = claim.first_new_writer.or(inherited);
         }
-        let term = Term { claim, current, sent, shares_lane };
+        let term = Term { claim, current, sent, shares_lane, deputy };
         let steward =
             StewardHandle::start(shared.setup.clone(), shared.reader.clone(), term, ended);
         self.early

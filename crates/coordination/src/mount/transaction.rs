@@ -16,11 +16,10 @@ use tokio::sync::oneshot;
 use super::holdings::{Holdings, Tenure};
 use super::in_use::{Registry, Stake};
 use super::record::Record;
-use super::redo::Namesakes;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
-use crate::message::{Roster, Shown, Use};
+use crate::message::{Roster, Shown};
 
 /// A scan for no more keys than this is remembered.
 const SHORT_SCAN_KEYS: usize = 8;
@@ -60,8 +59,8 @@ pub(super) struct Effects {
     pub(super) leases: Vec<Lease>,
     pub(super) lacks_lease: bool,
     pub(super) awaits_strays: bool,
-    /// Whether it needs a change that an absent writer may yet make again.
-    pub(super) awaits_maker: bool,
+    /// Whether it needs a key that a call in flight has written.
+    pub(super) awaits_call: bool,
     pub(super) miss: Option<Miss>,
     pub(super) is_damaged: bool,
     pub(super) writes: bool,
@@ -70,9 +69,6 @@ pub(super) struct Effects {
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Option<Ino>,
-    pub(super) uses: Vec<(Ino, Use)>,
-    /// Found only by a step of a redo.
-    pub(super) namesakes: Namesakes,
     pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,
@@ -100,7 +96,7 @@ impl ShortScan {
 
 impl Effects {
     fn lacks_anything(&self) -> bool {
-        let waits = self.lacks_lease || self.awaits_strays || self.awaits_maker;
+        let waits = self.lacks_lease || self.awaits_strays || self.awaits_call;
         waits || self.miss.is_some() || self.is_damaged
     }
 
@@ -118,7 +114,6 @@ impl Transaction<'_> {
 
     /// The latest value of `key` that this mount knows of. It takes no lease, so there may be a later one.
     pub fn glimpse<T: Value>(&mut self, key: &Key) -> Result<Option<T>, Incomplete> {
-        self.writer.outbox.note_seen(key.ino());
         let bytes = self.view.get(key).map_err(|miss| self.missed(miss))?;
         bytes.map(|bytes| self.decode(key, &bytes)).transpose()
     }
@@ -128,15 +123,6 @@ impl Transaction<'_> {
         if let Some(written) = self.effects.record.changes.get(key) {
             return Ok(written.clone());
         }
-        let value = self.get_leased(key)?;
-        if value.is_none() && key.part() == Some(Part::Attributes) {
-            self.await_remaking(key.ino())?;
-        }
-        Ok(value)
-    }
-
-    /// The value that `key` had before this transaction.
-    pub(super) fn get_leased(&mut self, key: &Key) -> Result<Option<Bytes>, Incomplete> {
         self.lease(key, Mode::Shared);
         self.view.get(key).map_err(|miss| self.missed(miss))
     }
@@ -246,36 +232,6 @@ impl Transaction<'_> {
         self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
     }
 
-    /// Notes that `file`'s modification time stands for the moment of this change, and is not one that
-    /// a program chose. If the change has to be made again after a suspension, that time may move with it.
-    pub fn note_dated(&mut self, file: Ino) {
-        self.effects.record.dated.push(file);
-    }
-
-    /// Notes that this change relies on nobody having read `file` as it was. If it has to be made again after
-    /// a suspension, a read in the meantime is a conflict.
-    pub fn rely_on_unread(&mut self, file: Ino) {
-        self.effects.record.unread.push(file);
-    }
-
-    /// Whether another mount may yet make changes again that its programs were told of long ago.
-    pub fn is_anybody_absent(&self) -> bool {
-        self.absent_writers().next().is_some()
-    }
-
-    /// The mounts that may.
-    pub fn absent_writers(&self) -> impl Iterator<Item = WriterId> {
-        let absent = self.roster.absent.iter().filter(|it| !it.has_lapsed);
-        absent.map(|it| it.writer).filter(|writer| *writer != self.writer.id)
-    }
-
-    /// Notes that a program uses `ino` as it is now, which such a mount must respect.
-    pub fn note_use(&mut self, ino: Ino, how: Use) {
-        if self.is_anybody_absent() {
-            self.effects.uses.push((ino, how));
-        }
-    }
-
     /// Tells upkeep that about `bytes` of stored data have become useless.
     pub fn note_freed(&mut self, bytes: u64) {
         self.effects.record.freed_bytes += bytes;
@@ -299,7 +255,8 @@ impl Transaction<'_> {
     }
 
     /// Succeeds only if this attempt is the one that counts. An operation calls it after its last
-    /// read or write, before changing anything outside the transaction, and must then return `Ok`.
+    /// read or write, before changing anything outside the transaction, and must then return `Ok`. But one that has written
+    /// a key may yet be voided, and so leaves such changes to [`Mount::transact_then`](super::Mount::transact_then).
     pub fn confirm(&self) -> Result<(), Incomplete> {
         // This must fail for every reason for which `Shared::attempt` throws an attempt away.
         let effects = &self.effects;
@@ -321,17 +278,10 @@ impl Transaction<'_> {
         self.confirm().map(|()| self.in_use.stake(None))
     }
 
-    /// Confirms the attempt, and takes a stake in a lock on `file`. If the mount is suspended, it
-    /// can resume only if it still has that lock.
+    /// Confirms the attempt, and takes a stake in a lock on `file`.
     pub fn confirm_with_lock(&mut self, file: Ino) -> Result<Stake, Incomplete> {
         self.effects.writes = true;
         self.confirm().map(|()| self.in_use.stake(Some(file)))
-    }
-
-    /// Makes all the changes of an earlier transaction.
-    pub(super) fn repeat(&mut self, record: Record) {
-        record.changes.keys().for_each(|key| self.lease(key, Mode::Exclusive));
-        (self.effects.writes, self.effects.record) = (true, record);
     }
 
     /// A future that ends when `key`, which has been read, may have changed, or a writer has gone.
@@ -351,10 +301,10 @@ impl Transaction<'_> {
         self.writer.seat
     }
 
-    /// Whether `writer`'s locks still count. If `writer` may have been sealed without knowing it
+    /// Whether `writer`'s locks still count, as they do for as long as it could resume. If `writer` may have been sealed without knowing it
     /// yet, the attempt waits until its read lease has run out.
     pub fn is_member(&mut self, writer: WriterId) -> bool {
-        let is_member = self.is_live(writer) || self.roster.resuming.contains(&writer);
+        let is_member = self.roster.lists(writer);
         self.effects.awaits_strays |= !is_member && self.roster.has_strays;
         is_member
     }
@@ -364,12 +314,7 @@ impl Transaction<'_> {
         self.roster.members.iter().any(|(member, _)| *member == writer)
     }
 
-    /// Whether `writer` may yet resume, and would then like to find its locks as it left them.
-    pub fn is_suspended(&self, writer: WriterId) -> bool {
-        self.roster.suspended.contains(&writer)
-    }
-
-    /// Whether `writer` is suspended, and is not known to have crashed or to have lapsed.
+    /// Whether `writer` is suspended, and is not thought to have crashed.
     pub fn may_resume(&self, writer: WriterId) -> bool {
         self.roster.may_resume(writer)
     }
@@ -423,11 +368,11 @@ impl Transaction<'_> {
     }
 
     pub(super) fn need(&mut self, range: KeyRange, mode: Mode) {
-        self.writer.outbox.note_seen(range.start.ino());
         let known = self.effects.leases.iter_mut().find(|lease| lease.range == range);
         if known.as_ref().is_some_and(|lease| lease.mode >= mode) {
             return;
         }
+        self.effects.awaits_call |= self.writer.in_flight.has_written(&range);
         self.effects.lacks_lease |= !self.holdings.covers(&range, mode);
         match known {
             Some(lease) => lease.mode = mode,

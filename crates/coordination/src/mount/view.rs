@@ -3,7 +3,7 @@
 //! Batches are applied as they arrive. That is the right order for any one key, because each
 //! write to it needed a lease, and the lease came after the write before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Add;
 
 use bytes::Bytes;
@@ -16,7 +16,6 @@ use tarn_host::Task;
 use tarn_index::{Index, Miss};
 
 use crate::Setup;
-use crate::lease::leaves_no_trace;
 use crate::message::Watermark;
 use crate::previews::{Preview, Previews};
 
@@ -53,9 +52,6 @@ pub(super) struct View {
     /// The chunks of batches that are not yet durable.
     frames: BTreeMap<ChunkId, Bytes>,
     pub(super) previews: Previews,
-    /// While lost changes are being made again: every key that others have changed without
-    /// [leaving a trace](leaves_no_trace) since the suspension, if those are known.
-    pub(super) missed: Option<BTreeSet<Key>>,
 }
 
 /// In bytes.
@@ -99,7 +95,6 @@ impl View {
             stamp: 0,
             frames,
             previews: Previews::default(),
-            missed: None,
         }
     }
 
@@ -174,10 +169,6 @@ impl View {
         if is_new {
             self.write(batch.id, batch.changes.iter().cloned());
             self.note_applied(batch);
-            if let Some(missed) = &mut self.missed {
-                let traceless = batch.changes.iter().filter(|change| leaves_no_trace(change));
-                missed.extend(traceless.map(|(key, _)| key.clone()));
-            }
         }
         is_new
     }

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use tarn_format::{BatchId, Ino, Key, KeyRange, Seat, WriterId};
 
 use super::holdings::Holdings;
+use super::in_flight::InFlight;
 use super::outbox::Outbox;
 use super::own_lane::OwnLane;
 use crate::election::Identity;
-use crate::previews::News;
+use crate::previews::{News, Previews};
 
 /// The state that belongs to one writer id. A mount starts again with a new id if it lapses, or if
 /// the head has stopped listing it.
@@ -17,16 +18,21 @@ pub(super) struct Writer {
     pub(super) seat: Seat,
     pub(super) inodes_created: u32,
     pub(super) outbox: Outbox,
+    pub(super) in_flight: InFlight,
     pub(super) lane: OwnLane,
     /// While the mount has no link: the leases that it held on the last one. They stay good for as
     /// long as the head lists this writer.
     pub(super) retained: Holdings,
-    /// The files that the open batch changes, and that were not private.
+    /// The tallies in the closed batches that are being gathered.
+    pub(super) previews: Previews,
+    /// The files that the gathered batches change, and that were not private.
     pub(super) changed_files: Vec<Ino>,
-    /// The inodes whose owners it changes, and that other mounts may have open.
+    /// The inodes whose owners they change, and that other mounts may have open.
     pub(super) given_away: Vec<Ino>,
-    /// The news of each batch that not every mount has had.
+    /// The news that not every mount has had, each with the first batch that it is about.
     pub(super) unannounced: VecDeque<(u64, News)>,
+    /// The last batch whose call had returned when it was last suspended. Every join must say the same of that.
+    pub(super) promised_by_suspension: u64,
     /// Whether the mount knows that its lane is sealed, and has yet to be welcomed back.
     pub(super) is_suspended: bool,
     /// How often it has been suspended.
@@ -44,11 +50,14 @@ impl Writer {
             seat,
             inodes_created: 0,
             outbox: Outbox::new(BatchId { writer: id, sequence: 1 }),
+            in_flight: InFlight::default(),
+            previews: Previews::default(),
             lane: OwnLane::default(),
             retained: Holdings::default(),
             changed_files: Vec::new(),
             given_away: Vec::new(),
             unannounced: VecDeque::new(),
+            promised_by_suspension: 0,
             is_suspended: false,
             suspensions: 0,
         }

@@ -8,19 +8,19 @@ use super::outgoing::Outgoing;
 use super::peer::{Peer, PeerLink, Standing};
 use super::{End, Steward};
 use crate::election::enrol;
-use crate::message::{Join, Message, ToMount, Watermark, Welcome};
-use crate::missed::Missed;
+use crate::message::{Join, ToMount, Watermark, Welcome};
 use crate::timing;
 
 /// The most metadata that a welcome may bring, which leaves room in its message for the rest.
 const TAIL_BYTES_MAX: usize = Link::MESSAGE_BYTES_MAX / 4 * 3;
 
 impl Steward {
-    pub(super) fn handle_applicant(&mut self, mut applicant: Applicant) -> Result<(), End> {
+    pub(super) fn handle_applicant(&mut self, applicant: Applicant) -> Result<(), End> {
         if applicant.join.epoch > self.renewal.head().epoch {
             return Err(End::Deposed);
         }
-        let Join { writer, epoch, number, suspended_at, .. } = *applicant.join;
+        let Join { writer, epoch, number, read_leases_left, .. } = *applicant.join;
+        let suspended_at = applicant.join.resumption.as_ref().map(|it| it.slot);
         let is_superseded = |peer: &Peer| number <= peer.last_join;
         if epoch < self.renewal.head().epoch
             || writer.and_then(|writer| self.peers.get(writer)).is_some_and(is_superseded)
@@ -30,7 +30,11 @@ impl Steward {
             tracing::debug!("ignoring a stale join");
             return Ok(());
         }
-        self.hear_witness(&mut applicant.join);
+        // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
+        if let Some((_, left)) = read_leases_left.filter(|it| it.0 == self.replaced_revision) {
+            self.inherited_read_lease = self.inherited_read_lease.min(self.now + left);
+            self.strays_until = self.strays_until.min(self.now + left);
+        }
         let peer = writer.and_then(|writer| self.peers.get(writer));
         match writer {
             _ if self.is_closing_volume() => self.lobby.push_back(applicant),
@@ -79,8 +83,8 @@ impl Steward {
         Applicant { join, sender, receiver, is_host }: Applicant,
     ) -> Result<(), End> {
         tracing::debug!(%writer, segments = join.segments.len(), leases = join.leases.len(), offers = join.offers.len(), "a mount has joined");
-        self.note_absence(writer, &join);
         self.take_slots(writer, join.segments)?;
+        self.offer_kept(writer);
         self.links_opened += 1;
         let (number, now) = (self.links_opened, self.now);
         let listener = self.actions.start(Job::Listen { writer, link: number, receiver });
@@ -103,9 +107,6 @@ impl Steward {
             may_store: join.may_store,
             valid_until: peer.valid_until,
             in_arrears: peer.recalled_at().is_some(),
-            missed: (peer.missed.take())
-                .filter(|missed| join.suspended_at.is_some_and(|slot| missed.goes_back_to(slot))),
-            backlog: std::mem::take(&mut peer.backlog),
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
@@ -117,7 +118,8 @@ impl Steward {
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);
-        self.take_offers(writer, join.offers);
+        self.take_offers(Some(writer), join.offers);
+        self.take_offers(None, join.kept);
         self.rounds.note_joined(writer);
         Ok(())
     }
@@ -140,12 +142,7 @@ impl Steward {
         }
         let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
         self.peers[writer].progress = None;
-        let missed = self.peers[writer].missed.take().map(Missed::into_keys);
         let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
-        let mut published = self.ledger.watermarks();
-        if !keeps_view || self.peers[writer].absence().is_some() {
-            published.extend(self.ledger.dismissed());
-        }
         let head = self.renewal.head();
         let welcome = Welcome {
             epoch: head.epoch,
@@ -158,10 +155,7 @@ impl Steward {
             previews: self.previews.to_vec(),
             roster: self.peers.roster(self.has_strays),
             share_lane: self.traffic.shares_lane(),
-            published,
-            knows_reads: self.peers[writer].backlog.inheritance.is_none(),
             next_report,
-            missed,
             read_lease_max: Some(match head.long_read_lease_ms {
                 0 => timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
                 // The head tells of the long ones, and only for as long as they last.
@@ -191,18 +185,6 @@ impl Steward {
         }
         self.holders.welcome(writer, &mut self.peers);
         self.late_commits.welcome(writer, &mut self.peers);
-        self.peers[writer].send_uses();
-        let dismissed: Vec<_> = self.ledger.dismissed().collect();
-        if !dismissed.is_empty() {
-            self.peers[writer].defer(ToMount::Dismissed(dismissed).encode());
-        }
-        let others = self.peers.iter().filter(|peer| peer.record.writer != writer);
-        let accounts: Vec<_> = others.filter_map(Peer::account).collect();
-        accounts.into_iter().for_each(|it| self.peers[writer].send(&ToMount::Account(it)));
-        if let Some(account) = self.peers[writer].account() {
-            // Its join has shown when its absence began.
-            self.peers.broadcast(&ToMount::Account(account));
-        }
         self.answer_heartbeat(writer);
         self.rounds.repeat_to(self.now, &mut self.peers[writer]);
         self.chores.compaction.ask_about_orphans(self.now, &mut self.peers[writer]);

@@ -39,7 +39,7 @@ impl Steward {
             manifest: self.chores.manifest().clone(),
             garbage: self.chores.garbage.all(),
             stranded: self.chores.stranded.clone(),
-            testimony: Vec::new(),
+            testimony: self.testimony(),
             long_read_lease_ms: self.renewal.long_read_lease_ms(self.now),
             ..self.renewal.head().clone()
         };

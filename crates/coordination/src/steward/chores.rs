@@ -12,7 +12,7 @@ mod requests;
 
 use std::collections::BTreeSet;
 
-use tarn_format::{Garbage, Head, Manifest, Member, ObjectId, Place};
+use tarn_format::{BatchId, Garbage, Head, Manifest, Member, ObjectId, Place};
 use tarn_host::Moment;
 use tarn_upkeep::{Revision, Upkeep, UpkeepError};
 
@@ -29,7 +29,7 @@ use super::peer::Standing;
 use super::peers::Peers;
 use super::renewal::Renewal;
 use crate::lane::slots_beyond_seal;
-use crate::message::{Message, Testimony, ToMount, Watermark};
+use crate::message::{ToMount, Watermark};
 use crate::timing;
 
 pub(super) struct Chores {
@@ -222,9 +222,6 @@ impl Chores {
             (record.checkpointed_slot, record.checkpointed_sequence) =
                 (watermark.slot, watermark.sequence);
         }
-        if context.peers.iter().any(|peer| peer.absence().is_some()) {
-            context.peers.broadcast(&ToMount::NextIndex(Testimony::index_of(&manifest)));
-        }
         self.manifest = manifest;
         self.stranded = &(&self.stranded - &cleared) | &stranded;
         let revision = match context.retiring_since {
@@ -257,15 +254,17 @@ impl Chores {
                 && self.is_checkpointed_for_good(&peer.record, ledger, offers)
         });
         for record in done.map(|peer| peer.record.clone()).collect::<Vec<_>>() {
-            let resumed_after = peers[record.writer].absence().and_then(|it| it.resumed_after);
             peers.remove(record.writer);
-            if let Some(last) = ledger.dismiss(record.writer, resumed_after) {
-                let message = ToMount::Dismissed(vec![last]).encode();
-                peers.iter_mut().for_each(|peer| peer.defer(message.clone()));
-            }
+            ledger.dismiss(record.writer);
             offers.dismiss(record.writer, peers.iter_mut().map(|peer| &mut peer.dependencies));
             let revision = renewal.record_in_time();
             if let Some(end) = record.end.filter(|end| end.sealed) {
+                peers.note_cutoff(BatchId {
+                    writer: record.writer,
+                    sequence: record.checkpointed_sequence,
+                });
+                // Its locks count until the head has dropped it.
+                renewal.record_promptly();
                 self.manifest.totals.sealed_lanes += 1;
                 let slots = vec![(record.writer, slots_beyond_seal(end.last_slot))];
                 self.garbage.add(revision, Garbage { slots, objects: Vec::new() });

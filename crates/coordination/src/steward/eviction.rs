@@ -11,8 +11,9 @@ use tarn_host::Moment;
 
 use super::job::{Job, Summoned};
 use super::peer::{Demand, Standing, Survey};
+use super::vacated::Vacated;
 use super::{End, Steward};
-use crate::election::Succession;
+use crate::election::{Succession, machine_of};
 use crate::lane::Slots;
 use crate::message::{Stored, ToMount};
 use crate::timing;
@@ -39,6 +40,14 @@ impl Steward {
         }
         // A closed port is probably a dead mount, but may be a firewall that has cut us off.
         let is_gone = !matches!(outcome, Summoned::Coming);
+        // But whoever owns its machine has started another mount in its place, at its address or as this steward.
+        let here = self.renewal.head().steward.as_ref().map(|it| machine_of(&it.address));
+        let is_replaced = matches!(outcome, Summoned::Gone)
+            || (is_gone
+                && self.succession == Succession::Crash
+                && here == Some(machine_of(&peer.record.address)));
+        // A mount that has joined this steward may only have missed its welcome.
+        peer.is_dead |= is_replaced && peer.last_join == 0;
         match (peer.standing, outcome) {
             (Standing::Suspended, _) if peer.is_gone != is_gone => {
                 peer.is_gone = is_gone;
@@ -100,18 +109,20 @@ impl Steward {
         }
     }
 
-    /// The others need not wait for a mount that has lapsed to fall silent, nor for its read lease.
-    pub(super) fn handle_forfeit(&mut self, writer: WriterId) {
-        if !self.peers.is_host(writer) && !self.handover.has_successor() {
-            self.seal(writer, "it has forfeited its id");
-            self.peers[writer].backlog.has_lapsed = true;
-            self.peers[writer].valid_until = Moment::default();
+    /// The others need not wait for a mount that has lapsed, or whose sentinel has dropped its pages, to fall silent.
+    /// Nor need they wait for its read lease.
+    pub(super) fn handle_death(&mut self, writer: WriterId) {
+        let is_host = self.peers.is_host(writer);
+        if let Some(peer) = self.peers.get_mut(writer).filter(|_| !is_host) {
+            (peer.is_dead, peer.is_gone, peer.valid_until) = (true, true, Moment::default());
         }
     }
 
     pub(super) fn seal(&mut self, writer: WriterId, reason: &str) {
         tracing::info!(%writer, "suspending a mount: {reason}");
         self.evictions.note(self.now, &self.peers[writer].record, reason);
+        self.offer_kept(writer);
+        self.note_vacated(writer);
         let peer = &mut self.peers[writer];
         peer.send(&ToMount::Suspended);
         peer.standing = Standing::Sealing;
@@ -127,6 +138,17 @@ impl Steward {
         self.reports.send(&report, &mut self.peers);
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);
+    }
+
+    fn note_vacated(&mut self, writer: WriterId) {
+        let peer = &self.peers[writer];
+        let mut vacated = match peer.accounted_for {
+            // A burst begins with changes that wait for this steward, so an idle mount can have lost none.
+            true => Vacated::new(self.table.exclusive_keys_of(peer.record.seat), peer.is_in_use()),
+            false => Vacated::of_everything(),
+        };
+        vacated.is_spared &= peer.may_store && !peer.is_gone && !peer.is_long_silent;
+        self.table.vacated.insert(peer.record.seat, vacated);
     }
 
     /// Starts reading the lane of a writer that will probably have to be sealed, so that the other

@@ -41,9 +41,7 @@ impl Holders {
 
     /// Forgets the mounts that cannot come back.
     pub(super) fn advance(&mut self, peers: &mut Peers) {
-        let is_over = |peer: &Peer| {
-            peer.standing == Standing::Ended || peer.has_crashed() || peer.backlog.has_lapsed
-        };
+        let is_over = |peer: &Peer| peer.standing == Standing::Ended || peer.has_crashed();
         let over = self.0.keys().filter(|writer| peers.get(**writer).is_none_or(is_over));
         Vec::from_iter(over.copied()).into_iter().for_each(|writer| self.forget(writer, peers));
     }

@@ -4,14 +4,12 @@ use std::collections::BTreeMap;
 
 use tarn_format::{BatchId, DurableBatch, Member, WriterId};
 
-use crate::dismissed::Dismissed;
 use crate::message::{Stored, Watermark};
 
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     /// How far each listed writer's batches are published, and its lane is known.
     watermarks: BTreeMap<WriterId, Watermark>,
-    dismissed: Dismissed,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
 }
@@ -36,27 +34,9 @@ impl Ledger {
         self.watermarks.insert(member.writer, Watermark::checkpointed(member));
     }
 
-    /// From now on, late copies of `writer`'s batches are ignored. If it has ended in the middle of a redo, its
-    /// numbers after `resumed_after` may stand for other batches than they first did.
-    pub(super) fn dismiss(
-        &mut self,
-        writer: WriterId,
-        resumed_after: Option<u64>,
-    ) -> Option<Watermark> {
-        let mut last = self.watermarks.remove(&writer)?;
-        last.sequence = last.sequence.min(resumed_after.unwrap_or(u64::MAX));
-        self.dismissed.note(last);
-        Some(last)
-    }
-
-    /// Takes in an earlier steward's dismissals, but for those that never reached the head.
-    pub(super) fn inherit_dismissed(&mut self, dismissed: Vec<Watermark>) {
-        let unlisted = dismissed.into_iter().filter(|it| !self.watermarks.contains_key(&it.writer));
-        unlisted.for_each(|last| self.dismissed.note(last));
-    }
-
-    pub(super) fn dismissed(&self) -> impl Iterator<Item = Watermark> {
-        self.dismissed.iter()
+    /// From now on, late copies of `writer`'s batches are ignored.
+    pub(super) fn dismiss(&mut self, writer: WriterId) {
+        self.watermarks.remove(&writer);
     }
 
     pub(super) fn watermark(&self, writer: WriterId) -> Watermark {

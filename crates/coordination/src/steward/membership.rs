@@ -5,13 +5,11 @@ use std::time::Duration;
 use tarn_format::{LaneEnd, WriterId};
 use tarn_host::Moment;
 
-use super::absence::Inheritance;
 use super::peer::{Peer, Standing};
 use super::recovery::Recovery;
 use super::{End, Steward};
 use crate::election::Succession;
-use crate::message::{Testimony, ToMount};
-use crate::missed::Missed;
+use crate::message::ToMount;
 use crate::timing;
 
 impl Steward {
@@ -31,7 +29,6 @@ impl Steward {
                     Succession::Crash | Succession::Desertion | Succession::Abandonment
                 );
             peer.is_long_silent = succession == Succession::Abandonment;
-            peer.backlog.inheritance = Some(Inheritance::default());
             self.peers.insert(peer);
             if let Some(end) = end {
                 self.peers[writer].standing =
@@ -44,22 +41,17 @@ impl Steward {
                 self.survey_lane(writer, timing::EXCHANGE);
             }
         }
-        if let Some(testimony) = Testimony::from_stored(&self.renewal.head().testimony) {
-            self.hear_testimony(testimony);
-        }
+        self.hear_testimony();
     }
 
     /// Once every lane is known, merges their batches by Lamport stamp, which orders each batch
     /// after all that its writer had seen.
     fn advance_recovery(&mut self) -> Result<(), End> {
         let is_complete = self.peers.iter().all(|peer| peer.accounted_for);
-        if let Some(Recovery { mut durable, offers, testimonies, .. }) =
-            self.recovery.take_if(|_| is_complete)
-        {
+        if let Some(Recovery { mut durable, offers, .. }) = self.recovery.take_if(|_| is_complete) {
             tracing::debug!(batches = durable.len(), "every lane is accounted for");
             durable.sort_by_key(|durable| (durable.batch.stamp, durable.batch.id));
             self.ledger.publish(durable)?;
-            self.inherit_backlogs(&testimonies);
             offers.into_iter().for_each(|(writer, offers)| self.take_offers(writer, offers));
             if self.traffic.shares_lane() {
                 // Busy mounts have a backlog after a recovery, so they get a moment without a
@@ -72,6 +64,7 @@ impl Steward {
 
     pub(super) fn handle_disconnection(&mut self, writer: WriterId) {
         tracing::debug!(%writer, "a mount's link broke");
+        self.offer_kept(writer);
         let peer = &mut self.peers[writer];
         peer.link = None;
         peer.standing = Standing::Absent;
@@ -123,6 +116,9 @@ impl Steward {
                 // Until the head lists a writer, a successor may give its id to another mount, so
                 // its lane must not be sealed. Nor does a steward seal its own mount.
                 _ if !is_recorded || self.peers.is_host(writer) => {}
+                _ if peer.is_live() && peer.is_dead => {
+                    self.seal(writer, "it has died, or forfeited its id")
+                }
                 Standing::Absent if peer.job.is_none() => self.summon(writer, Duration::ZERO),
                 _ if peer.is_live() => self.evict_if_overdue(writer),
                 _ => {}
@@ -135,7 +131,7 @@ impl Steward {
         self.peers.broadcast(&ToMount::Roster(self.peers.roster(self.has_strays)));
     }
 
-    /// Frees all that `writer` held.
+    /// Frees `writer`'s leases.
     fn end_membership(&mut self, writer: WriterId, standing: Standing) {
         let peer = &mut self.peers[writer];
         *peer = Peer {
@@ -145,23 +141,14 @@ impl Steward {
             is_gone: peer.is_gone,
             is_long_silent: peer.is_long_silent,
             resumption: peer.resumption.take(),
-            backlog: std::mem::take(&mut peer.backlog),
-            missed: peer
-                .record
-                .end
-                .filter(|end| end.sealed)
-                .map(|end| Missed::since(end.last_slot)),
+            is_dead: peer.is_dead,
+            cutoffs: std::mem::take(&mut peer.cutoffs),
             ..Peer::new(peer.record.clone(), peer.heard_at)
         };
-        if let Some(inheritance) = &mut peer.backlog.inheritance {
-            inheritance.sealed_at =
-                inheritance.sealed_at.or(peer.record.end.map(|it| it.last_slot));
-        }
-        let (seat, account) = (peer.record.seat, peer.account());
+        let seat = peer.record.seat;
         self.table.reset(seat, &[]);
         self.rounds.excuse(writer);
         self.previews.retain(|batch| batch.writer != writer);
         self.broadcast_roster();
-        account.into_iter().for_each(|account| self.peers.broadcast(&ToMount::Account(account)));
     }
 }

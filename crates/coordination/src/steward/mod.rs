@@ -9,16 +9,15 @@
 //! | Concern | The parts |
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
-//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
-//! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
-//! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
+//! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
+//! | Leases | the [`table`], its [`contention`], what suspended writers have [`vacated`], and the [`reports`] of what was read under them |
+//! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
 //! The steward's own methods are the steps that involve several parts. [`relay`] is its everyday work, and
 //! [`authority`] and [`retirement`] keep and end its term. [`membership`] moves each writer through
-//! [`admission`], [`eviction`] and [`suspension`].
+//! [`admission`], [`eviction`], [`suspension`] and [`resumption`], and leaves the next steward a [`testimony`].
 
-mod absence;
 mod admission;
 mod authority;
 mod chores;
@@ -28,6 +27,7 @@ mod eviction;
 mod handover;
 mod holders;
 mod job;
+mod keeping;
 mod late_commits;
 mod ledger;
 mod long_read_leases;
@@ -41,16 +41,18 @@ mod recovery;
 mod relay;
 mod renewal;
 mod reports;
+mod resumption;
 mod retirement;
 mod rounds;
 mod status;
 mod suspension;
 mod table;
+mod testimony;
 #[cfg(test)]
 mod tests;
 mod traffic;
 mod unknown_readers;
-mod witnesses;
+mod vacated;
 
 use std::collections::VecDeque;
 
@@ -80,6 +82,7 @@ use self::traffic::Traffic;
 use self::unknown_readers::UnknownReaders;
 use crate::election::{Claim, Succession};
 use crate::head::Versioned;
+use crate::keeper::Deputy;
 use crate::previews::Previews;
 use crate::status::StatusReply;
 use crate::timing;
@@ -93,6 +96,7 @@ pub(crate) struct Term {
     pub(crate) claim: Claim,
     /// Whether the last steward was running a shared lane.
     pub(crate) shares_lane: bool,
+    pub(crate) deputy: Deputy,
 }
 
 /// What the steward must know of its machine.
@@ -159,6 +163,9 @@ struct Steward {
     table: LeaseTable,
     ledger: Ledger,
     offers: Offers,
+    deputy: Deputy,
+    /// The number of the deputy's link.
+    deputy_link: Option<u64>,
     previews: Previews,
     rounds: Rounds,
     reports: Reports,
@@ -168,7 +175,7 @@ struct Steward {
 
 impl Steward {
     fn new(Facts { now, is_cut_off_from_log, commit_tempo }: Facts, term: Term, luck: u64) -> Self {
-        let Term { current, sent, claim, shares_lane } = term;
+        let Term { current, sent, claim, shares_lane, deputy } = term;
         let has_inherited_strays = current.head.stray_read_lease;
         let mut steward = Self {
             now,
@@ -201,6 +208,8 @@ impl Steward {
             table: LeaseTable::default(),
             ledger: Ledger::default(),
             offers: Offers::default(),
+            deputy,
+            deputy_link: None,
             previews: Previews::default(),
             rounds: Rounds::default(),
             reports: Reports::new(current.head.epoch),
@@ -232,6 +241,7 @@ impl Steward {
         self.report_polling();
         events.into_iter().try_for_each(|event| self.handle_event(event))?;
         self.advance()?;
+        self.appoint_deputy();
         self.peers.flush_deferred(self.now);
         self.wakes_at = self.next_check();
         Ok(())

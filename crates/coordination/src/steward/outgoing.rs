@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 
-use crate::message::Sender;
+use crate::message::{Sender, ToMount, WeakSender};
 
 /// Deferred messages are sent once they hold this much. More would noticeably delay a grant that
 /// has to follow them.
@@ -27,6 +27,15 @@ impl Outgoing {
     pub(super) fn send(&mut self, message: Bytes) {
         self.flush();
         self.sender.send_encoded(message);
+    }
+
+    /// Sends a message that a call is waiting for, and that need not come after the deferred ones.
+    pub(super) fn answer(&self, message: &ToMount) {
+        self.sender.send_now(message);
+    }
+
+    pub(super) fn downgrade(&self) -> WeakSender {
+        self.sender.downgrade()
     }
 
     pub(super) fn defer(&mut self, message: Bytes) {

@@ -1,19 +1,20 @@
 //! What the steward knows about one listed writer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tarn_format::{DurableBatch, LooseBatch, Member};
+use tarn_format::{BatchId, LooseBatch, Member};
 use tarn_host::Moment;
 
-use super::absence::Backlog;
 use super::job::{Applicant, Running};
 use super::offers::Dependencies;
 use super::outgoing::Outgoing;
 use crate::lane::Slots;
 use crate::message::{Heartbeat, Message, Progress, ReportId, Stored, ToMount};
-use crate::missed::Missed;
 use crate::timing;
+
+/// A message of batches to carry ends once it has this much.
+const CARRY_BYTES: usize = 1 << 20;
 
 pub(super) struct Peer {
     /// The writer's entry in the next head.
@@ -49,7 +50,9 @@ pub(super) struct Peer {
     pub(super) is_presumed_dead: bool,
     /// Whether its process is thought to have ended, so that nothing need be kept for it.
     pub(super) is_gone: bool,
-    /// Whether an earlier steward thought so. That frees its room under a quota, and nothing else.
+    /// Whether that is certain, or it has forfeited its id, so that it need not be waited for.
+    pub(super) is_dead: bool,
+    /// Whether an earlier steward thought it gone. That frees its room under a quota, and nothing else.
     pub(super) is_said_gone: bool,
     /// Whether this steward found it in a head that had stood for longer than a lease, and has not reached
     /// its machine since. If that is cut off now, the silence was its own and not an outage of the store.
@@ -60,9 +63,10 @@ pub(super) struct Peer {
     pub(super) may_store: bool,
     /// Its request to resume, until its lane can be opened again.
     pub(super) resumption: Option<Applicant>,
-    /// What it has missed since it was suspended, until it is welcomed back.
-    pub(super) missed: Option<Missed>,
-    pub(super) backlog: Backlog,
+    /// While it is sealed (`resumption.rs`).
+    pub(super) cutoffs: Vec<BatchId>,
+    /// The second copies of its batches that are not on offer, each with when it arrived.
+    pub(super) kept: VecDeque<(Moment, LooseBatch)>,
     pub(super) candidacy: Candidacy,
     pub(super) dependencies: Dependencies,
     /// The job that is summoning the writer, or reading its lane.
@@ -88,10 +92,10 @@ pub(super) enum Standing {
     Present,
     /// Its lane is being sealed.
     Sealing,
-    /// Its lane is sealed. Its leases and locks are freed once the head records the seal and its
+    /// Its lane is sealed. Its leases are freed once the head records the seal and its
     /// read lease has run out.
     Sealed,
-    /// It holds nothing. But its lease has not run out, so it may come back with files open.
+    /// It holds no leases. But its write lease has not run out, so it may come back with files open and locked.
     Suspended,
     /// It holds nothing, and stays listed only until its lane is checkpointed.
     Ended,
@@ -153,13 +157,14 @@ impl Peer {
             is_coming: false,
             is_presumed_dead: false,
             is_gone: false,
+            is_dead: false,
             is_said_gone: false,
             is_long_silent: false,
             lapse: None,
             may_store: true,
             resumption: None,
-            missed: None,
-            backlog: Backlog::default(),
+            cutoffs: Vec::new(),
+            kept: VecDeque::new(),
             candidacy: Candidacy::default(),
             dependencies: Dependencies::default(),
             job: None,
@@ -176,9 +181,13 @@ impl Peer {
         matches!(self.standing, Standing::Absent | Standing::Joined | Standing::Present)
     }
 
-    /// Whether its leases and its locks have been freed.
+    /// Whether its leases have been freed.
     pub(super) fn holds_nothing(&self) -> bool {
         matches!(self.standing, Standing::Suspended | Standing::Ended)
+    }
+
+    pub(super) fn is_sealed(&self) -> bool {
+        self.record.end.is_some_and(|end| end.sealed)
     }
 
     /// Whether it is suspended, and nothing is left of it to resume.
@@ -220,16 +229,18 @@ impl Peer {
         }
     }
 
-    pub(super) fn note_missed(&mut self, published: &[DurableBatch]) {
-        self.missed.take_if(|missed| !missed.note(self.record.writer, published));
-    }
-
     pub(super) fn send(&mut self, message: &ToMount) {
         self.send_encoded(message.encode());
     }
 
     pub(super) fn carry(&mut self, offers: Vec<&LooseBatch>) {
-        offers.into_iter().for_each(|loose| self.send(&ToMount::Carry(loose.clone())));
+        let mut offers = offers.into_iter().peekable();
+        while offers.peek().is_some() {
+            let mut bytes = 0;
+            let has_room =
+                || offers.next_if(|_| bytes < CARRY_BYTES).inspect(|it| bytes += it.size());
+            self.send(&ToMount::Carry(std::iter::from_fn(has_room).cloned().collect()));
+        }
     }
 
     pub(super) fn send_encoded(&mut self, message: Bytes) {

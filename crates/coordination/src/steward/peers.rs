@@ -16,7 +16,7 @@ pub(super) struct Peers {
     /// The mount in this process, whose lane stores what is on offer.
     pub(super) host: Option<WriterId>,
     /// As in [`Roster`].
-    pub(super) has_revivable: bool,
+    pub(super) revivable: Vec<WriterId>,
     /// When all deferred messages were last sent.
     flushed_at: Moment,
 }
@@ -26,7 +26,7 @@ impl Peers {
         Self {
             by_writer: BTreeMap::new(),
             host,
-            has_revivable: false,
+            revivable: Vec::new(),
             flushed_at: Moment::default(),
         }
     }
@@ -100,21 +100,15 @@ impl Peers {
     pub(super) fn roster(&self, has_strays: bool) -> Roster {
         let counted = self.iter().filter(|peer| !peer.holds_nothing());
         let suspended = self.iter().filter(|peer| peer.standing == Standing::Suspended);
-        let resuming = suspended.clone().filter(|peer| peer.resumption.is_some());
         Roster {
             crashed: self.crashed(),
             suspended: suspended.map(|peer| peer.record.writer).collect(),
-            resuming: resuming.map(|peer| peer.record.writer).collect(),
             steward: self.host.unwrap_or_default(),
             members: counted
                 .map(|peer| (peer.record.writer, peer.record.address.clone()))
                 .collect(),
             has_strays,
-            has_revivable: self.has_revivable,
-            absent: self.iter().filter_map(Peer::absence).collect(),
-            gaps: (self.iter())
-                .filter_map(|peer| Some((peer.record.writer, self.gap_of(peer)?)))
-                .collect(),
+            revivable: self.revivable.clone(),
         }
     }
 

@@ -11,7 +11,6 @@ use tarn_format::{DurableBatch, LooseBatch, WriterId};
 use tarn_host::Moment;
 
 use crate::election::Claim;
-use crate::message::Testimony;
 use crate::timing;
 
 /// The batches that a recovery has found so far.
@@ -27,15 +26,13 @@ pub(super) struct Recovery {
     pub(super) has_been_in_doubt: bool,
     pub(super) durable: Vec<DurableBatch>,
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
-    pub(super) offers: Vec<(WriterId, Vec<LooseBatch>)>,
-    /// Those of the mounts that know the present index.
-    pub(super) testimonies: Vec<Testimony>,
+    pub(super) offers: Vec<(Option<WriterId>, Vec<LooseBatch>)>,
 }
 
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim) -> Self {
         let Claim { silent_since, is_first_successor, .. } = claim;
-        let (durable, offers, testimonies) = Default::default();
+        let (durable, offers) = Default::default();
         Self {
             began: now,
             silent_since,
@@ -44,7 +41,6 @@ impl Recovery {
             has_been_in_doubt: false,
             durable,
             offers,
-            testimonies,
         }
     }
 

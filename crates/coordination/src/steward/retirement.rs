@@ -199,9 +199,8 @@ impl Steward {
                 self.chores.set_hint(hint, &mut self.renewal);
             }
             self.retirement().is_closing = true;
-            let testimony = self.last_testimony();
             let next = self.next_head();
-            let closed = Head { steward: None, members, testimony, long_read_lease_ms: 0, ..next };
+            let closed = Head { steward: None, members, long_read_lease_ms: 0, ..next };
             self.renewal.swap(closed, &mut self.actions);
         }
         Ok(())

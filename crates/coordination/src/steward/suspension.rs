@@ -1,17 +1,18 @@
 //! Keeping a suspended writer listed for the length of a write lease, so that it can resume.
 //!
-//! A *suspended* writer holds nothing, but stays listed in the head. That keeps its id, its seat
-//! and the packs that it has uploaded, and no orphan is reclaimed meanwhile. If it asks to resume,
+//! A *suspended* writer holds no leases, but stays listed in the head. That keeps its id, its seat, its locks
+//! and the packs that it has uploaded, and no orphan is reclaimed meanwhile. If it asks to resume, and may,
 //! its lane is opened again beyond the seal, and it is welcomed like any other mount.
 
 use std::time::Duration;
 
-use tarn_format::{Garbage, Member, WriterId};
+use tarn_format::{BatchId, Garbage, WriterId};
 
 use super::job::Applicant;
 use super::peer::Standing;
 use super::{End, Steward};
 use crate::lane::{RESUMPTION_GAP, slots_beyond_seal};
+use crate::message::ToMount;
 use crate::timing;
 
 impl Steward {
@@ -41,14 +42,27 @@ impl Steward {
     /// Lets a suspended writer resume, or gives it up, if the time for either has come.
     pub(super) fn advance_suspension(&mut self, writer: WriterId) -> Result<(), End> {
         let peer = &self.peers[writer];
-        if peer.resumption.is_some() {
+        if peer.is_dead {
+            self.give_up(writer);
+            return Ok(());
+        }
+        if let Some(applicant) = &peer.resumption {
             // Only once its lane is checkpointed is it certain which of the writer's batches have
             // survived.
             let is_certain =
                 self.chores.is_checkpointed_for_good(&peer.record, &self.ledger, &self.offers);
-            return if is_certain { self.resume(writer) } else { Ok(()) };
+            match is_certain.then(|| self.judge_resumption(writer, &applicant.join)).flatten() {
+                Some(Ok(last)) => self.resume(writer, last)?,
+                Some(Err(refusal)) => {
+                    tracing::info!(%writer, "a suspended mount may not resume: {refusal}");
+                    applicant.sender.send(&ToMount::Refused(refusal));
+                    self.give_up(writer);
+                }
+                None => {}
+            }
+            return Ok(());
         }
-        // A mount that is known to have crashed is given up early if it is in the way: of a
+        // A mount that is thought to have crashed is given up early if it is in the way: of a
         // collection, of closing the volume, or of a newcomer that needs its seat.
         let is_in_the_way = self.chores.collections.is_busy()
             || self.retirement.is_some()
@@ -57,35 +71,39 @@ impl Steward {
         let lease_left = if peer.is_long_silent { Duration::ZERO } else { timing::LEASE };
         let is_overdue = self.renewal.waited(self.now, peer.heard_at) > lease_left + timing::GRACE
             && self.renewal.is_recent(self.now);
-        if is_overdue || (peer.is_gone && is_in_the_way && !self.peers.is_awaited(peer)) {
+        if is_overdue || (peer.is_gone && is_in_the_way) {
             tracing::debug!(%writer, "a suspended mount has not come back");
-            let peer = &mut self.peers[writer];
-            (peer.standing, peer.missed) = (Standing::Ended, None);
-            self.peers.has_revivable = true;
-            self.broadcast_roster();
+            self.give_up(writer);
         } else if is_in_the_way && peer.job.is_none() {
             self.summon(writer, Duration::ZERO);
         }
         Ok(())
     }
 
-    /// Tells the mounts once the head has dropped every writer that was given up.
+    fn give_up(&mut self, writer: WriterId) {
+        let peer = &mut self.peers[writer];
+        (peer.standing, peer.resumption) = (Standing::Ended, None);
+        self.table.vacated.remove(&peer.record.seat);
+        self.peers.revivable.push(writer);
+        self.broadcast_roster();
+    }
+
+    /// Tells the mounts once the head has dropped a writer that was given up, which ends its locks.
     pub(super) fn advance_giving_up(&mut self) {
-        let mut sealed =
-            self.renewal.head().members.iter().filter(|it| it.end.is_some_and(|end| end.sealed));
-        let is_given_up = |member: &Member| {
-            self.peers.get(member.writer).is_none_or(|peer| peer.standing == Standing::Ended)
-        };
-        if self.peers.has_revivable && !sealed.any(is_given_up) {
-            self.peers.has_revivable = false;
+        let (head, before) = (self.renewal.head(), self.peers.revivable.len());
+        self.peers.revivable.retain(|writer| head.member(*writer).is_some());
+        if self.peers.revivable.len() < before {
             self.broadcast_roster();
         }
     }
 
-    fn resume(&mut self, writer: WriterId) -> Result<(), End> {
+    /// The writer's batches up to `last` have survived, or are among its join's offers.
+    fn resume(&mut self, writer: WriterId, last: u64) -> Result<(), End> {
         tracing::info!(%writer, "opening a suspended mount's lane again");
         let revision = self.renewal.record_promptly();
+        self.peers.note_cutoff(BatchId { writer, sequence: last });
         let peer = &mut self.peers[writer];
+        self.table.vacated.remove(&peer.record.seat);
         let applicant = peer.resumption.take().expect("it has asked to resume");
         let last_slot = peer.record.end.take().expect("it was sealed").last_slot;
         peer.record.checkpointed_slot = last_slot + RESUMPTION_GAP;

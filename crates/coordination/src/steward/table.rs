@@ -8,6 +8,7 @@ use tarn_format::{Ino, Key, KeyRange, Part, Seat};
 use tarn_host::Moment;
 
 use super::contention::Contention;
+use super::vacated::Vacated;
 use crate::lease::{Claim, Lease, Mode, Surrender, Turn, intersection, overlap};
 use crate::status::Leases;
 use crate::timing;
@@ -35,6 +36,8 @@ pub(super) struct LeaseTable {
     must_review: bool,
     grants: BTreeMap<Seat, GrantLog>,
     contention: Contention,
+    /// For each suspended writer whose leases no other steward can have granted.
+    pub(super) vacated: BTreeMap<Seat, Vacated>,
     tickets_issued: u64,
 }
 
@@ -199,6 +202,11 @@ impl LeaseTable {
     /// The keys that `seat` holds, in order.
     pub(super) fn keys_of(&self, seat: Seat) -> Vec<KeyRange> {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
+        held.map(|(range, _)| range.clone()).collect()
+    }
+
+    pub(super) fn exclusive_keys_of(&self, seat: Seat) -> Vec<KeyRange> {
+        let held = self.holders.iter().filter(|(_, it)| it.exclusive && it.seats == bit(seat));
         held.map(|(range, _)| range.clone()).collect()
     }
 
@@ -406,6 +414,7 @@ impl LeaseTable {
                 assert_eq!(holders.blocking(seat, lease.mode), 0, "two mounts would hold one key");
                 holders.raised(seat, lease.mode)
             });
+            self.vacated.values_mut().for_each(|vacated| vacated.note_grant(&lease.range));
         }
         let log = self.grants.entry(seat).or_default();
         log.sent += 1;
@@ -417,6 +426,7 @@ impl LeaseTable {
     fn grow(&self, seat: Seat, mut claim: Claim) -> Lease {
         if claim.wanted != claim.needed {
             self.contention.confine(&mut claim);
+            self.vacated.values().for_each(|vacated| vacated.confine(&mut claim));
             let others =
                 self.active.iter().chain(&self.queued).filter(|request| request.seat != seat);
             for other in others.flat_map(|request| &request.claims) {

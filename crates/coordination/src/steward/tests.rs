@@ -61,7 +61,8 @@ impl Rig {
         };
         adjust(&mut head, &mut claim);
         let current = Versioned { head, version: Version(String::new()) };
-        let term = Term { current, sent: BEGAN, claim, shares_lane: false };
+        let term =
+            Term { current, sent: BEGAN, claim, shares_lane: false, deputy: Deputy::default() };
         let (links, silent, answers, sealed_at) = Default::default();
         let steward = Steward::new(facts(BEGAN), term, 0);
         let mut rig =
@@ -80,7 +81,7 @@ impl Rig {
     }
 
     fn join_with_keys(&mut self, writer: WriterId, may_store: bool) {
-        let (segments, leases, offers, progress, lapse, suspended_at) = Default::default();
+        let (segments, leases, offers, progress, lapse, resumption) = Default::default();
         let join = Join {
             writer: Some(writer),
             address: writer.to_string(),
@@ -91,13 +92,11 @@ impl Rig {
             segments,
             leases,
             offers,
+            kept: Vec::new(),
             progress,
             lapse,
-            suspended_at,
-            resumed_after: None,
-            next_index: None,
+            resumption,
             read_leases_left: None,
-            testimony: Default::default(),
             next_report: None,
             unheard: Vec::new(),
         };

@@ -53,9 +53,6 @@ pub(super) fn write_record(
         None => extents::clear(transaction, ino, committed_size, &replaced)?,
     };
     let generation = extents::generation(transaction, ino)?;
-    if !merge.moved.is_empty() && staged.cut.is_none() {
-        transaction.rely_on_unread(ino);
-    }
     for located in &merge.moved {
         located.store(transaction, ino, generation);
         cleared -= u64::from(located.extent.length);

@@ -31,12 +31,6 @@ pub(super) struct Locks {
     held: Vec<FileLock>,
     /// Those who have waited long, oldest first.
     queue: Vec<FileLock>,
-    /// Suspended mounts' locks, which they get back unless one has stood in somebody's way.
-    dormant: Vec<FileLock>,
-    /// The entries of no writer, which tell a mount that resumes how the locks have been used.
-    history: Vec<FileLock>,
-    /// What the requested lock keeps from other mounts, once it has been added.
-    taken: Option<FileLock>,
     requested: FileLock,
     excludes_other_mounts: bool,
 }
@@ -49,10 +43,12 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        let history = all.extract_if(.., |lock| lock.writer == WriterId::default()).collect();
-        let mut dormant: Vec<_> =
-            all.extract_if(.., |lock| !transaction.is_member(lock.writer)).collect();
-        dormant.retain(|it| it.family != LockFamily::Queued && transaction.is_suspended(it.writer));
+        // Earlier builds also stored entries of no writer. A suspended mount's waiters cannot take their turns.
+        all.retain(|lock| match lock.family {
+            _ if lock.writer == WriterId::default() => false,
+            LockFamily::Queued => transaction.is_live(lock.writer),
+            _ => transaction.is_member(lock.writer),
+        });
         let LockRequest { owner, pid, family, exclusive, excludes_other_mounts, first, last } =
             request;
         let (queue, held) = all.into_iter().partition(|lock| lock.family == LockFamily::Queued);
@@ -60,9 +56,6 @@ impl Locks {
             held,
             queue,
             excludes_other_mounts,
-            dormant,
-            history,
-            taken: None,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -76,8 +69,7 @@ impl Locks {
     }
 
     pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        let end = transaction.end_of_locks(&self.history, self.taken.as_slice());
-        let all = [&self.held[..], &self.dormant, &self.queue, &end].concat();
+        let all = [&self.held[..], &self.queue].concat();
         transaction.put(Key::new(ino, Part::Locks), &all);
     }
 
@@ -156,17 +148,6 @@ impl Locks {
         self.remove_requested();
         let mut new = self.requested;
         self.dequeue(&new);
-        self.taken = Some(match self.excludes_other_mounts {
-            true => FileLock { exclusive: true, first: 0, last: u64::MAX, ..new },
-            false => new,
-        });
-        // A mount that resumes checks only that it has some lock on the file, so it loses all.
-        let is_in_the_way = |lock: &&FileLock| {
-            lock.family == new.family && (self.excludes_other_mounts || clash(lock, &new))
-        };
-        let ousted = self.dormant.iter().filter(is_in_the_way);
-        let ousted: Vec<_> = ousted.map(|lock| lock.writer).collect();
-        self.dormant.retain(|lock| !ousted.contains(&lock.writer));
         self.held.retain(|lock| {
             let adjoins = lock.last.checked_add(1) == Some(new.first)
                 || new.last.checked_add(1) == Some(lock.first);
@@ -217,9 +198,6 @@ mod tests {
         let mut locks = Locks {
             held,
             queue: Vec::new(),
-            dormant: Vec::new(),
-            history: Vec::new(),
-            taken: None,
             requested: lock(2, true),
             excludes_other_mounts: false,
         };

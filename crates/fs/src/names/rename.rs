@@ -19,14 +19,6 @@ pub enum RenameMode {
     Exchange,
 }
 
-/// A rename that has been made.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Renamed {
-    /// What has taken another's place, with times that a redo may not move. If a stall hid that, whatever
-    /// other mounts built from the old one would look up to date for good. So it is stored before it returns.
-    pub antedated: Option<Ino>,
-}
-
 /// How one transaction of a rename ended.
 enum Attempt {
     Done,
@@ -50,7 +42,7 @@ impl Names {
         self.rename_if(caller, from, to, mode, is_between_writes, |_, _| true).await.map(drop)
     }
 
-    /// Like [`Self::rename`], but returns `None` and moves nothing unless `may_move` agrees.
+    /// Like [`Self::rename`], but returns `false` and moves nothing unless `may_move` agrees.
     ///
     /// `may_move` is shown the source, and in an exchange the target. It runs within the transaction.
     pub async fn rename_if(
@@ -61,9 +53,9 @@ impl Names {
         mode: RenameMode,
         is_between_writes: impl Fn(Ino) -> bool,
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
-    ) -> Result<Option<Renamed>> {
+    ) -> Result<bool> {
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
-        let (mut committed, mut replaced, mut renamed) = (Vec::new(), None, Renamed::default());
+        let (mut committed, mut replaced) = (Vec::new(), None);
         loop {
             let attempt = self.context.change(|transaction, now| {
                 let source: Entry = transaction.get(&from)?.ok_or(Errno(libc::ENOENT))?;
@@ -74,17 +66,6 @@ impl Names {
                     return Ok(Attempt::Declined);
                 }
                 self.rebuildable.note_name(source, &to);
-                let is_dated = source.kind == Kind::File && {
-                    let file = (source.ino, &inode::load(transaction, source.ino)?);
-                    self.commits.clock_times.is_being_saved(file, target.is_some(), now)
-                };
-                if is_dated {
-                    transaction.note_dated(source.ino);
-                }
-                // The store may still have whatever has just lost the name.
-                let takes_place =
-                    target.is_some() || self.remade.unsaved_on_path(transaction, &to).is_some();
-                renamed.antedated = (takes_place && !is_dated).then_some(source.ino);
                 let mut moving = [source].into_iter().chain(exchanged);
                 match moving.find(|entry| {
                     !committed.contains(&entry.ino) && self.context.open.has_staged(entry.ino)
@@ -96,7 +77,7 @@ impl Names {
             });
             let ino = match attempt.await? {
                 Attempt::Done => break,
-                Attempt::Declined => return Ok(None),
+                Attempt::Declined => return Ok(false),
                 Attempt::NeedsCommit(ino) => ino,
             };
             require(is_between_writes(ino), libc::ESTALE)?;
@@ -106,7 +87,7 @@ impl Names {
         if let Some(entry) = replaced {
             self.quotas.charge_if_unlinked(entry.ino).await;
         }
-        Ok(Some(renamed))
+        Ok(true)
     }
 }
 

@@ -77,7 +77,6 @@ impl InodeAttributes {
         self.nodes.copy(node, |copy| copy.note_request(thread));
         self.namespace.sightings.note_stat(thread, node).await;
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
-            self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
         } else {
             self.filesystem.commits.await_late(self.nodes.ino(node)).await?;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
-use tarn_fs::{Errno, Result};
+use tarn_fs::{Errno, Result, unless_interrupted};
+use tokio::sync::oneshot;
 
 /// Far more than can arrive between the reading of a request and the start of its wait.
 const EARLY_INTERRUPTS_MAX: usize = 1024;
@@ -14,7 +14,8 @@ pub(super) struct LockWaits(Mutex<Waits>);
 
 #[derive(Default)]
 struct Waits {
-    by_request: BTreeMap<u64, AbortHandle>,
+    /// Dropping a sender interrupts its wait.
+    by_request: BTreeMap<u64, oneshot::Sender<()>>,
     /// The latest interrupts that found no wait. An interrupt can overtake its request, since
     /// another thread may read it.
     early: VecDeque<u64>,
@@ -27,7 +28,7 @@ impl LockWaits {
         id: u64,
         wait: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let (wait, interrupter) = abortable(wait);
+        let (interrupter, interrupt) = oneshot::channel();
         {
             let mut waits = self.0.lock();
             if waits.early.contains(&id) {
@@ -35,15 +36,15 @@ impl LockWaits {
             }
             waits.by_request.insert(id, interrupter);
         }
-        let outcome = wait.await;
+        let outcome = unless_interrupted(wait, interrupt).await;
         self.0.lock().by_request.remove(&id);
         outcome.unwrap_or(Err(Errno(libc::EINTR)))
     }
 
     pub(super) fn interrupt(&self, id: u64) {
         let mut waits = self.0.lock();
-        if let Some(interrupter) = waits.by_request.get(&id) {
-            return interrupter.abort();
+        if waits.by_request.remove(&id).is_some() {
+            return;
         }
         waits.early.truncate(EARLY_INTERRUPTS_MAX - 1);
         waits.early.push_front(id);

@@ -1,9 +1,8 @@
 //! Making, moving and removing names.
 
 use futures::FutureExt;
-use futures::future::try_join_all;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, NewNode, Permissions, Place, RenameMode, Result, Stat};
+use tarn_fs::{NewNode, RenameMode, Result, Stat};
 
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
@@ -24,19 +23,11 @@ impl Namespace {
         node: NewNode,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
-        // The kernel never starts a `bind` again.
-        if node.kind != Kind::Socket {
-            self.confirm_paths(check, [&dentry]).await?;
-        }
-        let takes_place = node.kind == Kind::Symlink && self.is_unsaved(&dentry).await?;
         let made = self
             .filesystem
             .names
             .make(check, self.nodes.ino(dentry.directory), &dentry.name, &node)
             .await?;
-        if takes_place {
-            self.store_antedated(check.caller.thread, made.ino, [dentry.directory; 2]).await;
-        }
         let (node, unsent) = self.begin_naming(check.caller.thread, &dentry, &made);
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
@@ -51,27 +42,18 @@ impl Namespace {
         dentry: Dentry,
     ) -> Result<Unconditional<Entry>> {
         let _changing = self.changing(dentry.directory);
-        self.confirm_paths(check, [&dentry]).await?;
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         self.cache.write_back_whole(ino).await?;
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
         self.filesystem.commits.publish(ino).await?;
-        let (thread, takes_place) = (check.caller.thread, self.is_unsaved(&dentry).await?);
-        let register = || self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));
-        let mut unsent = register();
-        let mut stat = self
+        let unsent =
+            self.nodes.copy(node, |copy| copy.begin_unconditional(check.caller.thread, node));
+        let stat = self
             .filesystem
             .names
             .link(check, ino, self.nodes.ino(dentry.directory), &dentry.name)
             .await?;
-        if takes_place {
-            // Other mounts' alerts must not wait for this one's store.
-            drop(unsent);
-            self.store_antedated(thread, ino, [dentry.directory; 2]).await;
-            unsent = register();
-            stat = self.filesystem.inodes.stat(ino).await.unwrap_or(stat);
-        }
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
         Ok(Unconditional(Entry { node, stat }, unsent))
@@ -79,7 +61,6 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
@@ -98,7 +79,6 @@ impl Namespace {
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
-        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
             .names
@@ -122,8 +102,6 @@ impl Namespace {
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
-        self.confirm_paths_to_move(check, [from, to], |[from, to]| check.rename(from, to, mode))
-            .await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
@@ -143,12 +121,9 @@ impl Namespace {
             _ => None,
         };
         let names = &self.filesystem.names;
-        let renamed = loop {
-            match names.rename_if(check, source, target, mode, is_locked, may_move).await? {
-                Some(renamed) => break renamed,
-                None => self.cached_names.await_receipts([from, to]).await?,
-            }
-        };
+        while !names.rename_if(check, source, target, mode, is_locked, may_move).await? {
+            self.cached_names.await_receipts([from, to]).await?;
+        }
         self.note_unlinked(thread, &mut unlinking);
         [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.retire_if_alive(doomed).await;
@@ -156,11 +131,7 @@ impl Namespace {
         for (ino, dentry) in moving.iter().zip([to, from]) {
             ino.inspect(|ino| self.nodes.note_moved(*ino, dentry));
         }
-        if lock_file.is_some() {
-            self.store_change_of(lock_file).await;
-        } else if let Some(ino) = renamed.antedated {
-            self.store_antedated(thread, ino, [from.directory, to.directory]).await;
-        }
+        self.store_change_of(lock_file).await;
         let back = (mode == RenameMode::Exchange).then_some(from);
         Ok(self.cached_names.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
@@ -201,65 +172,12 @@ impl Namespace {
         Some(Box::pin(found).await.ok()?.ino).filter(|ino| self.nodes.take_closed_by(*ino, thread))
     }
 
-    async fn is_unsaved(&self, dentry: &Dentry) -> Result<bool> {
-        self.filesystem.names.is_unsaved(self.nodes.ino(dentry.directory), &dentry.name).await
-    }
-
-    /// Waits for the store, since `ino` has taken another's place with times that a redo may not move.
-    /// `thread` holds the locks of `parents`.
-    async fn store_antedated(&self, thread: Thread, ino: Ino, parents: [NodeId; 2]) {
-        tokio::select! {
-            biased;
-            () = self.store_change_of(Some(ino)) => {}
-            // That lookup would give up, and leave its directory's watches behind for good.
-            // Going without the store does harm only if the steward then fails to store the change.
-            () = self.until_in_way_of_lookup(thread, parents) => {
-                Box::pin(self.filesystem.handles.entrust_changes()).await;
-            }
-        }
-    }
-
     /// Waits until the change of a name of `inode` is stored.
     async fn store_change_of(&self, inode: Option<Ino>) {
         if let Some(ino) = inode {
             // The name has gone whatever becomes of this, so the call must not fail.
             let _ = Box::pin(self.filesystem.handles.store_as_close_would(ino)).await;
         }
-    }
-
-    /// Has the call start again if a stalled mount's late move may have overtaken its way to `dentries`.
-    pub(crate) async fn confirm_paths<const N: usize>(
-        &self,
-        check: &Check,
-        dentries: [&Dentry; N],
-    ) -> Result<()> {
-        let directories = dentries.map(|dentry| self.nodes.ino(dentry.directory));
-        self.filesystem
-            .names
-            .confirm_paths(check.caller.thread.into(), &directories, &dentries[0].name)
-            .await
-    }
-
-    /// The same for a call that moves or removes what is there, which its `permissions` may send back too.
-    ///
-    /// The kernel starts a call again only once. So they are tried now, and [`Check::end`] settles their doubts.
-    async fn confirm_paths_to_move<const N: usize>(
-        &self,
-        check: &Check,
-        dentries: [&Dentry; N],
-        permissions: impl FnOnce(&[Place<'_>; N]) -> Result<()>,
-    ) -> Result<()> {
-        let confirmed = self.confirm_paths(check, dentries).await;
-        if confirmed == Err(Errno(libc::ESTALE)) {
-            let places = try_join_all(dentries.map(|dentry| self.place(dentry))).await;
-            let _ = places.ok().and_then(|it| it.try_into().ok()).map(|it| permissions(&it));
-        }
-        confirmed
-    }
-
-    async fn place<'a>(&self, dentry: &'a Dentry) -> Result<Place<'a>> {
-        let directory = self.filesystem.inodes.stat(self.nodes.ino(dentry.directory)).await?;
-        Ok(Place { directory, name: &dentry.name, occupant: self.find(dentry).await.ok() })
     }
 
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its

@@ -56,14 +56,10 @@ pub(super) struct Moves {
     names_made: AtomicU64,
     /// Whether the kernel is known to take a name of [`LONGEST_NAME_BYTES`].
     may_use_longest_name: AtomicBool,
-    /// The lookups that wait for a move. They hold a lock, but not for long.
-    lookups: Waiters,
-    /// The calls that wait for one in order to open or enter its directory. They hold none.
-    opens: Waiters,
+    /// Each lookup that waits for a move has a share in this. They hold a lock, but not for long.
+    lookups: Arc<()>,
     /// Each GETATTR that waits for a move has a share in this.
     pub(super) checks: Arc<()>,
-    /// The threads whose renames have stopped waiting for the store, for the sake of those lookups and calls.
-    obstructors: Mutex<Vec<Thread>>,
 }
 
 impl Moves {
@@ -76,36 +72,7 @@ impl Moves {
     }
 
     pub(super) fn has_waiting_lookup(&self) -> bool {
-        !self.lookups.all().is_empty()
-    }
-
-    pub(super) fn add_waiting_open(&self, node: NodeId, parent: NodeId) -> Arc<Awaited> {
-        self.opens.add((node, parent))
-    }
-
-    /// The moves that renames must not keep waiting.
-    fn urgent(&self) -> Vec<Awaited> {
-        [self.lookups.all(), self.opens.all()].concat()
-    }
-}
-
-/// A node, and the parent to which it is to be moved.
-type Awaited = (NodeId, NodeId);
-
-#[derive(Default)]
-struct Waiters(Mutex<Vec<Weak<Awaited>>>);
-
-impl Waiters {
-    /// The wait lasts until what this returns is dropped.
-    fn add(&self, awaited: Awaited) -> Arc<Awaited> {
-        let (awaited, mut waiters) = (Arc::new(awaited), self.0.lock());
-        waiters.retain(|waiter| waiter.strong_count() > 0);
-        waiters.push(Arc::downgrade(&awaited));
-        awaited
-    }
-
-    fn all(&self) -> Vec<Awaited> {
-        self.0.lock().iter().filter_map(|waiter| Some(*waiter.upgrade()?)).collect()
+        Arc::strong_count(&self.lookups) > 1
     }
 }
 
@@ -163,10 +130,7 @@ impl Namespace {
     pub(super) async fn bring_main_node(&'static self, caller: Thread, ino: Ino, dentry: &Dentry) {
         if let Some(node) = self.nodes.main_node(ino).filter(|node| !self.nodes.is_in_layer(*node))
         {
-            if self.moves.urgent().is_empty() {
-                self.moves.obstructors.lock().clear();
-            }
-            let _waiting = self.moves.lookups.add((node, dentry.directory));
+            let _waiting = self.moves.lookups.clone();
             let route = Route {
                 parent: dentry.directory,
                 arrival: None,
@@ -175,39 +139,6 @@ impl Namespace {
             };
             let _ = timeout(LOOKUP_PATIENCE, self.bring(caller, node, route)).await;
         }
-    }
-
-    /// Returns once a lookup or an open is waiting for a move that needs a lock of `thread`'s rename between `parents`.
-    pub(super) async fn until_in_way_of_lookup(&self, thread: Thread, parents: [NodeId; 2]) {
-        let is_held_up = |(node, new): (NodeId, NodeId)| {
-            let Some(Position { parent: old, .. }) = self.nodes.position(node) else {
-                return false;
-            };
-            let both_need_rename_lock = old != new && parents[0] != parents[1];
-            both_need_rename_lock || parents.contains(&old) || parents.contains(&new)
-        };
-        while !self.moves.urgent().into_iter().any(is_held_up) {
-            sleep(LOOK_INTERVAL).await;
-        }
-        // Its next request could not be told from that of another rename, which has the lock by then.
-        if !thread.is_unseen() {
-            self.moves.obstructors.lock().push(thread);
-        }
-    }
-
-    /// Call this for each GETATTR by a program. A move only tries to take its locks, and so would miss the
-    /// gaps in a series of renames. So the next call of a thread that was in its way waits, before it has any lock.
-    pub(crate) async fn give_way_to_moves(&self, thread: Thread) {
-        let moves = &self.moves;
-        if moves.obstructors.lock().extract_if(.., |it| *it == thread).count() == 0 {
-            return;
-        }
-        let lookups_end = async {
-            while !moves.urgent().is_empty() {
-                sleep(LOOK_INTERVAL).await;
-            }
-        };
-        let _ = Box::pin(timeout(LOOKUP_PATIENCE, lookups_end)).await;
     }
 
     /// Has the kernel move `node` along `route`.

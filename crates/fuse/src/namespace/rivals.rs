@@ -90,8 +90,6 @@ impl Namespace {
         };
         let moving = async {
             sleep(CLOSE_PATIENCE).await;
-            let parent = self.nodes.position(directory).unwrap_or_default().parent;
-            let _waiting = self.moves.add_waiting_open(rival, parent);
             timeout(MOVE_PATIENCE, self.reinstate(caller, rival)).await.unwrap_or(Ok(()))
         };
         tokio::select! {

@@ -13,7 +13,7 @@ use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result, Timing};
+use tarn_fs::{CallerId, Errno, Result, Timing};
 use tokio::runtime::{EnterGuard, Handle};
 use tokio::time::timeout;
 use zerocopy::IntoBytes;
@@ -193,6 +193,7 @@ impl Dispatcher {
         let arrival = filesystem.begin_waiting();
         // A write-back that fails loses its stores, so it is not hurried.
         let began = heading.is_part_of_call.then(|| self.queues.start_of(heading, arrival, nodes));
+        let work = CallerId::from(heading.thread).run(work);
         let mut work = Box::pin(match began {
             Some(began) => began.run(work).left_future(),
             None => work.right_future(),

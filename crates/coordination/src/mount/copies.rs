@@ -1,0 +1,149 @@
+//! Sending a second copy of each change to this mount's [keeper](crate::keeper).
+//!
+//! The others may go on without a mount that stalls, but not without the changes that it has returned. So each is in the
+//! keeper's socket before its call returns, and the call waits for the answer too, unless it is one of a [burst](super::bursts).
+
+use std::collections::VecDeque;
+
+use tarn_format::BatchId;
+use tarn_host::Moment;
+
+use super::commit::OFFER_BYTES_MAX;
+use super::in_flight::Flight;
+use super::state::State;
+use crate::keeper::Keeper;
+use crate::lease::{Lease, Mode};
+use crate::message::{Keep, ToMount, ToSteward};
+use crate::timing::{BURST_LEAD, MOMENT};
+
+/// How far one keeper has got, in tickets of the outbox.
+#[derive(Default)]
+pub(super) struct Copies {
+    /// As in [`Keeper::At`].
+    number: u64,
+    sent: u64,
+    asked: u64,
+    /// Since when an answer has been due.
+    asked_at: Moment,
+    pub(super) kept: u64,
+    /// The ticket, the time and the size of each copy that was sent after that.
+    unanswered: VecDeque<(u64, Moment, usize)>,
+    unanswered_bytes: usize,
+}
+
+/// Why copies are being sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urge {
+    /// No more than has to be. A call that is waiting, or a full window, still gets its answer.
+    Routine,
+    /// The steward must have all of them now, however long they hold up the link.
+    Offer,
+}
+
+impl Copies {
+    fn lag(&self, now: Moment) -> std::time::Duration {
+        self.unanswered.front().map(|(_, sent, _)| now - *sent).unwrap_or_default()
+    }
+}
+
+impl State {
+    pub(super) fn keeper(&self) -> Keeper {
+        match &self.session {
+            Some(session) if session.hosts_steward => self.deputy.lock().clone(),
+            Some(session) => Keeper::At {
+                writer: self.roster.steward,
+                link: session.sender.downgrade(),
+                number: 0,
+            },
+            None => Keeper::Missing,
+        }
+    }
+
+    /// Closes `batch`, whose one change was made under `leases`, and sends its copy. Returns it if its call must wait.
+    pub(super) fn copy_change(&mut self, batch: BatchId, leases: Vec<Lease>) -> Option<Flight> {
+        self.close_open_batch();
+        let is_answered = self.session.as_ref()?.copies.lag(self.now) < BURST_LEAD;
+        if self.bursts.count(self.now) && is_answered && self.send_copies(Urge::Routine) {
+            return None;
+        }
+        let writer = self.writer.as_mut()?;
+        let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
+        let written = leases.into_iter().filter(|lease| lease.mode == Mode::Exclusive);
+        writer.in_flight.add(flight, written.map(|lease| lease.range).collect());
+        self.send_copies(Urge::Routine);
+        Some(flight)
+    }
+
+    /// Whether the store may well be quicker than the keeper.
+    pub(super) fn is_keeper_late(&self) -> bool {
+        let is_late =
+            |copies: &Copies| copies.asked > copies.kept && self.now - copies.asked_at >= MOMENT;
+        matches!(self.keeper(), Keeper::Missing)
+            || self.session.as_ref().is_some_and(|session| is_late(&session.copies))
+    }
+
+    /// Sends the keeper the closed batches that it lacks. Returns whether the last is now in the socket.
+    pub(super) fn send_copies(&mut self, urge: Urge) -> bool {
+        let Keeper::At { link, number, .. } = self.keeper() else { return false };
+        let (Some(writer), Some(session), Some(link)) =
+            (&self.writer, &mut self.session, link.upgrade())
+        else {
+            return false;
+        };
+        let (copies, last, mut batches) =
+            (&mut session.copies, writer.outbox.last_own_ticket, Vec::new());
+        if copies.number != number {
+            *copies = Copies { number, ..Copies::default() };
+        }
+        for pending in writer.outbox.after(copies.sent).take_while(|it| it.ticket <= last) {
+            // More would hold up the lease messages that queue behind it.
+            if copies.unanswered_bytes >= OFFER_BYTES_MAX && urge != Urge::Offer {
+                break;
+            }
+            copies.sent = pending.ticket;
+            // The steward has all that is on offer. A deputy needs whatever this mount's own batches may depend on.
+            if session.hosts_steward || !pending.offered {
+                copies.unanswered.push_back((pending.ticket, self.now, pending.bytes));
+                copies.unanswered_bytes += pending.bytes;
+                batches.push(pending.loose.clone());
+            }
+        }
+        let is_awaited = writer.in_flight.last_ticket().min(copies.sent) > copies.asked;
+        // A burst asks only now and then, since each answer wakes both sides once more.
+        let is_behind = copies.asked <= copies.kept
+            && (copies.lag(self.now) >= BURST_LEAD / 4
+                || copies.unanswered_bytes >= OFFER_BYTES_MAX / 4);
+        let receipt = (is_awaited || is_behind).then_some(copies.sent);
+        if batches.is_empty() && receipt.is_none() {
+            return false;
+        }
+        if let Some(ticket) = receipt {
+            if copies.asked <= copies.kept {
+                copies.asked_at = self.now;
+            }
+            copies.asked = ticket;
+        }
+        let keep = Keep { batches, receipt };
+        let is_written = match session.hosts_steward {
+            true => link.send_now(&ToMount::Keep(keep)),
+            false => link.send_now(&ToSteward::Keep(keep)),
+        };
+        is_written && copies.sent == last
+    }
+
+    pub(super) fn note_kept(&mut self, ticket: u64) {
+        let Some(session) = &mut self.session else { return };
+        let copies = &mut session.copies;
+        (copies.kept, copies.asked_at) = (copies.kept.max(ticket), self.now);
+        while let Some((_, _, bytes)) = copies.unanswered.pop_front_if(|it| it.0 <= ticket) {
+            copies.unanswered_bytes -= bytes;
+        }
+        self.send_copies(Urge::Routine);
+    }
+
+    /// Sends a new keeper all that is not durable.
+    pub(super) fn start_copying(&mut self) {
+        self.close_open_batch();
+        self.send_copies(Urge::Routine);
+    }
+}

@@ -1,0 +1,180 @@
+//! Calls that have made their change, and wait for its second copy.
+//!
+//! If the mount is suspended meanwhile, the change either survives or is *void*, and its call then runs again. So nothing
+//! on this mount may act on it yet: transactions that need its keys wait, and whatever the call changes outside the
+//! view is put off until it may return ([`Mount::transact_then`](super::Mount::transact_then)).
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use tarn_format::{BatchId, KeyRange};
+use tarn_host::Moment;
+use tokio::time::timeout;
+
+use super::shared::Shared;
+use super::state::State;
+use crate::Unavailable;
+use crate::keeper::Keeper;
+use crate::lease::overlap;
+use crate::message::ToSteward;
+use crate::timing::MOMENT;
+
+tokio::task_local! {
+    /// How many changes the work of an [`unless_interrupted`] has in flight.
+    static FLIGHTS: Cell<u32>;
+}
+
+/// One writer's calls in flight, by the tickets of their batches.
+#[derive(Default)]
+pub(super) struct InFlight {
+    calls: BTreeMap<u64, Call>,
+    /// Rises whenever one ends.
+    pub(super) ended: u64,
+}
+
+struct Call {
+    sequence: u64,
+    written: Vec<KeyRange>,
+}
+
+/// What a call knows of its own change.
+#[derive(Clone, Copy)]
+pub(super) struct Flight {
+    pub(super) batch: BatchId,
+    pub(super) ticket: u64,
+    pub(super) began: Moment,
+}
+
+/// Ends a call in flight, even if its future is dropped.
+struct Landing<'a, T, U, F: FnMut(T) -> U> {
+    shared: &'a Shared,
+    flight: Flight,
+    value: Option<T>,
+    finish: F,
+}
+
+impl InFlight {
+    pub(super) fn add(&mut self, flight: Flight, written: Vec<KeyRange>) {
+        self.calls.insert(flight.ticket, Call { sequence: flight.batch.sequence, written });
+    }
+
+    pub(super) fn last_ticket(&self) -> u64 {
+        self.calls.last_key_value().map_or(0, |(ticket, _)| *ticket)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(super) fn has_written(&self, range: &KeyRange) -> bool {
+        self.calls.values().flat_map(|call| &call.written).any(|written| overlap(written, range))
+    }
+
+    /// Voids the changes in the batches after `sequence`.
+    pub(super) fn void_after(&mut self, sequence: u64) {
+        self.calls.retain(|_, call| call.sequence <= sequence);
+        self.ended += 1;
+    }
+}
+
+/// Runs `work` until `interrupt` ends, but does not drop it while it has a change in flight, which would then take effect
+/// without its caller knowing.
+pub async fn unless_interrupted<T>(
+    work: impl Future<Output = T>,
+    interrupt: impl Future,
+) -> Option<T> {
+    let (mut work, mut interrupt) = (pin!(work), pin!(interrupt));
+    let race = poll_fn(|context| match work.as_mut().poll(context) {
+        Poll::Ready(value) => Poll::Ready(Some(value)),
+        Poll::Pending if FLIGHTS.with(Cell::get) > 0 => Poll::Pending,
+        Poll::Pending => interrupt.as_mut().poll(context).map(|_| None),
+    });
+    FLIGHTS.scope(Cell::new(0), race).await
+}
+
+impl Shared {
+    /// Waits until the change of `flight` has a second copy, and then has `value` finished. `None` if it is void.
+    pub(super) async fn land<T, U>(
+        self: &Arc<Self>,
+        flight: Flight,
+        value: T,
+        finish: impl FnMut(T) -> U,
+    ) -> Result<Option<U>, Unavailable> {
+        let _ = FLIGHTS.try_with(|flights| flights.set(flights.get() + 1));
+        let mut landing = Landing { shared: self, flight, value: Some(value), finish };
+        let mut check = |state: &mut State| state.is_decided(flight).then(|| landing.end(state));
+        if !self.state.read().is_keeper_late()
+            && let Ok(outcome) = timeout(MOMENT, self.until(&mut check)).await
+        {
+            return outcome;
+        }
+        let outcome = self.with_state(|state| {
+            check(state).or_else(|| {
+                self.turn_to_store(state);
+                None
+            })
+        });
+        if let Some(outcome) = outcome {
+            return outcome;
+        }
+        let _waiting = self.waiting();
+        self.wait(check).await?
+    }
+
+    fn turn_to_store(self: &Arc<Self>, state: &mut State) {
+        if let Keeper::At { writer: keeper, .. } = state.keeper()
+            && keeper != state.roster.steward
+        {
+            state.send(&ToSteward::Suspect(keeper));
+        }
+        self.close_batch(state);
+        state.writer.iter_mut().for_each(|writer| _ = writer.outbox.send_by(state.now));
+        self.dispatch(state);
+    }
+}
+
+impl State {
+    /// Whether the change of `flight` has a second copy, needs none, or is gone.
+    fn is_decided(&self, Flight { batch, ticket, .. }: Flight) -> bool {
+        let Some(writer) = self.writer.as_ref().filter(|it| it.id == batch.writer) else {
+            return true;
+        };
+        !writer.is_suspended
+            && (writer.outbox.ticket_of(batch) != Some(ticket)
+                || self.session.as_ref().is_some_and(|session| session.copies.kept >= ticket)
+                || matches!(self.keeper(), Keeper::Needless))
+    }
+}
+
+impl<T, U, F: FnMut(T) -> U> Landing<'_, T, U, F> {
+    fn end(&mut self, state: &mut State) -> Result<Option<U>, Unavailable> {
+        let Flight { batch, ticket, began } = self.flight;
+        let value = self.value.take().expect("a call ends once");
+        let writer = state.writer.as_mut().filter(|writer| writer.id == batch.writer);
+        let writer = writer.ok_or(Unavailable::Lapsed)?;
+        if writer.in_flight.calls.remove(&ticket).is_none() {
+            tracing::debug!("a suspension has voided a change, whose call will run again");
+            return Ok(None);
+        }
+        tracing::trace!(writer = batch.writer.0, sequence = batch.sequence, "promised a change");
+        writer.in_flight.ended += 1;
+        writer.outbox.promised = writer.outbox.promised.max(batch.sequence);
+        state.bursts.excuse(state.now - began);
+        self.shared.progress.notify_waiters();
+        Ok(Some((self.finish)(value)))
+    }
+}
+
+impl<T, U, F: FnMut(T) -> U> Drop for Landing<'_, T, U, F> {
+    /// With no caller left to run it again, a change that is not void must stand.
+    fn drop(&mut self) {
+        let _ = FLIGHTS.try_with(|flights| flights.set(flights.get() - 1));
+        if self.value.is_some() {
+            let _ = self.shared.with_state(|state| self.end(state));
+        }
+    }
+}
