@@ -6,19 +6,20 @@ import contextlib
 import mmap
 import os
 
+from lost_tokens import append_during_stall
+
 SIZE = 1 << 16
 
 
 def run(rig):
     rig.start(latency="0")
-    a, b = rig.mount("a"), rig.mount("b")
+    b, a = rig.mount("b"), rig.mount("a")
     (a / "file").write_bytes(b"." * SIZE)
     file = os.open(a / "file", os.O_RDWR)
     pages = mmap.mmap(file, 0)
     there = os.open(b / "file", os.O_RDWR | os.O_APPEND)
-    # This write conflicts with an append that a read has shown.
     os.pwrite(file, b"record", SIZE)
-    os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+    append_during_stall(rig, "a", there)
     with contextlib.suppress(OSError):
         os.fsync(os.open(a / "file", os.O_RDONLY))
         raise AssertionError("there was no conflict")

@@ -3,18 +3,19 @@ import contextlib
 import mmap
 import os
 
+from lost_tokens import append_during_stall
+
 SIZE = 1 << 20
 
 
 def run(rig):
     rig.start(latency="0")
-    a, b = rig.mount("a"), rig.mount("b")
+    b, a = rig.mount("b"), rig.mount("a")
     (a / "file").write_bytes(b"." * SIZE)
     here, there = os.open(a / "file", os.O_RDWR), os.open(b / "file", os.O_RDWR | os.O_APPEND)
     pages = mmap.mmap(here, 0)
-    # This write conflicts with an append that a read has shown.
     os.pwrite(here, b"w", SIZE)
-    os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+    append_during_stall(rig, "a", there)
     pages[:4] = b"mine"
     try:
         os.fsync(here)

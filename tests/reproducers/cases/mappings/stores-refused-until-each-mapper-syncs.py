@@ -6,17 +6,18 @@ import contextlib
 import mmap
 import os
 
+from lost_tokens import append_during_stall
+
 SIZE = 1 << 20
 
 
-def saves_again(a, b, name, mappers):
+def saves_again(rig, a, b, name, mappers):
     (a / name).write_bytes(b"." * SIZE)
     files = [os.open(a / name, os.O_RDWR) for _ in range(mappers)]
     mappings = [mmap.mmap(file, 0) for file in files]
     there = os.open(b / name, os.O_RDWR | os.O_APPEND)
-    # This write conflicts with an append that a read has shown.
     os.pwrite(files[0], b"w", SIZE)
-    os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+    append_during_stall(rig, "a", there)
     mappings[0][:4] = b"mine"
     with contextlib.suppress(OSError):
         os.close(os.dup(files[0]))
@@ -31,6 +32,6 @@ def saves_again(a, b, name, mappers):
 
 def run(rig):
     rig.start(latency="0")
-    a, b = rig.mount("a"), rig.mount("b")
-    assert saves_again(a, b, "alone", 1), "even a program that is alone cannot save its stores again"
-    rig.expect(saves_again(a, b, "shared", 2), "five fsyncs in a row failed, after one loss")
+    b, a = rig.mount("b"), rig.mount("a")
+    assert saves_again(rig, a, b, "alone", 1), "even a program that is alone cannot save its stores again"
+    rig.expect(saves_again(rig, a, b, "shared", 2), "five fsyncs in a row failed, after one loss")

@@ -1,8 +1,4 @@
-"""A truncation can leave up to a page of the bytes that it removed, if another mount stores to the page in which it cuts, and commits first.
-
-Cause: a truncation keeps what others write after the call. A mapped page is committed whole, and nothing in the store tells its stores from its filler.
-Possible fix: mark filler in the format, or commit only the stores of a file that another mount has open for writing.
-"""
+"""A truncation leaves none of the bytes that it removed, even if another mount stores to the page in which it cuts, and syncs first."""
 import mmap
 import os
 

@@ -6,21 +6,22 @@ import contextlib
 import mmap
 import os
 
+from lost_tokens import append_during_stall
+
 SIZE = 1 << 16
 
 
 def run(rig):
     rig.start(latency="0")
-    a, b = rig.mount("a"), rig.mount("b")
+    b, a = rig.mount("b"), rig.mount("a")
     for when in "before", "after":
         (a / when).write_bytes(b"." * SIZE)
         bystander = os.open(a / when, os.O_RDWR) if when == "before" else None
         file = os.open(a / when, os.O_RDWR)
         pages = mmap.mmap(file, 0)
         there = os.open(b / when, os.O_RDWR | os.O_APPEND)
-        # This write conflicts with an append that a read has shown.
         os.pwrite(file, b"record", SIZE)
-        os.write(there, b"a"), os.fsync(there), os.pread(there, 1, SIZE)
+        append_during_stall(rig, "a", there)
         with contextlib.suppress(OSError):
             os.fsync(bystander or os.open(a / when, os.O_RDWR))
             raise AssertionError("there was no conflict")

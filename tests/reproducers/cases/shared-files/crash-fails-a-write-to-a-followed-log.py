@@ -1,8 +1,4 @@
-"""A close fails with EIO after the steward's crash, if another mount has appended in its way and some mount has been reading the file's appends.
-
-Nobody has read the record that is in the way, so it could move.
-Cause: the reader needed no further lease to read on, and word of that could have been lost (journal/bugs/crash-fails-a-write-beside-appends.md).
-"""
+"""A close succeeds after the steward's crash, even if another mount has appended behind its write and some mount has been reading the file."""
 import os
 
 

@@ -1,9 +1,6 @@
-"""On healthy mounts, a deliberate overwrite of an appended record gives EIO, in a file where some commit has moved other appends. That record has never moved.
+"""On healthy mounts, a deliberate overwrite of an appended record succeeds, in a file where writes and appends have been mixed.
 
-Its offset was once the file's size, and then came (a) a move further on, (b) 15 overwrites that the mount did not see one by one, or (c) a truncation and a move.
-In (a) nobody has asked for that size: the mount's own commit left it. Each control leaves the move out.
-Cause: a file counts its moves but does not say where they were, so every size that a mount remembers is taken for overtaken (`fs/src/old_ends.rs`).
-Possible fix: mark the extents that have moved, and spare only those.
+Its offset was once the file's size, and then came (a) a write and an append further on, (b) 15 overwrites, or (c) a truncation. Each control leaves the append out.
 """
 import os
 import time

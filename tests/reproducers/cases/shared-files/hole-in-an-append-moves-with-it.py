@@ -1,8 +1,4 @@
-"""A hole that is punched in an appended record moves with it, when another mount closes an earlier write. Bytes that no call named are then zeros.
-
-A hole leaves no extent, so `Merge::of` sees only appends and moves them. It could refuse appends that have a gap.
-In the control zeros are written instead, and the earlier write is refused.
-"""
+"""A hole that is punched in an appended record stays at its offset when another mount closes an earlier write. In the control zeros are written instead."""
 import contextlib
 import ctypes
 import os

@@ -1,8 +1,4 @@
-"""A file that is cut short, but not emptied, keeps records that lay beyond the cut, if another mount's commit has moved them behind an append of its own.
-
-Cause: a chunk that the mount's changes have met may have lain before the cut, and must then be kept, and `Baseline` does not say where it lay.
-Possible fix: note the chunks that a truncation has met apart from those that writes have.
-"""
+"""A file that is cut short keeps no record that lay beyond the cut, even if another mount closes an earlier write and a later append first."""
 import os
 
 

@@ -1,21 +1,27 @@
-"""A rewrite that stays uncommitted while other mounts rewrite its file exactly 65,536 times still replaces the last of those whole.
+"""A stalled mount's rewrite or write replaces nothing that another mount has saved meanwhile, even if that has truncated the file exactly 65,536 times.
 
-A file's version counts rewrites in only 16 bits (crates/fs/src/lineage.rs).
+A file's version counts truncations in only 16 bits. With no stall, the last call wins and both closes succeed.
 """
+import contextlib
 import os
+
+from lost_tokens import stalled, succeeds
 
 TIMEOUT = 400
 
 
 def run(rig):
     rig.start(latency="0")
-    b, a = rig.mount("b"), rig.mount("a")
-    (b / "file").write_bytes(b"old")
-    writer = os.open(a / "file", os.O_WRONLY | os.O_TRUNC)
-    os.write(writer, b"mine")
-    for _ in range(65535):
-        os.truncate(b / "file", 0)
-    (b / "file").write_bytes(b"a longer rewrite")
-    os.close(writer)
-    found = (b / "file").read_bytes()
-    rig.expect(found == b"mine", f"the file is {found}")
+    b = rig.mount("b")
+    for name, flags, stalls, last in ("calm", os.O_TRUNC, False, b"longer"), ("rewrite", os.O_TRUNC, True, b"longer"), ("write", 0, True, b""):
+        # On a busy machine the stall can be long enough for a lapse, so each scene has its own mount.
+        a = rig.mount(name)
+        (b / name).write_bytes(b"old")
+        writer = os.open(a / name, os.O_WRONLY | flags)
+        os.pwrite(writer, b"mine", 0 if flags else 3)
+        with stalled(rig, name) if stalls else contextlib.nullcontext():
+            for _ in range(65535 if stalls else 1):
+                os.truncate(b / name, 0)
+            (b / name).write_bytes(last)
+        rig.expect(succeeds(os.close, writer) != stalls, f"{name}: the close had the wrong outcome")
+        rig.expect((found := (b / name).read_bytes()) == last, f"{name}: the file is {found}")

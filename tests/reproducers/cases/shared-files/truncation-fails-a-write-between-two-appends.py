@@ -1,8 +1,4 @@
-"""A write at a file's end fails at its close, if one mount appends just before and after it, and a third then commits an earlier `O_TRUNC` that removes nothing.
-
-After any truncation, two appends of one mount that meet at the old end are taken for one record (`may_continue_append` in `merge.rs`).
-The write could remember which chunk ended the file. The control has no `O_TRUNC`.
-"""
+"""A write at a file's end is saved, even if one mount appends just before and after it, and a third then closes an earlier `O_TRUNC`. The control has no `O_TRUNC`."""
 import os
 
 

@@ -1,7 +1,4 @@
-"""A truncation of over 262,144 fragments gives EIO at close, and loses the writes staged with it, if another mount overwrites some of the file first.
-
-It cannot note all that it found, and so cannot tell the other mount's bytes from the old ones (journal/bugs/wholesale-truncation-fails-beside-an-append.md).
-"""
+"""A truncation of over 262,144 fragments is saved, even if another mount overwrites some of the file before its close."""
 import os
 
 

@@ -1,7 +1,4 @@
-"""A write at a size that was shown on another mount replaces part of a closed record, if a third mount's close has moved that there meanwhile.
-
-The writer's mount never showed that size, so it cannot tell the write from a deliberate overwrite (journal/bugs/write-at-an-older-size-meets-a-moved-append.md).
-"""
+"""A write at a size that was shown on another mount replaces no part of a closed record, even if a third mount closes an earlier write meanwhile."""
 import contextlib
 import os
 

@@ -1,7 +1,6 @@
-"""A write at a file's end replaces part of another mount's closed append, if the writer also overwrites some of that record, and a third mount's close then moves it.
+"""A write at a file's end replaces no part of another mount's closed append, even if the writer also overwrites some of that record, and a third mount then closes an earlier write.
 
-A commit takes every chunk that its writes have met for one that it may replace, wherever that now lies (`Baseline::arrivals`). It could remember the range too.
-In the control nothing is overwritten, and the write at the end is refused.
+In the control nothing is overwritten.
 """
 import contextlib
 import os

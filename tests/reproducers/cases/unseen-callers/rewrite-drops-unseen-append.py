@@ -1,10 +1,11 @@
 """A rewrite's commit destroys no confirmed RWF_APPEND write, even if that came after a rival rewrite and its daemon could not inspect it.
 
-What a rival writes through its own descriptor, as a shell's `>` does, is replaced without an error. That is the control.
+Nor does it destroy what a later rewrite has written, as a shell's `>` does. No close fails.
 """
-import contextlib
 import os
 import subprocess
+
+from lost_tokens import succeeds
 
 
 def run(rig):
@@ -25,7 +26,6 @@ def run(rig):
             os.ftruncate(theirs, 0), os.fsync(theirs)
             os.pwritev(theirs, [b"record"], 0, os.RWF_APPEND)
         os.close(theirs)
-        with contextlib.suppress(OSError):
-            os.close(ours)
+        rig.expect(succeeds(os.close, ours), f"the close of the {name} file failed")
         found = (b / name).read_bytes()
-        rig.expect(found == b"ours" if name == "rewritten" else b"record" in found, f"the {name} file is {found}")
+        rig.expect(found == (b"their rewrite" if name == "rewritten" else b"record"), f"the {name} file is {found}")

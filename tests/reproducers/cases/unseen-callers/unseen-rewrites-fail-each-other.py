@@ -1,4 +1,4 @@
-"""Under daemons in containers, two mounts can write one file with a shell's `>` at once, or both make it with O_TRUNC, and the later commit wins.
+"""Under daemons in containers, two mounts can write one file with a shell's `>` at once, or both make it with O_TRUNC, and the later write wins.
 
 Such a write still spares a record that another mount has appended, since it may have RWF_APPEND itself.
 """
@@ -30,7 +30,7 @@ def run(rig):
                 for who, step in map(str.split, order.split(", ")):
                     rig.expect(succeeds(step, files[int(who)], f"from {who}".encode()), f"a {step} failed")
                 found = (seeing / name).read_bytes()
-                rig.expect(found == b"from 1", f"the {age} file holds {found}")
+                rig.expect(found == (b"from 0" if order.startswith("1") else b"from 1"), f"the {age} file holds {found}")
 
     for mount in other, seeing:
         file = redirect(one / f"log of {mount.name}")

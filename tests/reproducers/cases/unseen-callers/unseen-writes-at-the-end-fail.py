@@ -1,9 +1,6 @@
-"""Under a daemon in a container, a close fails with EIO because another mount wrote the same range at the end of the file.
+"""Under daemons in containers, two mounts can make a plain write at the offset where a file ends, and the later one wins.
 
-Two mounts make a plain write at the offset where the file ends, and close. The later commit should win, as it does if the daemons can see their
-callers, which is the control. Instead it is refused, and its bytes are lost.
-Cause: the daemons get the very same requests as in unseen-appends-at-the-end-overwrite, where the later commit must not win.
-No fix is possible: see journal/bugs/unseen-writes-at-the-end-fail.md.
+In the control the daemons can see their callers.
 """
 import os
 import subprocess

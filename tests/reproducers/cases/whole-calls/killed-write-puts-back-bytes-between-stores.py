@@ -1,4 +1,4 @@
-"""A killed `write` is taken back from between 40,000 stores: to earlier writes that are not yet committed, to filler, and to what another mount has written since."""
+"""A killed `write` is taken back from between 40,000 stores: to earlier writes and stores that are not yet committed, and to what another mount has written."""
 import ctypes
 import mmap
 import os
@@ -20,8 +20,7 @@ def run(rig):
     writer = subprocess.Popen([sys.executable, "-c", WRITER, a / "f"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     writer.stdout.readline()
     file, there = os.open(a / "f", os.O_RDWR), os.open(b / "f", os.O_WRONLY)
-    os.pwrite(file, b"e" * 20000, 0)
-    mapping, expected = mmap.mmap(file, MIB), bytearray(b"e" * 20000 + b"o" * 20000 + b"b" * 20000).ljust(MIB, b"o")
+    mapping, expected = mmap.mmap(file, MIB), bytearray(b"o" * MIB)
 
     def store(where, byte):
         mapping[where] = expected[where] = byte * len(expected[where])
@@ -29,6 +28,9 @@ def run(rig):
 
     store(slice(30000, 50000, 7), b"F")
     os.pwrite(there, b"b" * 20000, 40000), os.close(there)
+    os.pwrite(file, b"e" * 20000, 0)
+    expected[:20000], expected[40000:60000] = b"e" * 20000, b"b" * 20000
+    store(slice(35000, 55000, 11), b"G")
     before = os.fstat(file).st_mtime_ns
     writer.stdin.write(b"\n")
     while os.fstat(file).st_mtime_ns == before:
