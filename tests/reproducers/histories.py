@@ -5,10 +5,10 @@ A seed fixes a history's calls. `SEEDS=1000-3000` in the environment runs those 
 import ctypes
 import fcntl
 import hashlib
-import multiprocessing
 import os
 import random
-from concurrent.futures import ProcessPoolExecutor
+import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 STEPS = 40
 PUNCH_HOLE_AND_KEEP_SIZE = 3
@@ -46,6 +46,7 @@ def punch(descriptor, at, length):
 
 def store(descriptor, at, data):
     """Python's own mappings close a duplicate of the descriptor, which would commit."""
+    os.fstat(descriptor)  # A program learns the size before it maps a file, and so does its kernel.
     address = libc.mmap(None, at + len(data), 3, 1, descriptor, 0)
     ctypes.memmove(address + at, data, len(data))
     libc.munmap(address, at + len(data))
@@ -107,11 +108,11 @@ class File:
 
 
 class History:
-    def __init__(self, seed, mounts, disk, reach):
+    def __init__(self, seed, mounts, disk, reach, changes):
         self.seed, self.mounts, self.disk, self.reach = seed, mounts, disk, reach
         self.chance, self.trace, self.step = random.Random(seed), [], 1
         # Each history leaves some kinds of call out, so that the rest meet more often.
-        self.changes = self.chance.sample(CHANGES, self.chance.randint(3, len(CHANGES)))
+        self.changes = self.chance.sample(changes, self.chance.randint(3, len(changes)))
         self.others = self.chance.sample(OTHERS, self.chance.randint(2, len(OTHERS)))
         first = self.data()
         for root in mounts[0], disk:
@@ -229,14 +230,27 @@ class History:
         return file.note_commit(mount)
 
 
-def play(seed, mounts, disk, reach):
-    """Returns what went wrong, if anything."""
-    history = History(seed, mounts, disk, reach)
+def in_own_process(work, *arguments):
+    """Returns what went wrong, if anything. A history has its own locks and descriptors, and may die of SIGBUS."""
+    with open(os.memfd_create("finding"), "w+") as finding:
+        if not (child := os.fork()):
+            try:
+                finding.write(work(*arguments) or ""), finding.flush()
+                os._exit(0)
+            except BaseException:
+                traceback.print_exc()
+                os._exit(1)
+        status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        return f"it ended with status {status}" if status else os.pread(finding.fileno(), 300, 0).decode()
+
+
+def play(seed, mounts, disk, reach, changes):
+    history = History(seed, mounts, disk, reach, changes)
     try:
         history.play()
     except (Differs, OSError) as error:
-        print(f"seed {seed}: {error}", *history.trace, sep="\n  ", flush=True)
-        return f"seed {seed}: {str(error)[:200]}"
+        os.write(1, "\n  ".join([f"\nseed {seed}: {error}", *history.trace]).encode())
+        return str(error)
     return None
 
 
@@ -245,9 +259,11 @@ def compare_with_disk(rig, count, reach, side_by_side, contained=False):
     rig.start(latency="2")
     mounts, disk = [rig.mount(name, prefix=rig.container() if contained else ()) for name in "abc"], rig.home / "disk"
     disk.mkdir()
-    with ProcessPoolExecutor(side_by_side, multiprocessing.get_context("fork")) as pool:
-        outcomes = [pool.submit(play, seed, mounts, disk, reach) for seed in seeds(count)]
-        failures = [str(it.exception() or it.result()) for it in outcomes if it.exception() or it.result()]
+    # A daemon that cannot inspect a call cannot tell RWF_APPEND from a write at the size that its kernel last knew.
+    changes = [kind for kind in CHANGES if not (contained and kind == "flagged_append")]
+    with ThreadPoolExecutor(side_by_side) as pool:
+        outcomes = {seed: pool.submit(in_own_process, play, seed, mounts, disk, reach, changes) for seed in seeds(count)}
+    failures = [f"seed {seed}: {it.result()}" for seed, it in outcomes.items() if it.result()]
     if not rig.expect(not failures, f"{len(failures)} of {len(outcomes)} histories differ from the local disk, as in {failures[:2]}"):
         return
     for name in "abc":

@@ -16,8 +16,10 @@ def run(rig):
     writer = os.open(b / "file", os.O_WRONLY)
     os.write(writer, b"refused")
     os.pwrite(writer, b"over", 20_000)
-    append_during_stall(rig, "b", os.open(a / "file", os.O_WRONLY | os.O_APPEND))
     assert view[:] == b"refused.."
+    append_during_stall(rig, "b", os.open(a / "file", os.O_WRONLY | os.O_APPEND))
+    # The stall has taken the page away. Filling it again may be what finds the conflict.
+    assert view[:] in (b"refused..", b"first....")
     try:
         os.close(writer)
     except OSError:

@@ -46,7 +46,7 @@ SCENES = {
     "write, truncation": (write(b"aa", 6), cut(4), False, b"0123"),
     "write, rewrite": (write(b"aa", 0), rewrite(b"bb"), False, b"bb"),
     "hole, write in it": (hole(0, 4), write(b"bb", 1), False, b"0bb3456789"),
-    "truncation, write before it": (cut(4), write(b"bb", 0), False, b"bb23456789"),
+    "truncation, write beyond it": (cut(4), write(b"bb", 6), False, b"012345bb89"),
     "truncation, append": (cut(4), append(b"bb"), False, OLD + b"bb"),
     "truncation, longer truncation": (cut(4), cut(20), False, OLD + bytes(10)),
     "rewrite, append": (rewrite(b"aa"), append(b"bb"), False, OLD + b"bb"),
