@@ -225,16 +225,6 @@ without "fix for survivors that are all suspended" survivors_that_have_all \
     coordination 's/{ resuming.count() }/{ 0 * resuming.count() }/'
 without "fix for a deposed steward's missing object" does_not_call_an_object_missing \
     coordination 's/state.has_read_lease() && self.liveness/(true || state.has_read_lease()) \&\& self.liveness/'
-without "a sealed mount's files count as read" that_have_been_read \
-    coordination 's/true => self.table.keys_of(seat)/true => self.table.keys_of(seat)[..0].to_vec()/'
-without "a join names the reads that may be unheard" that_have_been_read \
-    coordination 's/if !join.unheard.is_empty()/if false \&\& !join.unheard.is_empty()/'
-without "a read of appends needs the guard" that_have_been_read \
-    coordination 's/self.need(guard_of(ino), Mode::Shared);/let _ = ino;/'
-without "a handover leaves no gap in the reports" that_nobody_has_read \
-    coordination 's/self.next.map(ReportId::first_of_next_term)/self.next/'
-without "an answer during a handover proves nothing" read_during_a_handover \
-    coordination 's/if !self.is_handing_over {/if true {/'
 without "an unmount answers for a lost unlock" has_taken_an_unlock \
     coordination 's/match state.lost.is_empty() {/match state.lost.values().all(|it| *it == Loss::Lock) {/'
 without "an fsync doubts a file that it carried" only_if_the_file_survives \

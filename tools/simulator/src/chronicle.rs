@@ -1,7 +1,8 @@
 //! The record of the run on this thread: its history, and all that the mounts logged.
 //!
 //! Some of the mounts' log events name batches. They tell the judge which changes to expect to
-//! survive, which only saves it a search: a wrong hint makes a run fail, never pass.
+//! survive, and others say when staged edits are committed or dropped. That only saves it a search:
+//! a wrong hint makes a run fail, never pass.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -9,16 +10,21 @@ use std::fmt::{self, Write};
 use std::sync::Once;
 use std::time::Duration;
 
-use tarn_format::{BatchId, WriterId};
+use tarn_format::{BatchId, Ino, WriterId};
+use tarn_fs::Writes;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span;
 
-use crate::history::{Event, Fact, Glimpse, ProcessId, Returned};
+use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned, Staged};
 
 /// The process that the simulator's own events belong to.
 pub(crate) const NOBODY: ProcessId = 0;
+
+/// What a mount logs at the two ends that staged edits can come to.
+pub(crate) const COMMITTED: &str = "committed what was staged";
+pub(crate) const DROPPED: &str = "dropped what was staged";
 
 thread_local! {
     static CURRENT: RefCell<Chronicle> = RefCell::default();
@@ -41,6 +47,7 @@ pub(crate) struct Chronicle {
     listed: BTreeMap<WriterId, u64>,
     /// The calls whose changes each process has yet to make again.
     to_redo: BTreeMap<ProcessId, VecDeque<Returned>>,
+    staged: BTreeMap<(ProcessId, Ino), Vec<Staged>>,
     awaited: Vec<(&'static str, oneshot::Sender<ProcessId>)>,
 }
 
@@ -71,16 +78,23 @@ pub(crate) fn position() -> (usize, Duration) {
     CURRENT.with_borrow(|chronicle| (chronicle.history.len(), chronicle.now()))
 }
 
-/// The [`position`] at which `process` last logged `text`, if that was not before `earliest`.
-pub(crate) fn position_of(
+/// The edits of `ino` that `process` has neither committed nor dropped.
+pub(crate) fn staged(process: ProcessId, ino: Ino) -> Vec<Staged> {
+    CURRENT.with_borrow(|it| it.staged.get(&(process, ino)).cloned().unwrap_or_default())
+}
+
+/// Where `process` last made a call that `is_wanted`, if that was not before `earliest`.
+pub(crate) fn last_call(
     process: ProcessId,
-    text: &str,
     earliest: usize,
-) -> Option<(usize, Duration)> {
+    is_wanted: impl Fn(&Call) -> bool,
+) -> Option<usize> {
     CURRENT.with_borrow(|chronicle| {
-        let mut lines = chronicle.lines.iter().rev().take_while(|line| line.position >= earliest);
-        let line = lines.find(|line| line.process == process && line.text == text)?;
-        Some((line.position, line.at))
+        let is_it = |event: &Event| {
+            matches!(&event.fact, Fact::Returned(it)
+                if event.process == process && it.repeats.is_none() && is_wanted(&it.call))
+        };
+        Some(earliest + chronicle.history[earliest..].iter().rposition(is_it)?)
     })
 }
 
@@ -147,7 +161,34 @@ impl Chronicle {
     }
 
     fn record(&mut self, process: ProcessId, fact: Fact) {
+        if let Fact::Returned(Returned {
+            call: Call::Stage(ino, edit), answer: Ok(_), began, ..
+        }) = &fact
+        {
+            let at = self.history.len();
+            // A write that has given up waiting goes by what its mount knew when it began.
+            let looked_at = if self.now() - began.1 < Writes::PATIENCE { at } else { began.0 };
+            let staged = Staged { edit: edit.clone(), maker: process, at, looked_at };
+            self.staged.entry((process, *ino)).or_default().push(staged);
+        }
+        if matches!(fact, Fact::Lapsed) {
+            self.staged.retain(|(maker, _), _| *maker != process);
+        }
         self.history.push(Event { at: self.now(), process, fact });
+    }
+
+    /// Records the end of what is staged of `ino`, unless a test has staged that behind the history's back.
+    fn end_staging(&mut self, process: ProcessId, ino: Ino, is_committed: bool) {
+        let Some(edits) = self.staged.remove(&(process, ino)) else { return };
+        let (call, batch) = match is_committed {
+            true => (Call::Commit(ino, edits), self.last_batch.take()),
+            false => (Call::Refuse(ino, edits), None),
+        };
+        let (answer, began) = (Ok(Answer::Done), (self.history.len(), self.now()));
+        self.record(
+            process,
+            Fact::Returned(Returned { call, answer, began, batch, repeats: None }),
+        );
     }
 
     /// A writer has resumed after its batch `survived`. It will use the later names again, so the
@@ -186,11 +227,13 @@ impl Chronicle {
         self.record(process, Fact::Returned(Returned { began, batch, ..call }));
     }
 
-    fn hear(&mut self, Fields { text, writer, sequence }: Fields) {
+    fn hear(&mut self, Fields { text, writer, sequence, ino }: Fields) {
         let process = self.running;
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
             "made a change" => return self.last_batch = Some(batch),
+            text if text.starts_with(COMMITTED) => self.end_staging(process, Ino(ino), true),
+            text if text.starts_with(DROPPED) => self.end_staging(process, Ino(ino), false),
             "made a lost change again" => return self.redo(process),
             "resuming after the batches that survived" => self.resume(process, batch),
             "carrying a batch" => return self.record(process, Fact::Carried(batch)),
@@ -231,6 +274,7 @@ struct Fields {
     text: String,
     writer: u32,
     sequence: u64,
+    ino: u64,
 }
 
 impl Visit for Fields {
@@ -238,6 +282,10 @@ impl Visit for Fields {
         match field.name() {
             "writer" => self.writer = value as u32,
             "sequence" => self.sequence = value,
+            "ino" => {
+                self.ino = value;
+                self.record_debug(field, &value);
+            }
             _ => self.record_debug(field, &value),
         }
     }

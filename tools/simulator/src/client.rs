@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
     AttributeChanges, Author, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position,
-    Result, Stat, Timing, Trusted, Writes,
+    Result, Stat, Timing, Trusted,
 };
 
 use crate::chronicle;
@@ -24,8 +24,8 @@ pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
     pub(crate) filesystem: Arc<Filesystem>,
     async_close: bool,
-    /// The files that are being edited or read. One program at a time does either, because the
-    /// history does not describe staged writes.
+    /// The files that are being edited or read. One program at a time does either, so that the
+    /// history can say which edits a read should show.
     claimed: Arc<Mutex<BTreeSet<Ino>>>,
     /// The directories that it has looked up.
     directories: Arc<Mutex<BTreeSet<Ino>>>,
@@ -125,21 +125,22 @@ impl Client {
 
     pub(crate) async fn read(&self, file: File) -> Result<()> {
         self.claim(file.ino)?;
-        (self.read_staged(file, Vec::new()).await, self.claimed.lock().remove(&file.ino)).0
+        (self.read_claimed(file).await, self.claimed.lock().remove(&file.ino)).0
     }
 
-    async fn read_staged(&self, file: File, edits: Vec<Edit>) -> Result<()> {
-        let is_patch =
-            !edits.iter().any(|edit| matches!(edit, Edit::Truncate(_) | Edit::Append(_)));
-        let read = async move |client: Self| {
-            let excerpt = client.filesystem.reads.read(file.handle, 0, u32::MAX).await?;
-            // No program is shown these bytes, and whether appends may move depends on who has read them.
-            match excerpt.is_floating && is_patch {
-                true => Ok(Answer::Unsettled),
-                false => Ok(Answer::Content(Data(excerpt.bytes))),
+    async fn read_claimed(&self, file: File) -> Result<()> {
+        let (client, began) = (self.clone(), chronicle::position());
+        let edits = chronicle::staged(self.process.id, file.ino);
+        let read = async move {
+            let excerpt = client.filesystem.reads.read(file.handle, 0, u32::MAX).await;
+            let answer = excerpt.map(|it| Answer::Content(Data(it.bytes)));
+            // Nothing says whether the read came before such a loss.
+            if edits.is_empty() || !client.has_refused(file) {
+                client.record(Call::Read(file.ino, edits), answer.clone(), began);
             }
+            answer.map(drop)
         };
-        self.submit(Call::Read(file.ino, edits), read).await.map(drop)
+        self.process.run(read).await.unwrap_or(Err(DEAD))
     }
 
     pub(crate) async fn sync(&self, file: File, before: usize) -> Result<()> {
@@ -161,38 +162,27 @@ impl Client {
         let opened = self.open(ino, true).await;
         let file = opened.inspect_err(|_| _ = self.claimed.lock().remove(&ino))?;
         // After a failure the file stays open and claimed, so that nothing commits half the edits.
-        let mut made = Vec::new();
         for edit in edits {
-            let (staged, position) = tokio::sync::oneshot::channel();
-            made.push(edit.clone());
-            let stage = async move |client: Self| {
-                let began = chronicle::position();
-                let is_removal = matches!(edit, Edit::Punch(..) | Edit::Truncate(_));
-                client.stage(file, edit).await?;
-                // A removal takes effect before it waits to work out what room it has freed.
-                let removal = format!("staged a removal from {ino:?}");
-                let (ended, now) = chronicle::position_of(client.process.id, &removal, began.0)
-                    .unwrap_or_else(chronicle::position);
-                // A write that has given up waiting goes by what its mount knew when it began. No removal gives up.
-                let has_looked = is_removal || now - began.1 < Writes::PATIENCE;
-                let _ = staged.send(if has_looked { ended } else { began.0 });
-                Ok(Answer::Done)
-            };
-            self.submit_edits(file, Call::Stage(ino), &made[..made.len() - 1], stage).await?;
-            made.push(Edit::MadeAt(self.process.id, position.await.map_err(|_| DEAD)?));
+            let call = Call::Stage(ino, edit.clone());
+            self.submit_edits(file, call, async move |client| client.stage(file, edit).await)
+                .await?;
         }
         dawdling.await;
         if matches!(finish, Finish::Sync) {
-            let _ = self.read_staged(file, made.clone()).await;
+            let _ = self.read_claimed(file).await;
         }
-        let (committed, position) = tokio::sync::oneshot::channel();
-        let commit = async move |client: Self| {
+        let flush = async move |client: Self| {
             client.filesystem.commits.commit(file.handle).await?;
-            let _ = committed.send(chronicle::position().0 + 1);
+            let left = chronicle::staged(client.process.id, ino);
+            if !left.is_empty() {
+                chronicle::violation(format!("durability: a close left out {left:?}"));
+            }
             Ok(Answer::Done)
         };
-        self.submit_edits(file, Call::Commit(ino, made.clone()), &made, commit).await?;
-        let before = position.await.map_err(|_| DEAD)?;
+        self.submit_edits(file, Call::Flush(ino), flush).await?;
+        let is_commit = |call: &Call| matches!(call, Call::Commit(it, _) if *it == ino);
+        let committed = chronicle::last_call(self.process.id, file.opened, is_commit);
+        let before = committed.map_or(0, |position| position + 1);
         drop(staging);
         let outcome = match finish {
             Finish::Close => {
@@ -207,24 +197,28 @@ impl Client {
         outcome
     }
 
-    /// Makes a call on a file that has `edits` staged. If it drops them for a conflict, that is
-    /// recorded in its place, and the file is closed.
+    /// Whether the mount has dropped edits of this open file.
+    fn has_refused(&self, file: File) -> bool {
+        let is_refusal = |call: &Call| matches!(call, Call::Refuse(it, _) if *it == file.ino);
+        chronicle::last_call(self.process.id, file.opened, is_refusal).is_some()
+    }
+
+    /// Makes a call on a file that is being edited. If edits have been dropped for a conflict, that
+    /// stands in its place, and the file is closed.
     async fn submit_edits<F: Future<Output = Result<Answer>> + Send>(
         &self,
         file: File,
         call: Call,
-        edits: &[Edit],
         work: impl FnOnce(Self) -> F + Send + 'static,
     ) -> Result<()> {
-        let (client, began, edits) = (self.clone(), chronicle::position(), edits.to_vec());
+        let (client, began) = (self.clone(), chronicle::position());
         let work = async move {
             let answer = work(client.clone()).await;
-            let is_refused = answer == Err(Errno(libc::EIO))
-                && !edits.is_empty()
-                && !client.filesystem.commits.has_staged(file.handle);
-            match is_refused {
-                true => client.record(Call::Refuse(file.ino, edits), Ok(Answer::Done), began),
-                false => client.record(call, answer.clone(), began),
+            let is_refused = client.has_refused(file);
+            if !is_refused {
+                client.record(call, answer.clone(), began);
+            } else if answer.is_ok() && matches!(call, Call::Stage(..)) {
+                chronicle::violation(format!("durability: {call:x?} followed a loss"));
             }
             (answer, is_refused)
         };
@@ -292,7 +286,6 @@ impl Client {
             Edit::Append(data) => filesystem.writes.write(handle, Position::End, data.0).await?,
             Edit::Punch(at, length) => filesystem.writes.punch_hole(handle, at, length).await?,
             Edit::Truncate(size) => filesystem.writes.truncate(handle, size).await?,
-            Edit::MadeAt(..) => {}
         }
         Ok(Answer::Done)
     }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,18 +27,20 @@ pub(crate) enum Call {
     RemoveDirectory(Name),
     Rename(Name, Name, RenameMode),
     SetMode(Ino, u16),
-    /// All of a file's staged edits.
-    Commit(Ino, Vec<Edit>),
+    /// All of a file's staged edits. It is no program's call, but comes within one, or at a recall.
+    Commit(Ino, Vec<Staged>),
     /// Finding that a file's staged edits conflict with another mount's commit, and dropping them.
-    Refuse(Ino, Vec<Edit>),
+    Refuse(Ino, Vec<Staged>),
     Lookup(Name),
     Stat(Ino),
     List(Ino),
     Open(Ino),
     /// All of an open file, with these edits staged.
-    Read(Ino, Vec<Edit>),
+    Read(Ino, Vec<Staged>),
     /// An edit of an open file, which has no effect until its commit.
-    Stage(Ino),
+    Stage(Ino, Edit),
+    /// Has a file's staged edits committed, if a recall has not yet.
+    Flush(Ino),
     /// By this owner.
     Lock(Ino, u64),
     Unlock(Ino, u64),
@@ -66,9 +69,17 @@ pub(crate) enum Edit {
     Append(Data),
     Truncate(u64),
     Punch(u64, u64),
-    /// Says who made the edit before this one, and at which position in the history. What other
-    /// mounts have committed since then came after that edit.
-    MadeAt(ProcessId, usize),
+}
+
+/// An edit that its mount has accepted.
+#[derive(Clone, Debug)]
+pub(crate) struct Staged {
+    pub(crate) edit: Edit,
+    pub(crate) maker: ProcessId,
+    /// Where in the history its call returned.
+    pub(crate) at: usize,
+    /// It knew of every commit before this position.
+    pub(crate) looked_at: usize,
 }
 
 /// What a call returned.
@@ -85,8 +96,6 @@ pub(crate) enum Answer {
     },
     Names(Vec<(String, Ino)>),
     Content(Data),
-    /// The staged edits meet another mount's appends, and must be committed before they can be read.
-    Unsettled,
 }
 
 /// Bytes that print briefly.
@@ -177,7 +186,8 @@ impl Call {
             | Self::Stat(ino)
             | Self::List(ino)
             | Self::Open(ino)
-            | Self::Stage(ino)
+            | Self::Stage(ino, _)
+            | Self::Flush(ino)
             | Self::Read(ino, _) => vec![*ino],
             _ => self.changed_directories(),
         }
@@ -201,6 +211,22 @@ impl Call {
             | Self::RemoveDirectory(name) => vec![name.0],
             Self::Rename(from, to, _) => vec![from.0, to.0],
             _ => Vec::new(),
+        }
+    }
+}
+
+impl Edit {
+    pub(crate) fn is_append(&self) -> bool {
+        matches!(self, Self::Append(_))
+    }
+
+    /// An append replaces nothing.
+    pub(crate) fn replaces(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Write(offset, Data(data)) => Some(*offset..offset + data.len() as u64),
+            Self::Truncate(size) => Some(*size..u64::MAX),
+            Self::Punch(offset, length) => Some(*offset..offset + length),
+            Self::Append(_) => None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod lapses;
 mod locks;
 mod progress;
 mod sharing;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +33,7 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
         ("answers", answers::judge(chronicle)),
         ("durability", durability::judge(chronicle)),
         ("sharing", sharing::judge(chronicle)),
+        ("tokens", tokens::judge(chronicle)),
         ("absences", absences::judge(chronicle)),
         ("lapse", lapses::judge(chronicle)),
         ("directory times", directories::judge(chronicle)),

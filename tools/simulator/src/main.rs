@@ -14,7 +14,7 @@ const COUNTED: [&str; 24] = [
     "as a ReadOnlyMount",
     "the volume is paused",
     "will read the lanes",
-    "would destroy what another mount",
+    "dropped what was staged",
     "its mount is leaving",
     "landed in a deleted slot",
     " strikes process",
@@ -56,6 +56,9 @@ enum Command {
         /// Give each volume a fast log.
         #[arg(long)]
         fast_log: bool,
+        /// Have every program change one file.
+        #[arg(long)]
+        contested: bool,
     },
     /// Prints one seed's plan, log and history.
     Show {
@@ -64,6 +67,9 @@ enum Command {
         /// Give the volume a fast log.
         #[arg(long)]
         fast_log: bool,
+        /// Have every program change one file.
+        #[arg(long)]
+        contested: bool,
     },
 }
 
@@ -77,11 +83,11 @@ struct Totals {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { count, from, threads, fast_log } => {
-            run_range(from, count, threads, fast_log)
+        Command::Run { count, from, threads, fast_log, contested } => {
+            run_range(from, count, threads, |seed| plan_of(seed, fast_log, contested))
         }
-        Command::Show { seed, fast_log } => {
-            let plan = plan_of(seed, fast_log);
+        Command::Show { seed, fast_log, contested } => {
+            let plan = plan_of(seed, fast_log, contested);
             let outcome = run(&plan, seed);
             println!("{plan:?}\n{}{}", outcome.transcript(), outcome.violations.join("\n"));
             outcome.violations.is_empty()
@@ -90,16 +96,17 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn plan_of(seed: u64, fast_log: bool) -> Plan {
-    if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) }
+fn plan_of(seed: u64, fast_log: bool, contested: bool) -> Plan {
+    let plan = if fast_log { Plan::with_fast_log_from_seed(seed) } else { Plan::from_seed(seed) };
+    if contested { plan.with_one_contested_file() } else { plan }
 }
 
-fn run_range(first: u64, count: u64, threads: usize, fast_log: bool) -> bool {
+fn run_range(first: u64, count: u64, threads: usize, plan_of: impl Fn(u64) -> Plan + Sync) -> bool {
     let (next, totals) = (AtomicU64::new(first), Mutex::new(Totals::default()));
     let work = || {
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < first + count) {
-            let outcome = run(&plan_of(seed, fast_log), seed);
+            let outcome = run(&plan_of(seed), seed);
             outcome.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
             let mentions = COUNTED.map(|words| (words, outcome.mentions(words)));
             let mut totals = totals.lock();

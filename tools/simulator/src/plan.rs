@@ -185,6 +185,15 @@ impl Plan {
         plan
     }
 
+    /// Has every program do nothing but change and read one file.
+    #[must_use]
+    pub fn with_one_contested_file(mut self) -> Self {
+        use Activity::*;
+        self.workload.activities = vec![Jumble, Jumble, Jumble, Rewrite, Append, Read];
+        (self.workload.names, self.workload.depth) = (1, 0.0);
+        self
+    }
+
     /// Has the mounts sharing one lane, and all working, when the first strike listed comes.
     #[must_use]
     pub fn with_rush(mut self) -> Self {

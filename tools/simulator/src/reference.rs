@@ -9,7 +9,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 
 use self::file::File;
-use crate::history::{Answer, Call, Edit, Name, ProcessId, Returned};
+use crate::history::{Answer, Call, Name, ProcessId, Returned};
 
 /// The mode of everything that is made, the root included.
 pub(crate) const MODE: u16 = 0o755;
@@ -40,11 +40,6 @@ impl Occasion {
     pub(crate) fn of(returned: &Returned, process: ProcessId, position: usize) -> Self {
         Self { process, position, first_position: returned.repeats.unwrap_or(position) }
     }
-
-    /// Since when `process` has been able to see the change.
-    fn for_process(self, process: ProcessId) -> usize {
-        if process == self.process { self.first_position } else { self.position }
-    }
 }
 
 impl Inode {
@@ -71,11 +66,6 @@ impl Reference {
 
     pub(crate) fn contains(&self, ino: Ino) -> bool {
         self.inodes.contains_key(&ino)
-    }
-
-    /// Whether `edits` would write where other mounts have appended since.
-    pub(crate) fn meets_appends(&self, ino: Ino, edits: &[Edit]) -> bool {
-        self.inodes.get(&ino).is_some_and(|inode| inode.file.may_refuse(edits))
     }
 
     /// What `call` should return, without carrying it out. A new inode is given the number `new`.

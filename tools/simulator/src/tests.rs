@@ -12,11 +12,11 @@ mod newcomers;
 mod operations;
 mod orphans;
 mod polling;
-mod read_appends;
 mod seals;
 mod slow_stores;
 mod stalls;
 mod standing_aside;
+mod tokens;
 mod witnesses;
 
 use std::sync::Arc;

@@ -74,10 +74,12 @@ pub enum Activity {
     Sync,
     /// Collects garbage.
     Collect,
+    /// Changes a file in several ways, and takes its time to commit them.
+    Jumble,
 }
 
 impl Activity {
-    /// Every activity.
+    /// Every everyday activity.
     pub const ALL: [Self; 18] = {
         use Activity::*;
         [
@@ -139,6 +141,16 @@ impl Job {
         self.numbers_issued.fetch_add(1, Ordering::Relaxed)
     }
 
+    fn edit(&self) -> Edit {
+        let at = self.dice.between(0, 600);
+        match self.dice.between(0, 7) {
+            0..3 => Edit::Write(at, self.data()),
+            3..6 => Edit::Append(self.data()),
+            6 => Edit::Truncate(at),
+            _ => Edit::Punch(at, self.dice.between(1, 100)),
+        }
+    }
+
     fn data(&self) -> Data {
         let (count, bytes) = self.workload.large_writes;
         let is_large = self.dice.chance(0.05)
@@ -181,6 +193,12 @@ impl Program {
                 let hole = Edit::Punch(dice.between(0, at - 50), dice.between(1, 50));
                 let edits = [Edit::Write(at, job.data()), hole];
                 return self.edit(self.find_or_make(name).await?, edits.into()).await;
+            }
+            Activity::Jumble => {
+                let edits = (0..dice.between(1, 4)).map(|_| job.edit()).collect();
+                let dawdling = sleep(dice.millis(0, dice.pick(&[0, 50, 1500])));
+                let ino = self.find_or_make(name).await?;
+                return client.edit(ino, edits, dawdling, self.finish()).await;
             }
             Activity::Append => return self.append(self.find_or_make(name).await?).await,
             Activity::Create => return self.create(name.0).await.map(drop),
@@ -251,9 +269,12 @@ impl Program {
     }
 
     async fn edit(&self, ino: Ino, edits: Vec<Edit>) -> Result<()> {
+        self.client.edit(ino, edits, self.dawdle(), self.finish()).await
+    }
+
+    fn finish(&self) -> Finish {
         use Finish::*;
-        let finish = self.job.dice.pick(&[Close, Close, Close, Sync, Release]);
-        self.client.edit(ino, edits, self.dawdle(), finish).await
+        self.job.dice.pick(&[Close, Close, Close, Sync, Release])
     }
 
     async fn append_under_lock(&self) -> Result<()> {

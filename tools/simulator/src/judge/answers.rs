@@ -151,9 +151,6 @@ impl<'a> Replay<'a> {
                 let counts_links = self.is_calm || !tree.is_directory(call.inodes()[0]) || l == 0;
                 *mode == m && (*links == l || !counts_links) && (size.is_none() || *size == s)
             }
-            (Ok(Answer::Unsettled), _) => {
-                matches!(call, Call::Read(ino, edits) if tree.meets_appends(*ino, edits))
-            }
             (answer, expected) => *answer == expected,
         }
     }

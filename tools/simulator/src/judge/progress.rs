@@ -53,7 +53,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                 let stall = event.at.saturating_sub(returned.began.1.max(disturbed_at));
                 let why = match (&returned.call, &returned.answer) {
                     (_, Err(Errno(libc::EIO))) => "an unharmed mount failed",
-                    (Call::Read(ino, _) | Call::Commit(ino, _), Err(_))
+                    (Call::Read(ino, _) | Call::Flush(ino), Err(_))
                         if made.contains(ino) && !excuses.unattended.contains(&event.process) =>
                     {
                         "an open file was reclaimed"

@@ -17,7 +17,6 @@ use crate::machine::store::Outage;
 use crate::run::simulate;
 use crate::{Plan, chronicle, workload};
 
-/// The history does not describe a commit inside another call, so this checks for itself.
 #[test]
 fn unlocking_commits_what_is_staged() {
     let mut seen = None;
