@@ -63,9 +63,9 @@ fn check_provenance(case: &Case, verdict: &mut Verdict, reader: &Operation) {
             let in_place = match (&write.action, write.action.slot()) {
                 (_, Some((slot, size))) => at == slot * size + offset,
                 (Action::Append { .. }, _) => true,
-                // It wrote more, but cut that off before committing.
-                (Action::Rewrite { size, .. }, _) => {
-                    at == offset && position <= rewrites::uncut_length(case, write).unwrap_or(*size)
+                // It wrote more, but cut that off.
+                (Action::Rewrite { .. }, _) => {
+                    at == offset && Some(position) <= rewrites::reach(case, write, reader)
                 }
                 _ => at == offset,
             };

@@ -1,27 +1,45 @@
-//! Rules for files that are truncated and written in one commit, by one thread of each mount.
+//! Rules for files that are truncated and written in place, by one thread of each mount.
 //!
-//! A read that overlaps a rewrite may mix two versions, but never finds the file empty.
+//! A rewrite is one commit, unless another mount's rewrite recalls the file's token between two of its calls.
+//! Their calls then interleave, as on a local disk. A read that overlaps a rewrite may mix two versions.
 
 use std::collections::HashSet;
 
 use super::{check_freshness, excerpt, pieces_read, writer};
 use crate::history::content::{Origin, Stretch};
-use crate::history::{Action, Manner, Operation, Shrink, Time};
+use crate::history::{Action, Manner, Operation, SECOND, Shrink, Time};
 use crate::judge::{Case, Promise, Verdict};
 
 const PAGE: u64 = 4_096;
+/// How long a mount that has emptied a file may keep its token from another.
+const GRACE: Time = SECOND;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation]) {
     let writes: Vec<_> = operations.iter().copied().filter(|it| it.action.is_change()).collect();
+    let recalled: Vec<_> = writes.iter().copied().filter(|it| may_be_split(case, it)).collect();
     let (mut reads, mut mixtures_seen) = (Vec::new(), HashSet::new());
     for reader in operations {
         let Some(pieces) = pieces_read(reader) else { continue };
-        reads.push((*reader, excerpt(pieces, 0, 1)));
-        check_zeros(verdict, reader, pieces, &writes);
-        let Some(write) = pieces.first().and_then(|piece| writer(case, piece)) else { continue };
-        let Some(expected) = finished(write) else { continue };
+        let owed = writes.iter().rfind(|write| write.is_owed_at(reader.start));
+        let since = owed.map_or(Time::MIN, |write| write.start);
+        let is_met = |it: &&Operation| it.start <= reader.end && it.settled() >= since;
+        let met: Vec<_> = writes.iter().copied().filter(is_met).collect();
+        // Changes that have lost their token are not committed over a later truncation.
+        let split: Vec<_> =
+            recalled.iter().copied().filter(is_met).filter(|it| it.end >= since).collect();
+        let first = pieces.first().and_then(|piece| writer(case, piece));
+        let may_be_emptied = |it: &&Operation| {
+            shape(it).is_some_and(|it| it.shrink == Shrink::OnOpen) && it.settled() >= reader.start
+        };
+        if first.is_some() || !split.iter().any(may_be_emptied) {
+            reads.push((*reader, excerpt(pieces, 0, 1)));
+        }
+        check_zeros(verdict, reader, pieces, &met, &split);
+        let Some((write, expected)) = first.zip(first.and_then(finished)) else { continue };
         if !writes.iter().any(|write| write.overlaps(reader)) {
-            let whole = expected == pieces || is_uncut(case, write, pieces, &writes);
+            let whole = expected == pieces
+                || is_uncut(case, write, pieces, &writes)
+                || (!split.is_empty() && is_interleaved(case, pieces, &met));
             // A rewrite may land late, or be lost, during one read but not during two.
             let disturbed = case.timeline.is_disturbed(reader.start, reader.end);
             let kept = whole || disturbed && mixtures_seen.insert(pieces);
@@ -33,19 +51,73 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict, operations: &[&Operation
     check_freshness(case, verdict, &writes, &reads);
 }
 
+#[derive(Clone, Copy)]
+struct Shape {
+    size: u64,
+    /// With its hole.
+    end: u64,
+    /// Before it shrinks the file.
+    written: u64,
+    shrink: Shrink,
+}
+
+fn shape(write: &Operation) -> Option<Shape> {
+    let Action::Rewrite { size, hole, shrink, .. } = write.action else { return None };
+    Some(Shape { size, end: size + hole, written: shrink.length_written(size, hole), shrink })
+}
+
+/// Whether a recall may have committed some of its calls without the rest.
+fn may_be_split(case: &Case, write: &Operation) -> bool {
+    // A mount that has died or given up may have asked for the token just before.
+    let is_rival = |it: &&Operation| {
+        it.action.is_change()
+            && it.node() != write.node()
+            && it.start <= write.end
+            && write.start <= it.end + if it.succeeded() { 0 } else { GRACE }
+    };
+    shape(write).is_some_and(|it| it.shrink != Shrink::OnOpen || write.end - write.start >= GRACE)
+        && case.by_path[write.path.as_str()].iter().any(is_rival)
+}
+
+/// Whether `pieces` are made of whole calls of the rewrites that their reader has `met`, and of no older ones.
+fn is_interleaved(case: &Case, pieces: &[Stretch], met: &[&Operation]) -> bool {
+    let has_edge = |position, is_last: bool| {
+        met.iter().any(|write| {
+            shape(write).is_some_and(|it| match is_last && write.succeeded() {
+                true => it.end == position,
+                false => [it.size, it.end, it.written].contains(&position),
+            })
+        })
+    };
+    let mut end = 0;
+    pieces.iter().enumerate().all(|(index, piece)| {
+        end += piece.length;
+        has_edge(end, index + 1 == pieces.len())
+            && writer(case, piece).is_none_or(|write| met.iter().any(|it| it.id == write.id))
+    })
+}
+
 /// The file as a rewrite leaves it.
 fn finished(write: &Operation) -> Option<Vec<Stretch>> {
-    let Action::Rewrite { size, hole, .. } = write.action else { return None };
+    let Shape { size, end, .. } = shape(write)?;
     let data = Stretch { origin: Origin::Write(write.id, 0), length: size };
-    let hole = Stretch { origin: Origin::Zeros, length: hole };
+    let hole = Stretch { origin: Origin::Zeros, length: end - size };
     Some([data, hole].into_iter().filter(|piece| piece.length > 0).collect())
 }
 
+/// How far the bytes of a rewrite can reach in what `reader` finds.
+pub(super) fn reach(case: &Case, write: &Operation, reader: &Operation) -> Option<u64> {
+    let Shape { size, written, .. } = shape(write)?;
+    let may_be_uncut = uncut_length(case, write).is_some()
+        || (write.settled() >= reader.start && may_be_split(case, write));
+    Some(if may_be_uncut { written } else { size })
+}
+
 /// All that a rewrite wrote, if SIGTERM may have committed that before the program could shrink the file.
-pub(super) fn uncut_length(case: &Case, write: &Operation) -> Option<u64> {
-    let Action::Rewrite { size, hole, shrink, .. } = write.action else { return None };
+fn uncut_length(case: &Case, write: &Operation) -> Option<u64> {
+    let Shape { written, shrink, .. } = shape(write)?;
     (shrink != Shrink::OnOpen && !write.succeeded() && case.timeline.met_sigterm(write))
-        .then(|| shrink.length_written(size, hole))
+        .then_some(written)
 }
 
 /// Whether `pieces` are such a commit, laid over a version that it could have met.
@@ -67,27 +139,35 @@ fn is_uncut(case: &Case, write: &Operation, pieces: &[Stretch], writes: &[&Opera
         })
 }
 
-/// Zeros come from the hole of a version that the reader could have met, not from past its end.
-/// As on a local disk, the kernel may clear the rest of the last page under `sendfile`.
+/// Zeros come from the hole of a version that the reader could have met, not from past its end, or else from where a
+/// rewrite that was `split` has lengthened what another had cut. As on a local disk, the kernel may clear the rest
+/// of the last page under `sendfile`.
 fn check_zeros(
     verdict: &mut Verdict,
     reader: &Operation,
     pieces: &[Stretch],
-    writes: &[&Operation],
+    met: &[&Operation],
+    split: &[&Operation],
 ) {
-    let owed = writes.iter().rfind(|write| write.is_owed_at(reader.start));
-    let since = owed.map_or(Time::MIN, |write| write.start);
     let is_spliced =
         matches!(reader.action, Action::Read(Manner::Spliced | Manner::SplicedBlindly));
     let unit = if is_spliced { PAGE } else { 1 };
-    let is_in_hole = |position| {
-        writes.iter().any(|write| {
-            let Action::Rewrite { size, hole, .. } = write.action else { return false };
-            write.start <= reader.end
-                && write.settled() >= since
-                && (size..(size + hole).next_multiple_of(unit)).contains(&position)
-        })
-    };
+    let holes = met.iter().filter_map(|it| shape(it)).map(|it| it.size..it.end);
+    let gaps = split.iter().filter_map(|write| {
+        let Shape { end, written, shrink, .. } = shape(write)?;
+        let least = |rival: &&Operation| match shape(rival)? {
+            Shape { shrink: Shrink::OnOpen, .. } if split.iter().any(|it| it.id == rival.id) => {
+                Some(0)
+            }
+            it => Some(it.size),
+        };
+        let is_unfinished = shrink == Shrink::Punch && write.settled() >= reader.start;
+        let start = met.iter().filter(|it| it.overlaps(write)).filter_map(least).min()?;
+        Some(start..if is_unfinished { written } else { end })
+    });
+    let zeros: Vec<_> =
+        holes.chain(gaps).map(|it| it.start..it.end.next_multiple_of(unit)).collect();
+    let is_in_hole = |position| zeros.iter().any(|it| it.contains(&position));
     let mut end = 0;
     let explained = pieces.iter().all(|piece| {
         end += piece.length;

@@ -26,6 +26,32 @@ fn a_rewritten_file_is_never_empty_and_keeps_no_old_tail() {
 }
 
 #[test]
+fn only_rewrites_that_overlap_may_interleave_and_only_by_whole_calls() {
+    let is_wrong = |overlap: bool, found: fn([OperationId; 3]) -> Vec<Stretch>| {
+        let mut story = Story::new(Mode::default());
+        let old = story.done(0, "f", rewrite(16_384, 0));
+        let long = story.done(0, "f", rewrite(8_192, 0));
+        story.rewind(if overlap { 2 } else { 0 });
+        let short = story.done(1, "f", rewrite(32, 0));
+        story.read(2, "f", &found([old, long, short]));
+        !story.broken(0).is_empty()
+    };
+    fn zeros(length: u64) -> Stretch {
+        Stretch { origin: Origin::Zeros, length }
+    }
+    // Both write, the second cuts the file, and the first lengthens it.
+    let lengthened = |[_, _, short]: [OperationId; 3]| vec![part(short, 0, 32), zeros(8_160)];
+    assert!(!is_wrong(true, lengthened));
+    assert!(is_wrong(false, lengthened));
+    assert!(!is_wrong(true, |[_, long, _]| vec![part(long, 0, 32)]));
+    assert!(is_wrong(true, |[_, long, _]| vec![part(long, 0, 48)]), "no call ends there");
+    assert!(is_wrong(true, |[_, _, short]| vec![part(short, 0, 4_144)]), "it has cut that off");
+    assert!(is_wrong(true, |[old, _, short]| vec![part(short, 0, 32), part(old, 32, 8_192)]));
+    assert!(is_wrong(true, |[_, _, short]| vec![part(short, 0, 32), zeros(16_352)]));
+    assert!(is_wrong(true, |_| vec![]), "neither has emptied it");
+}
+
+#[test]
 fn only_its_own_mounts_sigterm_commits_a_rewrite_before_it_is_shrunk() {
     const WRITTEN: u64 = 32 + 4_112;
     let tell = |(label, node, delay): (&str, u32, i64), outcome, length, old_end| {
