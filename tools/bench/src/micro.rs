@@ -1,6 +1,7 @@
 //! Single measurements, each of one wait that the main job is made of.
 
 mod reading;
+mod sharing;
 mod starting;
 mod writing;
 
@@ -49,6 +50,10 @@ enum Measurement {
     RemoveTree,
     /// A sequential write and cold read of 512 MiB.
     Large,
+    /// 25 mounts append to one log for 5 s.
+    SharedLog,
+    /// Two mounts each write their own half of one file of 512 MiB for 5 s.
+    SharedFile,
 }
 
 impl Measurement {
@@ -64,6 +69,8 @@ impl Measurement {
             Self::Namespace => writing::namespace(trial),
             Self::RemoveTree => writing::remove_tree(trial),
             Self::Large => writing::large(trial),
+            Self::SharedLog => sharing::log(trial),
+            Self::SharedFile => sharing::halves(trial),
         }
     }
 }
