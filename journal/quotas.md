@@ -37,9 +37,22 @@ reservation takes to reach the others.
 
 ## Truncations
 
-A truncation should free its room at once, the rewrite that it may begin should fit, and the quota should hold. Not all three can hold, so
-[the call chooses](bugs/rewrite-finds-its-room-taken.md) between the first two. A reservation has two figures: what its mount's files are expected to add, and the
-most that they may.
+A truncation should free its room at once, the rewrite that it may begin should fit, and the quota should hold. Not all three can hold.
+
+**First, the call chose** ([the story](bugs/rewrite-finds-its-room-taken.md), and the code at a8b8603e). `ftruncate` lent its room before its commit, and `O_TRUNC` promised it to the
+file until the close. Lending let a crash store 16 MiB under a quota of 10, and promising meant that `server > huge.log` freed nothing. Lending also needed a rule for growing back, a leeway, a second
+figure in each reservation, and a mode for volumes that were "far over", which itself emptied sparse copies. Four cases stayed open, and no patch could close them.
+
+**Now only a commit frees room.** A file's charge only grows between its commits, so a truncation needs no accounting at all. That is sound only with the write token. Without it, two mounts can each
+use the room of one file's old bytes, in different places, and double the file.
+
+The pure rule has one bad outcome. A shell commits its truncation before it writes, so on a volume that is over its limit, `echo text > file` would empty the file and then fail. Mounts
+overshoot whenever they fill a volume together, so that state is the usual one for a full volume. Three ways out were weighed, by reasoning alone:
+
+- **Let the file grow back to the volume's level at that commit.** Another mount can take the free room at the same moment, so each race raises the level. That is what "far over" was there to stop.
+- **Keep only the part that is over the limit.** It ratchets in the same way, since some room is free while some is kept.
+- **Keep all of it if the volume is over its limit, and otherwise none.** This was built. Over the limit no room is free, so there is nothing to race for. Under it, a race overshoots once, as any writes can.
+  The price is that a truncation on such a volume frees nothing until its descriptor is closed. Removing the file does.
 
 ## Files without a name
 

@@ -28,22 +28,13 @@ pub struct Usage {
     pub inodes: i64,
 }
 
-/// Bytes that open files add to what is tallied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charge {
-    /// What their commits would add now. A truncation makes it negative.
-    pub expected: i64,
-    /// The most that they may come to add without asking for room.
-    pub utmost: i64,
-}
-
 /// What one mount's open files add to what is committed. It is void once its writer cannot come back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// That mount.
     pub writer: WriterId,
     /// The sum for those files.
-    pub charge: Charge,
+    pub bytes: u64,
 }
 
 impl Value for Quota {}
@@ -61,8 +52,6 @@ pub enum QuotaKey {
     Tally(Seat),
     /// The [`Reservation`] of the last writer in this seat that made one.
     Reservation(Seat),
-    /// The bytes that the volume held when its limit on them was last changed.
-    Initial,
 }
 
 /// All that the quota's keys say.
@@ -76,8 +65,6 @@ pub struct Accounts {
     pub tallied: Usage,
     /// Every seat's, void or not.
     pub reservations: Vec<Reservation>,
-    /// See [`QuotaKey::Initial`]. It is 0 if that is not known.
-    pub initial_bytes: u64,
 }
 
 impl Quota {
@@ -107,32 +94,7 @@ impl Usage {
     }
 }
 
-impl Charge {
-    /// For bytes that are there, whatever happens.
-    pub fn of(bytes: u64) -> Self {
-        Self { expected: bytes as i64, utmost: bytes as i64 }
-    }
-}
-
 // The arithmetic wraps, so that no stored value can make a mount panic.
-impl Add for Charge {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        let expected = self.expected.wrapping_add(other.expected);
-        Self { expected, utmost: self.utmost.wrapping_add(other.utmost) }
-    }
-}
-
-impl Sub for Charge {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        let expected = self.expected.wrapping_sub(other.expected);
-        Self { expected, utmost: self.utmost.wrapping_sub(other.utmost) }
-    }
-}
-
 impl Add for Usage {
     type Output = Self;
 
@@ -178,9 +140,8 @@ impl QuotaKey {
             Self::Limits => key(&[0]),
             Self::Base => key(&[1]),
             Self::Tally(seat) => key(&[2, seat.0]),
-            // Earlier builds kept reservations of other forms under 3 and 4.
-            Self::Reservation(seat) => key(&[6, seat.0]),
-            Self::Initial => key(&[5]),
+            // Earlier builds kept other things under 3 to 6.
+            Self::Reservation(seat) => key(&[7, seat.0]),
         }
     }
 
@@ -189,8 +150,7 @@ impl QuotaKey {
             (Ino(0), Part::Xattr([0])) => Some(Self::Limits),
             (Ino(0), Part::Xattr([1])) => Some(Self::Base),
             (Ino(0), Part::Xattr([2, seat])) => Some(Self::Tally(Seat(*seat))),
-            (Ino(0), Part::Xattr([6, seat])) => Some(Self::Reservation(Seat(*seat))),
-            (Ino(0), Part::Xattr([5])) => Some(Self::Initial),
+            (Ino(0), Part::Xattr([7, seat])) => Some(Self::Reservation(Seat(*seat))),
             _ => None,
         }
     }
@@ -204,7 +164,6 @@ impl Accounts {
             Some(QuotaKey::Base) => self.base = Some(Usage::decode(value)?),
             Some(QuotaKey::Tally(_)) => self.tallied += Usage::decode(value)?,
             Some(QuotaKey::Reservation(_)) => self.reservations.push(Reservation::decode(value)?),
-            Some(QuotaKey::Initial) => self.initial_bytes = u64::decode(value)?,
             None => {}
         }
         Ok(())

@@ -310,7 +310,7 @@ impl Handles {
     }
 
     async fn settle_account(&self, open: Arc<OpenHandle>) {
-        self.quotas.end_rewrite(&open.file, open.handle).await;
+        self.quotas.end_rewrite(&open.file, open.handle);
         drop(open);
         self.quotas.trim_reservation().await;
     }

@@ -6,30 +6,28 @@
 //! ever committed for the quota's sake. The other mounts learn of charges through a *reservation*. None
 //! of this takes a lease, so mounts that fill a volume together can overshoot a little.
 //!
-//! **Room is either free or promised, and the call says which.** `O_TRUNC` begins a rewrite, and the file keeps
-//! its room for that (`charges`). `ftruncate` and holes free theirs at once, and promise nothing (`regrowth`).
+//! **Only a commit frees room** (`charges`). On a volume that is over its limit, a file keeps its room even then,
+//! until the handle that shrank it is closed. It could otherwise not be filled again (`journal/quotas.md`).
 
 mod charges;
 mod following;
 mod nameless;
-mod regrowth;
 mod reservations;
 
-use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tarn_coordination::{Incomplete, Transaction};
-use tarn_format::{Accounts, Attributes, Charge, Ino, Key, Quota, QuotaKey, Reservation, Usage};
+use tarn_format::{Accounts, Attributes, Ino, Key, Quota, QuotaKey, Reservation};
 use tokio::sync::Notify;
 
-pub(crate) use self::charges::{Account, Allowance, Removal};
-use self::charges::{bytes_after, is_in_place, is_over_data};
+pub(crate) use self::charges::Account;
+use self::charges::{growth_after, is_over_data};
 pub(crate) use self::nameless::Nameless;
 use self::nameless::{NamelessFiles, OutlastReleases};
-use self::regrowth::Regrowths;
-use self::reservations::{charge_of, step};
+use self::reservations::charge_of;
 use crate::context::Context;
 use crate::errno::require;
 use crate::open::OpenFile;
@@ -47,21 +45,10 @@ pub struct Space {
     pub inodes: u64,
 }
 
-/// A volume's use in full.
-#[derive(Clone, Copy)]
-struct Count {
-    quota: Quota,
-    /// What it held when its limit was set.
-    initial_bytes: u64,
-    tallied: Usage,
-    /// Every mount's, and the nameless files.
-    charge: Charge,
-}
-
 /// What a commit does to its file's charge.
 pub(crate) struct Settlement {
-    old: Attributes,
     new: Attributes,
+    charge: u64,
     reservation: Option<Reservation>,
 }
 
@@ -70,7 +57,7 @@ pub struct Quotas {
     context: Arc<Context>,
     this: Weak<Self>,
     /// The sum of the open files' [`Account`]s.
-    charges: Arc<Mutex<Charge>>,
+    charges: Arc<AtomicU64>,
     nameless: Mutex<NamelessFiles>,
     /// Told when one is added to those.
     has_nameless: Notify,
@@ -78,37 +65,11 @@ pub struct Quotas {
     /// What this mount last told the others.
     reserved: Mutex<Option<Reservation>>,
     is_trim_due: AtomicBool,
-    regrowths: Regrowths,
-}
-
-impl Count {
-    /// What the volume would hold if everything were committed, with the room that is promised.
-    fn expected(self) -> u64 {
-        self.tallied.bytes.saturating_add(self.charge.expected).max(0) as u64
-    }
-
-    /// What it would hold if other mounts turned every overwrite into growth.
-    fn utmost(self) -> u64 {
-        self.tallied.bytes.saturating_add(self.charge.utmost).max(0) as u64
-    }
-
-    /// Whether `bytes` are more than the volume comes to unless its mounts race for room again and again.
-    fn is_far_over(self, bytes: u64) -> bool {
-        self.quota.bytes.is_some_and(|limit| bytes.div_ceil(2) > limit.max(self.initial_bytes))
-    }
-
-    fn space(self) -> Space {
-        let Self { quota, tallied, .. } = self;
-        // Overwrites count for nothing, yet other mounts can turn them into growth. That needs a bound.
-        let bytes =
-            self.expected().max(self.utmost().saturating_sub(quota.bytes.unwrap_or(u64::MAX)));
-        Space { quota, bytes, inodes: tallied.inodes.max(0) as u64 }
-    }
 }
 
 impl Quotas {
     pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
-        let (charges, nameless, reserved, is_trim_due, regrowths) = Default::default();
+        let (charges, nameless, reserved, is_trim_due) = Default::default();
         Arc::new_cyclic(|this| Self {
             context,
             this: this.clone(),
@@ -118,15 +79,13 @@ impl Quotas {
             outlast_releases: OnceLock::new(),
             reserved,
             is_trim_due,
-            regrowths,
         })
     }
 
     /// The quota and its use as far as this mount has heard, or `None` if there is no quota.
     pub async fn space(&self) -> Result<Option<Space>> {
         self.outlast_removals().await;
-        let count = self.context.mount.glimpse(|transaction| self.count_in(transaction)).await?;
-        Ok(count.map(Count::space))
+        Ok(self.context.mount.glimpse(|transaction| self.count_in(transaction)).await?)
     }
 
     /// Sets the quota, or removes it, and waits until that is durable. A volume that had none is
@@ -144,11 +103,7 @@ impl Quotas {
         let set = self.context.change(|transaction, _| {
             // The root's lease orders rival changes, and any mount that walks a path then has this one.
             inode::touch_root(transaction)?;
-            let count = self.count_in(transaction)?;
-            let quota = revise(count.map(|it| it.quota));
-            if count.and_then(|it| it.quota.bytes) != quota.and_then(|it| it.bytes) {
-                transaction.put(QuotaKey::Initial.key(), &count.map_or(0, Count::expected));
-            }
+            let quota = revise(self.count_in(transaction)?.map(|it| it.quota));
             match quota {
                 Some(quota) => transaction.put(QuotaKey::Limits.key(), &quota),
                 None => transaction.delete(QuotaKey::Limits.key()),
@@ -160,7 +115,7 @@ impl Quotas {
         Ok(quota)
     }
 
-    fn count_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Count>, Incomplete> {
+    fn count_in(&self, transaction: &mut Transaction<'_>) -> Result<Option<Space>, Incomplete> {
         if usage::quota(transaction)?.is_none() {
             return Ok(None);
         }
@@ -171,25 +126,26 @@ impl Quotas {
         let (Some(quota), Some(tallied)) = (accounts.quota, accounts.usage()) else {
             return Ok(None);
         };
-        let nameless = Charge::of(self.context.mount.nameless_bytes());
         let reserved = accounts.reservations.iter().filter_map(|it| charge_of(transaction, it));
-        let charge = reserved.fold(self.charge() + nameless, |sum, charge| sum + charge);
-        Ok(Some(Count { quota, initial_bytes: accounts.initial_bytes, tallied, charge }))
+        let own = [self.charge(), self.context.mount.nameless_bytes()];
+        let bytes = reserved.chain(own).fold(tallied.bytes.max(0) as u64, u64::saturating_add);
+        Ok(Some(Space { quota, bytes, inodes: tallied.inodes.max(0) as u64 }))
     }
 
     /// This mount's, in all.
-    fn charge(&self) -> Charge {
-        *self.charges.lock()
+    fn charge(&self) -> u64 {
+        self.charges.load(Relaxed)
     }
 
     /// Fails if the volume has all the inodes that it may.
     pub(crate) fn admit_inode(&self, transaction: &mut Transaction<'_>) -> Result<()> {
-        let space = self.count_in(transaction)?.map(Count::space);
+        let space = self.count_in(transaction)?;
         require(space.is_none_or(|it| it.quota.allows_inodes(it.inodes + 1)), libc::EDQUOT)
     }
 
     /// Charges `file` for a write that is about to be staged, or fails if that would make the volume
-    /// larger than it may be. The caller has the file's turn.
+    /// larger than it may be. The caller has the file's turn and its token, and has seen the commits of
+    /// the token's earlier holders. Two mounts could otherwise each use the room of its old bytes.
     pub(crate) async fn admit_write(
         &self,
         file: &OpenFile,
@@ -213,168 +169,92 @@ impl Quotas {
                 // Another mount has removed it, or written to it since.
                 self.count_while_open(file, committed.allocated);
             }
-            let Some(count) = self.count_in(transaction)? else { return Ok(()) };
-            let staged = &mut *file.staged.lock();
-            let account = &mut *file.account.lock();
-            let bytes = bytes_after(staged, committed, (position, length));
-            let charge = account.charge_for(committed, bytes, staged.data_bytes() + length);
-            let after = Count { charge: count.charge - account.charge() + charge, ..count };
-            let entitlement = account.entitlement(committed, staged.allowance);
-            // Two mounts can each use the room of a file's old bytes. If they write to different places,
-            // both are kept and the file doubles. A commit must not fail for that, so it ends here.
-            let former = entitlement.max(account.regrowth.map_or(0, |it| it.bytes));
-            if after.is_far_over(after.utmost())
-                && !is_in_place(staged, committed, former, (position, length))
-            {
-                // Beside a rewrite in place these can double a file, but not from far over.
-                require(!after.is_far_over(after.expected()), libc::EDQUOT)?;
-                let has_room = bytes <= account.promise(committed)
-                    || is_over_data(transaction, (file.ino, committed), (position, length))?;
-                require(has_room, libc::EDQUOT)?;
+            let Some(space) = self.count_in(transaction)? else { return Ok(()) };
+            let staged = file.staged.lock();
+            let mut account = file.account.lock();
+            let growth = growth_after(&staged, committed, (position, length));
+            let lack = growth.saturating_sub(account.charge());
+            if lack == 0 {
+                Ok(())
+            } else if space.quota.allows_bytes(space.bytes.saturating_add(lack)) {
+                account.set_charge(&self.charges, growth);
+                Ok(())
+            } else {
+                let file = (file.ino, committed, staged.cut);
+                require(is_over_data(transaction, file, (position, length))?, libc::EDQUOT)
             }
-            // In a file with holes, `bytes` takes any write for growth. That alone must not refuse it,
-            // unless the room of what it replaces has been freed.
-            let grows = bytes > entitlement
-                && (count.quota.bytes.is_none_or(|limit| after.space().bytes <= limit)
-                    || staged.cut.is_some()
-                    || !staged.removal.is_empty()
-                    || !is_over_data(transaction, (file.ino, committed), (position, length))?);
-            if let Some(limit) = count.quota.bytes.filter(|_| grows) {
-                let regrowth = account.regrowth.filter(|it| bytes <= it.bytes);
-                let used = if regrowth.is_some() { after.expected() } else { after.space().bytes };
-                require(self.regrowths.admit(regrowth, used, limit, step(limit)), libc::EDQUOT)?;
-            }
-            if grows {
-                staged.allowance.grow(committed, bytes);
-            }
-            account.set_charge(&self.charges, charge);
-            (account.bytes, account.last_write) = (bytes, length);
-            Ok(())
         });
         admitted.await
     }
 
-    /// Frees the room of what a staged edit through `handle` has removed from `range`, or keeps it for the
-    /// file if that edit begins a rewrite. `charge` is from before the edit, since [`Self::charge_again`] may
-    /// have seen it already. The caller has the file's turn.
-    pub(crate) async fn note_removal(
-        &self,
-        (file, handle): (&OpenFile, Handle),
-        (range, charge): (Range<u64>, Charge),
-        begins_rewrite: bool,
-    ) {
-        // If this fails, the room is free at the commit.
-        let noted = self.with_committed(file.ino, |transaction, committed| {
-            let Some(count) = self.count_in(transaction)? else { return Ok(()) };
-            let mut staged = file.staged.lock();
-            staged.removal.add(transaction, (file.ino, committed), range.clone())?;
-            let bytes = bytes_after(&mut staged, committed, (Position::End, 0));
-            let mut account = file.account.lock();
-            let before = account.entitlement_under(charge, committed, staged.allowance);
-            // Another mount can take free room just as the file grows back. Without an end to that, each
-            // such race would take the volume further over its limit than the last.
-            let is_far_over = count.is_far_over(count.expected());
-            // A rewriter may set the file's size on its way. Any other removal is meant to free room.
-            if !begins_rewrite && (bytes < account.bytes || !account.is_rewriter(handle)) {
-                account.end_promise();
-                account.last_write = 0;
-            }
-            if begins_rewrite || is_far_over {
-                account.begin_rewrite(handle, committed, before);
-            }
-            if bytes.max(account.promise(committed)) < before {
-                let regrowth = self.regrowths.begin(account.regrowth, before, count.expected());
-                account.regrowth = Some(regrowth);
-            }
-            account.bytes = bytes;
-            staged.allowance.shrink(committed, bytes);
-            drop((account, staged));
-            self.charge_as_staged(file, committed, 0);
-            Ok(())
-        });
-        let _ = noted.await;
-        self.trim_reservation_soon();
+    /// Notes that `handle` has removed bytes from `file`, and may mean to replace them.
+    pub(crate) fn begin_rewrite(&self, file: &OpenFile, handle: Handle) {
+        file.account.lock().rewriters.insert(handle);
     }
 
     /// Notes that `handle` is done with `file`, so that it will not come back for the room.
-    pub(crate) async fn end_rewrite(&self, file: &OpenFile, handle: Handle) {
-        if file.account.lock().end_rewrite(handle) {
-            Box::pin(self.charge_again(file)).await;
-        }
+    pub(crate) fn end_rewrite(&self, file: &OpenFile, handle: Handle) {
+        file.account.lock().rewriters.remove(&handle);
+        self.release_if_idle(file);
     }
 
     /// Notes that `file` has lost its last name, and so has no contents left for a rewrite to replace.
-    async fn note_unlinked(&self, file: &OpenFile) {
-        file.account.lock().end_promise();
-        Box::pin(self.charge_again(file)).await;
+    fn note_unlinked(&self, file: &OpenFile) {
+        file.account.lock().rewriters.clear();
+        self.release_if_idle(file);
     }
 
-    /// Works out the charge of `file` anew, after a change that was not its own staged edit.
-    pub(crate) async fn charge_again(&self, file: &OpenFile) {
-        if !file.account.lock().is_in_use() {
-            return;
+    /// Takes back the room of a file that no commit will come for.
+    fn release_if_idle(&self, file: &OpenFile) {
+        // Whoever has the turn may have had a write admitted, and not yet staged.
+        if file.account.lock().charge() > 0
+            && let Ok(_turn) = file.turn.try_lock()
+            && file.staged.lock().is_empty()
+            && file.account.lock().rewriters.is_empty()
+        {
+            self.note_discard(file);
         }
-        // No commit can fall within a glimpse, so this needs no turn, which a writer may hold for long.
-        let charged = self.with_committed(file.ino, |transaction, committed| {
-            if transaction.has_lapsed_since(file.staged.lock().life) {
-                file.account.lock().note_lapse();
-                return Ok(());
-            }
-            // That writer's write may have been admitted, and not yet staged.
-            let is_writing = file.turn.try_lock().is_err();
-            let unstaged = if is_writing { file.account.lock().last_write } else { 0 };
-            self.charge_as_staged(file, committed, unstaged);
-            Ok(())
-        });
-        let _ = charged.await;
-        self.trim_reservation_soon();
-    }
-
-    fn charge_as_staged(&self, file: &OpenFile, committed: &Attributes, unstaged: u64) {
-        let staged = &mut *file.staged.lock();
-        let account = &mut *file.account.lock();
-        let bytes = bytes_after(staged, committed, (Position::End, unstaged));
-        let charge = account.charge_for(committed, bytes, staged.data_bytes() + unstaged);
-        account.set_charge(&self.charges, charge);
     }
 
     /// Notes that `file`'s staged writes have been thrown away.
     pub(crate) fn note_discard(&self, file: &OpenFile) {
-        file.account.lock().note_discard();
+        file.account.lock().release();
         self.trim_reservation_soon();
     }
 
-    /// Is part of the commit that turns `file` from `old` into `new`. If that frees room which is
-    /// promised to the file, the other mounts must hear of both at once.
+    /// Is part of the commit that turns `file` from `old` into `new`. The other mounts must hear of its
+    /// new tally and its new charge at once.
     pub(crate) fn prepare_commit(
         &self,
         transaction: &mut Transaction<'_>,
         file: &OpenFile,
         (old, new): (Attributes, Attributes),
     ) -> Result<Option<Settlement>> {
-        let (quota, account) = (usage::quota(transaction)?, file.account.lock());
-        if quota.is_none() && !account.is_in_use() {
-            return Ok(None);
-        }
-        let change = account.charge_after_commit(&old, &new) - account.charge();
-        let has_grown = quota.is_some_and(|quota| self.has_grown(quota, self.charge() + change));
+        let account = file.account.lock();
+        let Some(quota) = usage::quota(transaction)? else {
+            return Ok((account.charge() > 0).then_some(Settlement {
+                new,
+                charge: 0,
+                reservation: None,
+            }));
+        };
+        let unused = (old.allocated + account.charge()).saturating_sub(new.allocated);
+        let is_rewritten = unused > 0 && new.links > 0 && !account.rewriters.is_empty();
+        let is_over = |space: Space| !quota.allows_bytes(space.bytes);
+        let keeps_room = is_rewritten && self.count_in(transaction)?.is_some_and(is_over);
+        let charge = if keeps_room { unused } else { 0 };
+        let total = self.charge() - account.charge() + charge;
         // What this commit tallies must not count as reserved too, even for a moment.
-        let has_shrunk = quota.is_some()
-            && self.is_reserved_beyond(self.charge() + change)
-            && change.expected < 0;
-        let reservation =
-            (has_grown || has_shrunk).then(|| self.put_reservation(transaction, change));
-        Ok(Some(Settlement { old, new, reservation }))
+        let has_shrunk = charge < account.charge() && total < self.reserved_charge();
+        let reservation = (has_shrunk || self.has_grown(quota, total))
+            .then(|| Self::put_reservation(transaction, total));
+        Ok(Some(Settlement { new, charge, reservation }))
     }
 
     /// Notes that the commit has been made.
     pub(crate) fn note_commit(&self, file: &OpenFile, settlement: Settlement) {
-        let Settlement { old, new, reservation } = settlement;
-        let mut account = file.account.lock();
-        let charge = account.charge_after_commit(&old, &new);
-        account.note_commit(&old);
-        account.set_charge(&self.charges, charge);
-        drop(account);
+        let Settlement { new, charge, reservation } = settlement;
+        file.account.lock().set_charge(&self.charges, charge);
         if reservation.is_some() {
             *self.reserved.lock() = reservation;
         }

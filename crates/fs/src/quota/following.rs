@@ -1,13 +1,13 @@
 //! Keeping this mount's charges true as other mounts change the files that it holds.
 //!
-//! Staged writes become growth once another mount has removed the bytes that they were to replace, and
-//! a file that another mount unlinks is in no tally, though it can still be read here.
+//! A file that another mount unlinks is in no tally, though it can still be read here.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tarn_coordination::Incomplete;
 use tarn_format::{Attributes, Batch, Ino, Part, Value};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -44,7 +44,12 @@ impl Quotas {
         loop {
             let mut feed = self.context.mount.feed();
             for file in self.context.open.files() {
-                self.charge_again(&file).await;
+                let life = file.staged.lock().life;
+                let has_lapsed =
+                    self.context.mount.glimpse(|it| Ok::<_, Incomplete>(it.has_lapsed_since(life)));
+                if has_lapsed.await.is_ok_and(|it| it) {
+                    self.note_discard(&file);
+                }
                 unlinked.note(file.ino);
             }
             while let Some(batch) = feed.next().await {
@@ -62,12 +67,8 @@ impl Quotas {
         {
             let attributes = value.as_deref().map(Attributes::decode);
             let is_unlinked = matches!(attributes, Some(Ok(Attributes { links: 0, .. })));
-            match self.context.open.file(key.ino()) {
-                Some(file) if is_unlinked => self.note_unlinked(&file).await,
-                Some(file) => self.charge_again(&file).await,
-                None => {}
-            }
             if is_unlinked {
+                self.context.open.file(key.ino()).inspect(|file| self.note_unlinked(file));
                 unlinked.note(key.ino());
             }
         }

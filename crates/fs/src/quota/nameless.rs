@@ -45,7 +45,7 @@ impl Quotas {
         let charge = self.count_if_nameless(ino).await;
         if let Some(file) = self.context.open.file(ino).filter(|_| charge.is_some()) {
             *file.nameless.lock() = charge.clone();
-            self.note_unlinked(&file).await;
+            self.note_unlinked(&file);
         }
         self.context.note_unlinked(ino, charge.map(|it| it as _));
     }

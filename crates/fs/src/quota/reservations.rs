@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tarn_coordination::Transaction;
-use tarn_format::{Charge, Quota, QuotaKey, Reservation};
+use tarn_format::{Quota, QuotaKey, Reservation};
 
 use super::Quotas;
 
@@ -17,26 +17,19 @@ const STEP_BYTES_MIN: u64 = 1 << 20;
 const DELAY: Duration = Duration::from_millis(100);
 
 /// How much a mount may add to a volume of this `limit` before it tells the others.
-pub(super) fn step(limit: u64) -> u64 {
+fn step(limit: u64) -> u64 {
     STEP_BYTES_MIN.max(limit / STEPS)
 }
 
 /// What `reservation` adds to the volume's use, unless it is void or this mount's own.
 ///
-/// A suspended mount may come back with its staged writes and its promises, or leave its staged
-/// truncations undone. So it keeps the room that it has taken, and gives none.
+/// A suspended mount may come back with its staged writes, so it keeps the room that it has taken.
 pub(super) fn charge_of(
     transaction: &Transaction<'_>,
-    &Reservation { writer, charge }: &Reservation,
-) -> Option<Charge> {
-    if writer == transaction.writer() {
-        None
-    } else if transaction.is_live(writer) {
-        Some(charge)
-    } else {
-        let expected = charge.expected.max(0);
-        transaction.may_resume(writer).then_some(Charge { expected, ..charge })
-    }
+    &Reservation { writer, bytes }: &Reservation,
+) -> Option<u64> {
+    let is_valid = transaction.is_live(writer) || transaction.may_resume(writer);
+    (is_valid && writer != transaction.writer()).then_some(bytes)
 }
 
 impl Quotas {
@@ -47,7 +40,7 @@ impl Quotas {
         }
     }
 
-    /// The same in a moment, by when most truncations have been followed by their writes.
+    /// The same in a moment, for a caller that cannot wait.
     pub(super) fn trim_reservation_soon(&self) {
         let Some(this) = self.this.upgrade() else { return };
         if self.has_room_to_give() && !self.is_trim_due.swap(true, Relaxed) {
@@ -61,20 +54,11 @@ impl Quotas {
     }
 
     fn has_room_to_give(&self) -> bool {
-        let (now, then) = (self.charge(), self.reserved_charge());
-        now.expected < then.expected
-            || now.utmost < then.utmost
-            // Room that is no longer free must not stay on offer, however little it is.
-            || then.expected < now.expected.min(0)
+        self.charge() < self.reserved_charge()
     }
 
-    fn reserved_charge(&self) -> Charge {
-        self.reserved.lock().map_or_else(Charge::default, |it| it.charge)
-    }
-
-    /// Whether the other mounts expect more of this one than `charge`.
-    pub(super) fn is_reserved_beyond(&self, charge: Charge) -> bool {
-        self.reserved.lock().is_some_and(|it| charge.expected < it.charge.expected)
+    pub(super) fn reserved_charge(&self) -> u64 {
+        self.reserved.lock().map_or(0, |it| it.bytes)
     }
 
     pub(super) async fn reserve_if_grown(&self, quota: Quota) {
@@ -84,16 +68,15 @@ impl Quotas {
     }
 
     /// Whether `charge` is further above what the other mounts know than it may be.
-    pub(super) fn has_grown(&self, quota: Quota, charge: Charge) -> bool {
-        let growth = charge - self.reserved_charge();
-        let step = quota.bytes.map(step);
-        step.is_some_and(|step| growth.expected.max(growth.utmost) >= step as i64)
+    pub(super) fn has_grown(&self, quota: Quota, charge: u64) -> bool {
+        let growth = charge.saturating_sub(self.reserved_charge());
+        quota.bytes.is_some_and(|limit| growth >= step(limit))
     }
 
     /// A failure is no reason to fail the caller's operation, and the next one tries again.
     async fn reserve(&self) {
         let reserved = self.context.change(|transaction, _| {
-            let reservation = self.put_reservation(transaction, Charge::default());
+            let reservation = Self::put_reservation(transaction, self.charge());
             transaction.confirm()?;
             *self.reserved.lock() = Some(reservation);
             Ok(())
@@ -103,14 +86,9 @@ impl Quotas {
         }
     }
 
-    /// Stores this mount's charges, as they will be after `change`.
-    pub(super) fn put_reservation(
-        &self,
-        transaction: &mut Transaction<'_>,
-        change: Charge,
-    ) -> Reservation {
-        let reservation =
-            Reservation { writer: transaction.writer(), charge: self.charge() + change };
+    /// Stores `bytes` as the sum of this mount's charges.
+    pub(super) fn put_reservation(transaction: &mut Transaction<'_>, bytes: u64) -> Reservation {
+        let reservation = Reservation { writer: transaction.writer(), bytes };
         transaction.put(QuotaKey::Reservation(transaction.seat()).key(), &reservation);
         reservation
     }

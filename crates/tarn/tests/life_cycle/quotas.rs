@@ -1,7 +1,7 @@
 //! Quotas, through real mounts.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
@@ -246,14 +246,14 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
 
     let [mut one, mut two, mut small] = ["one", "two", "small"].map(|name| redirect(&mount, name));
     assert_refused(fs::write(mount.join("other"), mebibytes(5)));
-    // That room was promised to the rewrites. What `ftruncate` frees is anybody's.
+    // That room was kept for the rewrites. It is anybody's once they are closed.
     for (file, bytes) in [(&mut one, 4 << 20), (&mut two, 4 << 20), (&mut small, 4096)] {
         file.write_all(&vec![7; bytes]).unwrap();
         file.set_len(0).unwrap();
-        file.rewind().unwrap();
     }
+    drop((one, two, small));
+    let [mut one, mut two] = ["one", "two"].map(|name| redirect(&mount, name));
     fs::write(mount.join("other"), mebibytes(5)).unwrap();
-    small.write_all(&[7; 4096]).unwrap();
     for _ in 0..8 {
         for file in [&mut one, &mut two] {
             file.set_len(file.metadata().unwrap().len()).unwrap();
@@ -261,7 +261,7 @@ fn the_room_of_a_truncated_file_is_not_given_out_twice() {
             file.sync_all().unwrap();
         }
     }
-    assert!(found(&mount).0 <= 6 * MIB);
+    assert!(found(&mount).0 <= 5 * MIB);
 }
 
 #[test]
@@ -298,7 +298,7 @@ fn a_rewrite_stays_whole_on_a_full_volume() {
 }
 
 #[test]
-fn ftruncate_frees_its_room_and_a_crash_leaves_the_old_bytes() {
+fn ftruncate_keeps_its_room_and_a_crash_leaves_the_old_bytes() {
     let testbed = with_quota(&["--quota", "10MiB"]);
     let [here, there] = testbed.mounts();
     there.run("head -c 6M /dev/zero >dense");
@@ -311,9 +311,8 @@ os.ftruncate(os.open("sparse", os.O_WRONLY), (1 << 30) + (1 << 20))
 print(flush=True); time.sleep(600)'"#,
     );
     writer.line().unwrap();
-    assert_eq!(used(&there), (2 * MIB, 3));
-    await_use(&here, (2 * MIB, 3));
-    fs::write(here.join("other"), mebibytes(8)).unwrap();
+    assert_eq!(used(&there), (10 * MIB, 3));
+    await_use(&here, (10 * MIB, 3));
     assert_refused(fs::write(here.join("more"), "1"));
     there.crash();
     writer.kill();
@@ -335,6 +334,7 @@ fn any_rewrite_fits_under_a_limit_that_was_set_far_too_low() {
     log.sync_all().unwrap();
 
     log.set_len(0).unwrap();
+    drop(log);
     fs::remove_file(mount.join("sparse")).unwrap();
     wait_until("the room of both is free", || fs::write(mount.join("other"), mebibytes(2)).is_ok());
 }

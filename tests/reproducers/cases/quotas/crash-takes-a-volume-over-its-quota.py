@@ -1,7 +1,4 @@
-"""A crash brings back the bytes of a truncation that was not committed, though their room has gone to another file.
-
-truncation-frees-no-quota-until-close needs that room to be free, and full-quota-commits-a-slow-save needs those bytes (journal/bugs/rewrite-finds-its-room-taken.md).
-"""
+"""A crash brings back the bytes of a truncation that was not committed, so their room must not have gone to another file."""
 import contextlib
 import os
 import time

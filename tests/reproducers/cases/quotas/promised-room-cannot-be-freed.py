@@ -1,4 +1,4 @@
-"""The room that `command > FILE` keeps while it runs is freed by truncating FILE on that mount, or by removing it on any."""
+"""The room that `command > FILE` keeps on a volume that is over its quota is freed by removing FILE, on any mount."""
 import os
 import time
 
@@ -8,9 +8,11 @@ QUOTA, SIZE = 10 << 20, 8 << 20
 def run(rig):
     rig.start("--quota", str(QUOTA), latency="5")
     a, b = rig.mount("a"), rig.mount("b")
-    ways = {"truncate": (lambda: os.truncate(a / "log", 0), 0), "rm": ((a / "log").unlink, 0), "rm elsewhere": ((b / "log").unlink, 3)}
+    ways = {"rm": ((a / "log").unlink, 0), "rm elsewhere": ((b / "log").unlink, 3)}
     for how, (free, delay) in ways.items():
-        (a / "log").write_bytes(bytes(SIZE))
+        rig.tarn("quota", rig.url, 2 * QUOTA, check=True)
+        (a / "log").write_bytes(bytes(QUOTA + 1))
+        rig.tarn("quota", rig.url, QUOTA, check=True)
         with open(a / "log", "wb") as log:
             os.close(os.dup(log.fileno()))
             free()

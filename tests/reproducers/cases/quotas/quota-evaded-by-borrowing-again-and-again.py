@@ -1,6 +1,6 @@
-"""However often a user empties files with O_TRUNC, tries to use their room, and fills them again, the volume holds at most twice its quota.
+"""However often a user empties files with O_TRUNC, tries to use their room, and fills them again, the volume keeps to its quota.
 
-That goes for truncations that are only staged and for those of a shell's `>`, and whichever mount tries. Every such rewrite succeeds.
+That goes for truncations that are only staged and for those of a shell's `>`, and whichever mount tries. Every rewrite whose truncation was only staged succeeds.
 """
 import contextlib
 import os
@@ -26,9 +26,9 @@ def run(rig):
                     with contextlib.suppress(OSError):
                         os.write(descriptor, bytes(size))
                     os.close(descriptor)
-                rig.expect(all(path.stat().st_size == size for path, size in sizes.items()), "a rewrite of the same size failed")
+                rig.expect(is_committed or all(path.stat().st_size == size for path, size in sizes.items()), "a rewrite of the same size failed")
             used = sum(path.stat().st_size for path in a.iterdir())
-            rig.expect(used <= 2 * QUOTA + STEP * (borrower != a), f"{used} bytes are stored under a quota of {QUOTA}")
+            rig.expect(used <= QUOTA + STEP * (borrower != a), f"{used} bytes are stored under a quota of {QUOTA}")
             for path in list(a.iterdir()):
                 path.unlink()
             time.sleep(2)

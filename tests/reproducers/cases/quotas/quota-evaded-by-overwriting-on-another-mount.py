@@ -1,4 +1,4 @@
-"""Uncommitted writes that replace a file's bytes count against the quota once another mount has removed those bytes.
+"""Uncommitted writes that replace a file's bytes do not become growth when another mount removes those bytes.
 
 A user overwrites a file on one mount without closing it, empties it on another, and gives the room to a new file. Repeating that, and
 then closing them all, must not leave more in the volume than mounts can overshoot by.
@@ -24,5 +24,5 @@ def run(rig):
     for descriptor in held:
         os.close(descriptor)
     used = sum(path.stat().st_size for path in b.iterdir())
-    assert used >= SIZE
+    assert held, "no file was overwritten"
     rig.expect(used <= QUOTA + (1 << 20), f"{used} bytes are stored under a quota of {QUOTA}")

@@ -1,6 +1,6 @@
 """Racing files that grow back after `ftruncate` against new files on another mount takes a volume only so far over its quota.
 
-Beyond twice the limit, a truncation keeps its room for the file, so the last race that can be won adds one quota to that.
+Beyond the limit, a truncation keeps its room for the file, so only one race can be won.
 """
 import contextlib
 import os
@@ -32,4 +32,4 @@ def run(rig):
         list(map(os.close, held))
         time.sleep(1)
     used = sum(path.stat().st_size for path in b.iterdir())
-    rig.expect(used <= 3 * QUOTA + LEEWAY, f"{used} bytes are stored under a quota of {QUOTA}")
+    rig.expect(used <= 2 * QUOTA + LEEWAY, f"{used} bytes are stored under a quota of {QUOTA}")

@@ -92,7 +92,6 @@ def run(rig):
         name, (mount, other) = str(choose.randrange(FILES)), choose.sample(writers, 2)
         file = take(name, mount, os.O_TRUNC)
         before, file.blocks = file.used(), []
-        os.fsync(file.writer[1])
         time.sleep(1)
         rig.pause(mount.name)
         write(take("filler", other), 0, QUOTA)

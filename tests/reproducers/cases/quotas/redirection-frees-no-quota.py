@@ -1,7 +1,4 @@
-"""A shell's `>` frees no room for as long as its descriptor stays open, so writes can get EDQUOT on a volume of empty files.
-
-That room is promised to the rewrite, as rewrite-finds-its-room-taken requires (journal/bugs/rewrite-finds-its-room-taken.md).
-"""
+"""A shell's `>` frees the room of the old file, though its descriptor stays open."""
 import os
 
 QUOTA, SIZE = 10 << 20, 8 << 20

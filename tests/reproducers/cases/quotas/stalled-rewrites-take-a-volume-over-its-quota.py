@@ -1,4 +1,4 @@
-"""The room that `O_TRUNC` keeps for a rewrite goes to no other file while its mount is stalled."""
+"""The room that a shell's `>` frees is not given out twice, even if its mount is stalled."""
 import contextlib
 import os
 import time
