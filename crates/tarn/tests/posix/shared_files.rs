@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::fs::{
     AtFlags, FallocateFlags, MemfdFlags, OFlags, StatxFlags, fallocate, fcntl_setfl, memfd_create,
@@ -146,12 +146,11 @@ fn nor_does_it_hang_one_that_keeps_a_header_up_to_date() {
 
 /// As when a log is trimmed from its start.
 #[test]
-fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
+fn an_append_and_a_hole_come_before_another_mounts_later_append() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     here.run("printf old > log");
     let mut log = File::options().append(true).open(here.join("log")).unwrap();
-    let began = Instant::now();
     log.write_all(b" here").unwrap();
     for offset in [0, 100] {
         fallocate(&log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, 2).unwrap();
@@ -160,10 +159,7 @@ fn a_hole_punched_elsewhere_in_the_file_does_not_pin_an_append() {
     fallocate(&log, FallocateFlags::empty(), 0, 8).unwrap();
     File::options().append(true).open(there.join("log")).unwrap().write_all(b" there").unwrap();
     drop(log);
-    // An append is committed unasked after a second, and then it rightly comes first.
-    let has_stalled = began.elapsed() >= Duration::from_secs(1);
-    let log = fs::read_to_string(there.join("log")).unwrap();
-    assert!(log == "\0\0d there here" || (has_stalled && log == "\0\0d here there"), "{log:?}");
+    assert_eq!(fs::read_to_string(there.join("log")).unwrap(), "\0\0d here there");
 }
 
 #[test]
@@ -261,6 +257,7 @@ fn a_commit_is_newer_than_what_another_mount_did_before_it() {
     source.write_all_at(b"new", 0).unwrap();
     File::options().append(true).open(there.join("source")).unwrap().write_all(b"more").unwrap();
     assert_eq!(modified(&here, "source"), modified(&there, "source"));
+    source.write_all_at(b"NEW", 0).unwrap();
     fs::copy(there.join("source"), there.join("object")).unwrap();
     drop(source);
     assert!(modified(&there, "source") > modified(&there, "object"));
@@ -370,12 +367,12 @@ fn a_truncation_spares_what_another_mount_appends_after_it() {
         drop(log);
         assert_eq!(there.run("cat log"), expected);
     }
-    // A file that two mounts rewrite is still never a mixture.
+    // Of two rewrites the later wins whole, whichever is closed last.
     let mut log = File::create(here.join("log")).unwrap();
     log.write_all(b"short").unwrap();
     fs::write(there.join("log"), "much longer than it has ever been").unwrap();
     drop(log);
-    assert_eq!(testbed.start_cold([here, there]).run("cat log"), "short");
+    assert_eq!(testbed.start_cold([here, there]).run("cat log"), "much longer than it has ever been");
 }
 
 /// The kernel sends such a call as a write at the end of the file as it last knew it.
