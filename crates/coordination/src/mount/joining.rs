@@ -92,8 +92,6 @@ impl Shared {
             heartbeat,
             resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),
             testimony: state.uses.testimony(&state.roster),
-            next_report: state.reporting.next,
-            unheard: state.reporting.unconfirmed(),
             suspended_at: suspended.map(|writer| writer.lane.settled_slot()),
             next_index: state.uses.next_index.clone(),
             read_leases_left: state
@@ -118,15 +116,6 @@ impl Shared {
         state.taps.clear();
         state.uses.note_welcome(&welcome);
         state.alert(None, Vec::new());
-        let last_holdings = state.reporting.take_last_holdings(welcome.next_report);
-        let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
-        let has_missed = state.reporting.resume(welcome.next_report, joining.hosts_steward);
-        let missed = has_missed.then(Key::everything);
-        let held = match state.reporting.knows_of_poller {
-            true => &Holdings::default(),
-            false => retained.unwrap_or(&last_holdings),
-        };
-        self.in_use.note_unheard(missed.as_slice(), held);
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),
@@ -165,6 +154,7 @@ impl Shared {
         self.late_commits.note_welcome(&sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
+        self.in_use.tokens.keep_only(&writer.retained);
         state.session = Some(Session {
             sender,
             hosts_steward: joining.hosts_steward,

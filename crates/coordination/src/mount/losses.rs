@@ -63,7 +63,7 @@ impl Shared {
         writer.outbox.redo.suspend(&state.view, writer.seat, carried);
         writer.outbox.restart(writer.outbox.open_id());
         writer.lane = OwnLane::after(writer.lane.settled_slot());
-        state.reporting.note_suspension(std::mem::take(&mut writer.retained));
+        writer.retained = Default::default();
         (writer.changed_files, writer.given_away) = Default::default();
         (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
         self.tell_election(Event::Restart);

@@ -13,8 +13,6 @@ pub(super) struct Record {
     pub(super) freed_bytes: u64,
     /// The files whose modification time stands for the moment of this change.
     pub(super) dated: Vec<Ino>,
-    /// The files that may be changed like this only if nobody has read them as they were.
-    pub(super) unread: Vec<Ino>,
 }
 
 impl Record {

@@ -268,13 +268,6 @@ impl Shared {
     }
 
     fn conclude(self: &Arc<Self>, state: &mut State, effects: Effects, succeeded: bool) {
-        if let Some(shown) = effects.shown {
-            // A mount that polls has nobody to tell, and names the file when it joins.
-            self.in_use.note_shown(shown);
-            state.send(&ToSteward::Shown(shown));
-            // Heartbeats are sent without the state's lock, so only a time from after the send will do.
-            state.reporting.note_said(shown.ino, self.setup.host.now());
-        }
         let (Some(writer), Some(session)) = (&mut state.writer, &mut state.session) else { return };
         // Keys do not fall out of use while their users are waiting for a silent steward.
         let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);

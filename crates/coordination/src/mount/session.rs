@@ -18,7 +18,7 @@ pub(super) struct Session {
 
     pub(super) holdings: Holdings,
     pub(super) requests: BTreeMap<u64, Request>,
-    /// Recalls that cannot be answered until a pin on their keys has ended.
+    /// Recalls that cannot be answered until a pin or a token on their keys has ended.
     pub(super) recalls: Vec<(u64, Vec<Claim>)>,
     pub(super) grants_seen: u64,
     /// `grants_seen` as it was for each release that is under way.

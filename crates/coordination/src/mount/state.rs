@@ -15,7 +15,6 @@ use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::losses::Loss;
 use super::session::Session;
-use super::shown::Reporting;
 use super::uses::Uses;
 use super::view::View;
 use super::writer::{Life, Writer};
@@ -57,7 +56,6 @@ pub(super) struct State {
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
     pub(super) lost_earlier: BTreeSet<Ino>,
-    pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
     /// Whether this mount last became the steward while every seat was taken.
     pub(super) took_office_unseated: bool,
@@ -120,7 +118,6 @@ impl State {
             may_revive: false,
             life: Life::default(),
             lost_earlier: BTreeSet::new(),
-            reporting: Reporting::default(),
             mount_failure: None,
             took_office_unseated: false,
             is_unmounting: false,

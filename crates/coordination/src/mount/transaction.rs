@@ -20,7 +20,7 @@ use super::redo::Namesakes;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
-use crate::message::{Roster, Shown, Use};
+use crate::message::{Roster, Use};
 
 /// A scan for no more keys than this is remembered.
 const SHORT_SCAN_KEYS: usize = 8;
@@ -73,7 +73,6 @@ pub(super) struct Effects {
     pub(super) uses: Vec<(Ino, Use)>,
     /// Found only by a step of a redo.
     pub(super) namesakes: Namesakes,
-    pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,
 }
@@ -106,7 +105,7 @@ impl Effects {
 
     /// Whether the attempt had all that it needed, and leaves nothing to be done.
     pub(super) fn is_plain_read(&self) -> bool {
-        !self.lacks_anything() && !self.writes && self.watches.is_empty() && self.shown.is_none()
+        !self.lacks_anything() && !self.writes && self.watches.is_empty()
     }
 }
 
@@ -241,6 +240,11 @@ impl Transaction<'_> {
         self.effects.changed_file.is_some()
     }
 
+    /// Whether no other mount can have seen `file` since its bytes last changed.
+    pub fn is_private(&self, file: Ino) -> bool {
+        self.holdings.is_private(file)
+    }
+
     /// Notes that this changes the owner or the group of `ino`, of which other mounts are alerted.
     pub fn change_owner(&mut self, ino: Ino) {
         self.effects.given_away = Some(ino).filter(|_| !self.holdings.is_unshared(ino));
@@ -250,12 +254,6 @@ impl Transaction<'_> {
     /// a program chose. If the change has to be made again after a suspension, that time may move with it.
     pub fn note_dated(&mut self, file: Ino) {
         self.effects.record.dated.push(file);
-    }
-
-    /// Notes that this change relies on nobody having read `file` as it was. If it has to be made again after
-    /// a suspension, a read in the meantime is a conflict.
-    pub fn rely_on_unread(&mut self, file: Ino) {
-        self.effects.record.unread.push(file);
     }
 
     /// Whether another mount may yet make changes again that its programs were told of long ago.
@@ -391,6 +389,11 @@ impl Transaction<'_> {
     /// The mount's present life.
     pub fn life(&self) -> Life {
         self.life
+    }
+
+    /// A value that changes whenever this mount loses its leases without being asked for them.
+    pub fn suspensions(&self) -> (WriterId, u64) {
+        (self.writer.id, self.writer.suspensions)
     }
 
     /// How often this mount has lapsed.

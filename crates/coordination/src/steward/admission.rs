@@ -96,7 +96,6 @@ impl Steward {
             accounted_for: true,
             last_join: join.number,
             progress: join.progress,
-            next_report: join.next_report,
             link: Some(PeerLink { number, outgoing: Outgoing::new(sender), _listener: listener }),
             heartbeat: Some((join.heartbeat, now)),
             lapse: join.lapse,
@@ -109,11 +108,6 @@ impl Steward {
             ..Peer::new(peer.record.clone(), now)
         };
         let seat = peer.record.seat;
-        if !join.unheard.is_empty() {
-            let keys = join.unheard.iter().map(|ino| Key::first_of(*ino).alone()).collect();
-            let report = ToMount::Unheard { writer, keys, may_have_polled: !join.may_store };
-            self.reports.send(&report, &mut self.peers);
-        }
         // The declared leases can be believed: this writer has been listed without a break, so no
         // steward has given its keys to another.
         self.table.reset(seat, &join.leases);
@@ -141,7 +135,6 @@ impl Steward {
         let (keeps_view, tail) = (progress.is_some(), tail.into_iter().cloned().collect());
         self.peers[writer].progress = None;
         let missed = self.peers[writer].missed.take().map(Missed::into_keys);
-        let (next_report, reports) = self.reports.since(self.peers[writer].next_report);
         let mut published = self.ledger.watermarks();
         if !keeps_view || self.peers[writer].absence().is_some() {
             published.extend(self.ledger.dismissed());
@@ -160,7 +153,6 @@ impl Steward {
             share_lane: self.traffic.shares_lane(),
             published,
             knows_reads: self.peers[writer].backlog.inheritance.is_none(),
-            next_report,
             missed,
             read_lease_max: Some(match head.long_read_lease_ms {
                 0 => timing::READ_LEASE.max(self.strays_until - self.renewal.renewed_at()),
@@ -173,19 +165,6 @@ impl Steward {
         self.peers[writer].heard_at = self.now;
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
-        reports.into_iter().for_each(|report| self.peers[writer].defer(report));
-        // Every mount must know that one may poll, before there is no steward to say so.
-        let poller = self.peers.iter().find(|peer| !peer.may_store).map(|peer| peer.record.writer);
-        if let Some(writer) = poller {
-            let report = ToMount::Unheard { writer, keys: Vec::new(), may_have_polled: true };
-            self.reports.send(&report, &mut self.peers);
-            for outgoing in self.peers.iter_mut().filter_map(|peer| peer.outgoing()) {
-                outgoing.flush();
-            }
-        }
-        if self.handover.has_successor() {
-            self.peers[writer].send(&ToMount::HandingOver);
-        }
         if let first_new_file @ Some(_) = self.unknown_readers.first_new_file() {
             self.peers[writer].send(&ToMount::UnknownReaders { first_new_file });
         }

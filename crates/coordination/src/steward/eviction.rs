@@ -118,13 +118,6 @@ impl Steward {
         peer.link = None;
         peer.demands.clear();
         let seat = peer.record.seat;
-        // It can have read only under its leases, and those files cannot change before they are freed.
-        let keys = match peer.accounted_for {
-            true => self.table.keys_of(seat),
-            false => vec![Key::everything()],
-        };
-        let report = ToMount::Unheard { writer, keys, may_have_polled: !peer.may_store };
-        self.reports.send(&report, &mut self.peers);
         self.table.cancel_requests(seat);
         self.read_lane(writer, Duration::ZERO);
     }

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages and the backlog of its [`absence`], which [`witnesses`] carry over, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
-//! | Leases | the [`table`], its [`contention`], and the [`reports`] of what was read under them |
+//! | Leases | the [`table`] and its [`contention`] |
 //! | The log | the [`ledger`], [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
@@ -40,7 +40,6 @@ mod quorum_check;
 mod recovery;
 mod relay;
 mod renewal;
-mod reports;
 mod retirement;
 mod rounds;
 mod status;
@@ -71,7 +70,6 @@ use self::peers::Peers;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
 use self::renewal::Renewal;
-use self::reports::Reports;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
 use self::status::Evictions;
@@ -161,7 +159,6 @@ struct Steward {
     offers: Offers,
     previews: Previews,
     rounds: Rounds,
-    reports: Reports,
     traffic: Traffic,
     chores: Chores,
 }
@@ -203,7 +200,6 @@ impl Steward {
             offers: Offers::default(),
             previews: Previews::default(),
             rounds: Rounds::default(),
-            reports: Reports::new(current.head.epoch),
             traffic: Traffic::new(now, shares_lane),
             chores: Chores::new(now, &current.head),
             renewal: Renewal::new(current, sent, now),
@@ -223,13 +219,11 @@ impl Steward {
             // This process was paused, so the silence of that time must not count against the other
             // mounts.
             self.renewal.woke(self.now);
-            self.note_possible_poller();
         }
         // The pause may have begun with the longest nap of `next_check`.
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
             self.stalled_until = self.now;
         }
-        self.report_polling();
         events.into_iter().try_for_each(|event| self.handle_event(event))?;
         self.advance()?;
         self.peers.flush_deferred(self.now);

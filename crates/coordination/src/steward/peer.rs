@@ -11,7 +11,7 @@ use super::job::{Applicant, Running};
 use super::offers::Dependencies;
 use super::outgoing::Outgoing;
 use crate::lane::Slots;
-use crate::message::{Heartbeat, Message, Progress, ReportId, Stored, ToMount};
+use crate::message::{Heartbeat, Message, Progress, Stored, ToMount};
 use crate::missed::Missed;
 use crate::timing;
 
@@ -29,8 +29,6 @@ pub(super) struct Peer {
     pub(super) last_join: u64,
     /// What that join said of its view, until it is welcomed.
     pub(super) progress: Option<Progress>,
-    /// The first report that it lacked at that join.
-    pub(super) next_report: Option<ReportId>,
     pub(super) link: Option<PeerLink>,
     /// Its latest heartbeat, and when that arrived.
     pub(super) heartbeat: Option<(Heartbeat, Moment)>,
@@ -143,7 +141,6 @@ impl Peer {
             last_slots: None,
             last_join: 0,
             progress: None,
-            next_report: None,
             link: None,
             heartbeat: None,
             heard_at: now,

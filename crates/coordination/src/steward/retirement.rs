@@ -121,7 +121,6 @@ impl Steward {
     }
 
     fn name_successor(&mut self, writer: WriterId) {
-        self.peers.broadcast(&ToMount::HandingOver);
         self.handover.name_successor(self.now, &mut self.peers[writer], self.renewal.committed());
     }
 

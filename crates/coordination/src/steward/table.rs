@@ -196,12 +196,6 @@ impl LeaseTable {
         move |seat| seats & bit(seat) != 0
     }
 
-    /// The keys that `seat` holds, in order.
-    pub(super) fn keys_of(&self, seat: Seat) -> Vec<KeyRange> {
-        let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
-        held.map(|(range, _)| range.clone()).collect()
-    }
-
     pub(super) fn count(&self, seat: Seat) -> Leases {
         let held = self.holders.iter().filter(|(_, holders)| holders.seats & bit(seat) != 0);
         let (exclusive, shared): (Vec<_>, Vec<_>) = held.partition(|(_, it)| it.exclusive);

@@ -98,8 +98,6 @@ impl Rig {
             next_index: None,
             read_leases_left: None,
             testimony: Default::default(),
-            next_report: None,
-            unheard: Vec::new(),
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);

@@ -54,11 +54,6 @@ impl Meanwhile {
         })
     }
 
-    /// Whether `change` would move bytes that another mount may have read where they are.
-    pub(super) fn has_read_before(&self, change: &Change) -> bool {
-        change.record.unread.iter().any(|file| self.may_have_been_read(*file))
-    }
-
     /// Whether `change` could undo writes of which nothing is known. Only a move of a directory can.
     pub(super) fn needs_all_writes(&self, change: &Change) -> bool {
         let mut old = change.names().filter_map(|(_, old, _)| old);

@@ -116,7 +116,6 @@ impl Redo {
                 transaction.repeat(record);
                 if !holds
                     || self.meanwhile.is_undone_by(change)
-                    || self.meanwhile.has_read_before(change)
                 {
                     return Err(CHANGED);
                 }
