@@ -76,7 +76,7 @@ impl Inodes {
 
     /// The attributes of `ino`; ESTALE if it is gone.
     pub async fn stat(&self, ino: Ino) -> Result<Stat> {
-        self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
+        self.context.inspect(|transaction| self.context.show_in(transaction, ino)).await
     }
 
     /// Keeps other mounts from changing `ino` for a moment, for a call that is about to be tried again. If that

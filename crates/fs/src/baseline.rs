@@ -1,165 +1,132 @@
-//! What a file held when its staged changes were made, and so which of its bytes came after them.
+//! What a file held beneath its staged changes, so that they can be checked if their token has been lost.
 //!
-//! Chunks are never changed and their names never reused. So it is enough to note the chunks that each
-//! change finds in its way. Any other that is there at the commit is an *arrival*, from another mount.
+//! While a mount has the token, no other commits to the file. If one has, the changes are never merged with that
+//! commit. They *fit* if it has neither truncated the file nor touched what they replace, and are otherwise refused.
+//! A staged truncation fits no later commit. Appends alone need no baseline, since they go to the end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
-use std::sync::Arc;
 
-use tarn_coordination::{Hearing, Transaction};
-use tarn_format::{Attributes, ChunkId, Ino};
+use rangemap::RangeSet;
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Ino};
 
 use crate::Result;
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
-use crate::lineage;
-use crate::old_ends::End;
-use crate::origin::Origin;
 
-/// The committed file as a file's staged changes found it.
-#[derive(Default)]
+/// The part of a file's version that counts the commits which have truncated it. The rest is random.
+const TRUNCATIONS: u64 = 0xffff << 48;
+
 pub(crate) struct Baseline {
-    /// Its version at the last change that found nothing to be kept. `None` if none could look.
-    version: Option<u64>,
-    /// If the first change could not look, a version from before it.
-    earlier_version: Option<u64>,
-    /// Its version at the first change that could look.
-    first_version: Option<u64>,
-    /// The lineage is not trusted to show that nothing has arrived beneath the writes.
-    is_thorough: bool,
-    /// Its size at `version`, or else at `earlier_version`.
-    pub(crate) size: u64,
-    /// Its count of moves at `version`.
-    moves: Option<u32>,
-    pub(crate) hearing: Hearing,
-    /// Its count of rewrites when it was truncated.
-    truncated: Option<u64>,
-    /// The chunks that the changes found in their way.
-    known: BTreeSet<ChunkId>,
-    /// The arrivals in one version of the file, since every read and stat needs them.
-    remembered: Option<(u64, Arc<[Located]>)>,
+    /// A version of the file that the changes fit.
+    pub(crate) version: u64,
+    /// One that they have been found not to.
+    misfit: Option<u64>,
+    /// They fit no other version, since they truncate the file or what is beneath them is not known.
+    pub(crate) is_strict: bool,
+    /// What they replace.
+    ranges: RangeSet<u64>,
+    beneath: Beneath,
 }
 
-/// Where arrivals can matter.
-pub(crate) struct Reach<I> {
-    /// Everything from here on.
-    pub(crate) from: u64,
-    /// The ranges that have been written.
-    pub(crate) written: I,
-    /// Whether the others' plain writes to those ranges matter too.
-    pub(crate) minds_writes: bool,
+/// A summary of the committed extents in some ranges.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Beneath {
+    pub(crate) fragments: usize,
+    /// The sum, over their bytes, of a hash of where each is kept. Chunks never change and their names are never
+    /// reused, so it stays the same only while the bytes do, however the extents are cut up.
+    digest: u64,
 }
 
 impl Baseline {
-    /// For changes that could not look at the file, which is known to have had this `end` before them.
-    pub(crate) fn unseen(end: End) -> Self {
-        Self { size: end.size, earlier_version: Some(end.version), ..Self::default() }
+    pub(crate) fn at(version: u64) -> Self {
+        let (misfit, is_strict, ranges, beneath) = Default::default();
+        Self { version, misfit, is_strict, ranges, beneath }
     }
 
-    /// Notes that the changes so far fit `committed` as it is.
-    pub(crate) fn advance(&mut self, committed: &Attributes, hearing: Hearing) {
-        (self.version, self.size) = (Some(committed.version), committed.size);
-        (self.hearing, self.remembered) = (hearing, None);
-        self.moves = Some(lineage::moves(committed));
-        self.first_version.get_or_insert(committed.version);
+    /// For changes that replace the whole file, but for this many `fragments`.
+    pub(crate) fn wholesale(version: u64, fragments: usize) -> Self {
+        let ranges = RangeSet::from_iter(std::iter::once(0..u64::MAX));
+        let beneath = Beneath { fragments, digest: 0 };
+        Self { version, misfit: None, is_strict: true, ranges, beneath }
     }
 
-    /// Has every written range searched if another mount has committed at all. The lineage's counts
-    /// wrap, so it may save a read or a write that work, but not a commit.
-    pub(crate) fn be_thorough(&mut self, committed: &Attributes) {
-        if self.first_version.is_some_and(|first| first != committed.version) {
-            (self.is_thorough, self.remembered) = (true, None);
+    /// How many committed fragments the commit will have to list.
+    pub(crate) fn fragments(&self) -> usize {
+        self.beneath.fragments
+    }
+
+    /// What replacing `range` too would add. EFBIG if that is over `room` fragments.
+    pub(crate) fn look_beneath(
+        &self,
+        transaction: &mut Transaction<'_>,
+        (ino, committed): (Ino, &Attributes),
+        range: Range<u64>,
+        room: usize,
+    ) -> Result<Beneath> {
+        let mut beneath = Beneath::default();
+        let range = range.start.min(committed.size)..range.end.min(committed.size);
+        for gap in self.ranges.gaps(&range) {
+            // The extent at either end may have been counted already.
+            let found = extents::find(transaction, ino, gap.clone(), room - beneath.fragments + 3)?;
+            beneath.fragments +=
+                found.iter().filter(|it| !self.ranges.overlaps(&it.range())).count();
+            beneath.digest = beneath.digest.wrapping_add(digest(&found, &gap));
+            require(beneath.fragments <= room, libc::EFBIG)?;
         }
+        Ok(beneath)
     }
 
-    /// Notes that a truncation comes after all that is in `committed`.
-    pub(crate) fn note_truncation(&mut self, committed: &Attributes) {
-        self.truncated = Some(lineage::rewrites(committed));
-    }
-
-    /// Notes that a change comes after these chunks.
-    pub(crate) fn learn(&mut self, chunks: impl IntoIterator<Item = ChunkId>) {
-        let count = self.known.len();
-        self.known.extend(chunks);
-        if self.known.len() > count {
-            self.forget_arrivals();
+    /// Notes that the changes also replace `range`, where [`Self::look_beneath`] has found `more`.
+    pub(crate) fn extend(&mut self, range: Range<u64>, more: Beneath) {
+        if !range.is_empty() {
+            self.ranges.insert(range);
         }
+        self.beneath.fragments += more.fragments;
+        self.beneath.digest = self.beneath.digest.wrapping_add(more.digest);
     }
 
-    /// Whether a change has found `chunk` in its way.
-    pub(crate) fn knows(&self, chunk: ChunkId) -> bool {
-        self.known.contains(&chunk)
-    }
-
-    pub(crate) fn forget_arrivals(&mut self) {
-        self.remembered = None;
-    }
-
-    pub(crate) fn is_current(&self, committed: &Attributes) -> bool {
-        self.version == Some(committed.version) && !self.is_thorough
-    }
-
-    pub(crate) fn shares_lineage(&self, committed: &Attributes) -> bool {
-        self.version.map(lineage::of) == Some(lineage::of(committed.version))
-    }
-
-    /// Whether a truncation or a move since may have put the middle of a record where the file ended.
-    pub(crate) fn is_end_displaced(&self, committed: &Attributes) -> bool {
-        let has_shrunk = |then| lineage::is_truncated(then, committed.version);
-        self.version.or(self.earlier_version).is_some_and(has_shrunk)
-            || self.moves.is_some_and(|then| then != lineage::moves(committed))
-    }
-
-    /// Whether another mount has rewritten the file since it was truncated.
-    pub(crate) fn has_rival_rewrite(&self, committed: &Attributes) -> bool {
-        self.truncated.is_some_and(|then| then != lineage::rewrites(committed))
-    }
-
-    /// The arrivals within `reach`, in the order of the file.
-    pub(crate) fn arrivals(
+    /// Whether the changes can be laid over `committed` and destroy nothing that came after them.
+    pub(crate) fn fits(
         &mut self,
         transaction: &mut Transaction<'_>,
         (ino, committed): (Ino, &Attributes),
-        reach: Reach<impl Iterator<Item = Range<u64>>>,
-    ) -> Result<Arc<[Located]>> {
-        if let Some((_, arrivals)) = self.remembered.as_ref().filter(|it| it.0 == committed.version)
-        {
-            return Ok(arrivals.clone());
+    ) -> Result<bool> {
+        if self.version == committed.version {
+            return Ok(true);
         }
-        let mut arrivals = BTreeMap::new();
-        // Only a truncation lets an append land before the old end.
-        let has_shrunk = |then| lineage::is_truncated(then, committed.version);
-        if self.version.or(self.earlier_version).is_some_and(has_shrunk)
-            || self.version.is_some() && (self.is_thorough || reach.minds_writes)
-        {
-            for range in reach.written.filter(|range| range.start < reach.from) {
-                let found = find_all(transaction, ino, range)?.into_iter();
-                let new = found.filter(|it| !self.known.contains(&it.extent.chunk));
-                arrivals.extend(new.map(|it| (it.start, it)));
-            }
+        let is_truncated = (self.version ^ committed.version) & TRUNCATIONS != 0;
+        if self.is_strict || is_truncated || self.misfit == Some(committed.version) {
+            return Ok(false);
         }
-        let mut follows_append = false;
-        for located in find_all(transaction, ino, reach.from..committed.size)? {
-            // Whatever lies beyond a new append was put there after it, even if it has been seen elsewhere.
-            if follows_append || !self.known.contains(&located.extent.chunk) {
-                follows_append |= Origin::of(located.extent.chunk) == Origin::Append;
-                arrivals.insert(located.start, located);
-            }
+        let (mut sum, mut room) = (0_u64, REPLACED_FRAGMENTS_MAX + self.ranges.len());
+        for range in self.ranges.iter() {
+            let range = range.start..range.end.min(committed.size);
+            let found = extents::find(transaction, ino, range.clone(), room)?;
+            (sum, room) = (sum.wrapping_add(digest(&found, &range)), room - found.len());
         }
-        let arrivals: Arc<[_]> = arrivals.into_values().collect();
-        self.remembered = Some((committed.version, arrivals.clone()));
-        Ok(arrivals)
+        let fits = room > 0 && sum == self.beneath.digest;
+        match fits {
+            true => self.version = committed.version,
+            false => self.misfit = Some(committed.version),
+        }
+        Ok(fits)
     }
 }
 
-/// The extents in `range`, unless they are more than a commit could replace.
-pub(crate) fn find_all(
-    transaction: &mut Transaction<'_>,
-    ino: Ino,
-    range: Range<u64>,
-) -> Result<Vec<Located>> {
-    let found = extents::find(transaction, ino, range, REPLACED_FRAGMENTS_MAX + 1)?;
-    require(found.len() <= REPLACED_FRAGMENTS_MAX, libc::EFBIG).map(|()| found)
+/// The version that a commit gives to a file that had the version `old`.
+pub(crate) fn next_version(old: u64, truncates: bool, random: u64) -> u64 {
+    let step = u64::from(truncates) << TRUNCATIONS.trailing_zeros();
+    old.wrapping_add(step) & TRUNCATIONS | random & !TRUNCATIONS
+}
+
+/// Of the part of `extents` that lies in `range`.
+fn digest(extents: &[Located], range: &Range<u64>) -> u64 {
+    extents.iter().map(|it| it.clip(range)).fold(0, |sum, Located { start, extent }| {
+        let place = (extent.chunk, start.wrapping_sub(extent.skip.into()));
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(place);
+        sum.wrapping_add(hash.wrapping_mul(extent.length.into()))
+    })
 }

@@ -3,14 +3,13 @@
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
-use tarn_coordination::{Life, Mount, Transaction};
+use tarn_coordination::{Life, Mount, Right, Transaction};
 use tarn_format::{Ino, Kind, Time};
 use tarn_host::HostRef;
 
 use crate::inode::{self, Stat};
 use crate::limits::FILE_BYTES_MAX;
-use crate::merge::Merge;
-use crate::open::OpenFiles;
+use crate::open::{OpenFiles, Seen};
 use crate::{Errno, References, Result};
 
 // Each is a flag of `tarn mount`. What it gains, why it is off and when to turn it on are said
@@ -68,31 +67,46 @@ impl Context {
 
     /// The attributes of `ino`, with this mount's staged writes laid over them.
     pub(crate) fn stat_in(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<Stat> {
+        self.stat_with(transaction, ino, false)
+    }
+
+    /// The same for a program's `stat`, which must be all that the transaction does.
+    pub(crate) fn show_in(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<Stat> {
+        self.stat_with(transaction, ino, true)
+    }
+
+    fn stat_with(
+        &self,
+        transaction: &mut Transaction<'_>,
+        ino: Ino,
+        fixes_times: bool,
+    ) -> Result<Stat> {
         let mut attributes = inode::load(transaction, ino)?;
         if attributes.kind == Kind::Directory {
             inode::apply_tallies(transaction, ino, &mut attributes)?;
             return Ok(Stat { ino, attributes });
         }
         if let Some(file) = self.open.file(ino) {
-            self.open.check_end(&file, &attributes);
+            *file.seen.lock() = Seen::of(&attributes);
             let mut staged = file.staged.lock();
-            if !transaction.has_lapsed_since(staged.life) {
-                let size = Merge::of(transaction, ino, &attributes, &mut staged)?.size;
-                let end = file.see_end(&attributes);
-                if size == end.size {
-                    file.show_end(end);
+            // Changes that can never be committed must not hide those that have been.
+            if !transaction.has_lapsed_since(staged.life)
+                && staged.fits(transaction, (ino, &attributes))?
+            {
+                let now = self.host.wall_clock_ns();
+                // git records a new file's times just before it closes it, and takes later ones for an edit. But `make`
+                // needs them to be later than any other mount's look at the empty file. So those looks wait for a moment.
+                let is_new = (attributes.version, attributes.size) == (0, 0);
+                if fixes_times && is_new && staged.has_unfixed_times() {
+                    let was_seen = !transaction.is_private(ino) && !staged.is_private();
+                    let privacy = transaction.take_token(ino, Right::Privacy)?;
+                    staged.fix_times(privacy, was_seen.then_some(now), self.host.now());
                 }
-                staged.show_in(&mut attributes, self.host.wall_clock_ns());
-                staged.note_times_shown();
+                staged.show_in(&mut attributes, now);
                 // Another mount's commit can push staged appends over the limit. Their own commit
                 // will say so, but the kernel would give up on an inode of such a size.
-                attributes.size = size.min(FILE_BYTES_MAX);
-                if !staged.is_empty() {
-                    attributes.allocated = attributes.size;
-                }
+                attributes.size = attributes.size.min(FILE_BYTES_MAX);
             }
-        } else if attributes.kind == Kind::File {
-            self.open.closed_ends.note_shown(ino, &attributes);
         }
         // The kernel's pages may hold writes that have been lost, by a lapse or otherwise.
         attributes.version ^= transaction.lapses() + self.open.losses.count(ino);

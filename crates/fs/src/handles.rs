@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Unavailable, Use};
+use tarn_coordination::{Right, Unavailable, Use};
 use tarn_format::{Ino, Key, Kind, Part};
 
 use crate::batches::Batches;
@@ -17,7 +17,7 @@ use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, blank, inode, orphans, uses};
+use crate::{Errno, Handle, Result, orphans, uses};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -68,11 +68,7 @@ impl Handles {
                 if stat.attributes.kind == Kind::File {
                     transaction.note_use(ino, Use::Read);
                 }
-                if stat.attributes.size == 0 {
-                    let committed = inode::load(transaction, ino)?;
-                    blank::note_shown(transaction, ino, &committed);
-                }
-                return Ok((stat, (transaction.life(), transaction.hearing()), None));
+                return Ok((stat, (transaction.life(), transaction.suspensions()), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
@@ -83,17 +79,17 @@ impl Handles {
             }
             Ok((
                 stat,
-                (transaction.life(), transaction.hearing()),
+                (transaction.life(), transaction.suspensions()),
                 Some(transaction.confirm_with_stake()?),
             ))
         });
-        let (mut stat, moment, stake) = opened.await?;
+        let (mut stat, (life, suspensions), stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         } else if is_anybody_absent {
-            Box::pin(uses::confirm_open(&self.context, ino, moment.1)).await?;
+            Box::pin(uses::confirm_open(&self.context, ino, suspensions)).await?;
         }
-        let handle = self.context.open.insert(&stat, moment, stake, in_use)?;
+        let handle = self.context.open.insert(&stat, life, stake, in_use)?;
         if let Some(directory) = self.rebuildable.directory_of(ino) {
             *self.context.open.handle(handle)?.file.found_in.lock() = Some(directory);
         }
@@ -113,7 +109,13 @@ impl Handles {
     pub fn note_rewriter(&self, handle: Handle) {
         if let Ok(open) = self.context.open.handle(handle) {
             *open.file.rewriter.lock() = Some(handle);
-            open.is_rewriter.store(true, Ordering::Relaxed);
+            // A new file's maker has the lease already, and keeps it against a rival that opens the file with `O_TRUNC` too.
+            if let Ok(_turn) = open.file.turn.try_lock()
+                && open.file.staged.lock().token.is_none()
+            {
+                let token = self.context.mount.try_token(open.file.ino, Right::Change);
+                open.file.staged.lock().token = token;
+            }
         }
     }
 

@@ -7,33 +7,28 @@
 //! Names and attributes change in one transaction each (`names`, `attributes`, `xattr`, `locks`).
 //! Bytes take three steps: `write` stages them in their open file (`staged`, `pieces`),
 //! `spill` uploads a large file's ahead of time, and `commit` turns them into `extents`. `read`
-//! lays the staged bytes over the committed ones, and `merge` reconciles them with what other mounts
-//! have committed meanwhile (`baseline`, `origin`, `lineage`, `old_ends`). `limits` and `write::crowding` bound the work of
+//! lays the staged bytes over the committed ones. Staging takes the file's token, which `handover` gives
+//! to the next mount, and `baseline` checks changes whose token was lost. `limits` and `write::crowding` bound the work of
 //! a call, and `quota` the size of the volume. `losses` records the writes that will never be saved.
 //! `batches` and `rebuildable` are the two ways in which a user can spare closes the wait for the store.
 
 mod attributes;
 mod baseline;
 mod batches;
-mod blank;
 mod commit;
 mod context;
 mod errno;
 mod extents;
-mod filler;
 mod handle;
 mod handles;
+mod handover;
 mod inode;
 mod limits;
-mod lineage;
 mod locks;
 mod lookups;
 mod losses;
-mod merge;
 mod names;
-mod old_ends;
 mod open;
-mod origin;
 mod orphans;
 mod permissions;
 mod pieces;
@@ -62,15 +57,16 @@ pub use tarn_coordination::{
     Suspension, Tenure, Timing, Vitals, VolumeStatus,
 };
 use tarn_format::Totals;
+use tarn_host::Task;
 
 pub use attributes::{AttributeChanges, Inodes, SetTime};
 pub use batches::{BatchTag, Batches};
 pub use commit::Commits;
 pub use context::Options;
 pub use errno::{Errno, Result};
-pub use filler::STORES_AT_ONCE;
 pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
+pub use handover::BetweenCalls;
 pub use inode::Stat;
 pub use locks::{FileLocks, LockRequest};
 pub use lookups::CallerId;
@@ -89,12 +85,15 @@ pub use write::Writes;
 pub use xattr::{XattrMode, Xattrs};
 
 use context::Context;
+use handover::Handovers;
 use spill::Spiller;
 
 /// One mount of a volume. Dropping it without unmounting is a crash.
 #[expect(missing_docs, reason = "each part is described with its type")]
 pub struct Filesystem {
     context: Arc<Context>,
+    handovers: Arc<Handovers>,
+    _handing_over: Task,
     pub quotas: Arc<Quotas>,
     pub commits: Arc<Commits>,
     pub writes: Arc<Writes>,
@@ -123,8 +122,7 @@ impl Filesystem {
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let held = Arc::new(locks::Held::default());
         let reads = Arc::new(Reads::new(context.clone(), held.clone()));
-        let commits =
-            Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone(), reads.clone()));
+        let commits = Arc::new(Commits::new(context.clone(), quotas.clone(), spiller.clone()));
         let locks = Arc::new(FileLocks::new(context.clone(), commits.clone(), held));
         let writes = Arc::new(Writes::new(
             context.clone(),
@@ -158,7 +156,14 @@ impl Filesystem {
         ));
         let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
+        let handovers = Arc::new(Handovers {
+            context: context.clone(),
+            commits: commits.clone(),
+            between_calls: Default::default(),
+        });
         Ok(Arc::new(Self {
+            _handing_over: Task::spawn(&context.host, handovers.clone().serve()),
+            handovers,
             context,
             quotas,
             commits,
@@ -255,6 +260,11 @@ impl Filesystem {
     pub fn heed(&self, references: Arc<dyn References>) {
         let _ = self.context.references.set(references.clone());
         self.context.mount.spare_also(Box::new(move |orphans| references.among(orphans)));
+    }
+
+    /// From now on, the commits that other mounts' writes bring about run through `between_calls`. Call it at most once.
+    pub fn commit_only(&self, between_calls: BetweenCalls) {
+        let _ = self.handovers.between_calls.set(between_calls);
     }
 
     /// What the volume held at its last checkpoint.

@@ -257,6 +257,7 @@ impl FileLocks {
         request: LockRequest,
         manners: Manners,
     ) -> Result<Option<(FileLock, impl Future<Output = ()> + use<>)>> {
+        self.context.open.file(ino).inspect(|file| file.note_locking());
         let attempt = self.context.mount.transact(|transaction| {
             let mut locks = Locks::load(transaction, ino, request)?;
             let has_overtaken = manners.overtakes.is_some_and(|waiter| locks.dequeue(&waiter));

@@ -5,13 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tarn_coordination::{Generation, Hearing, InUse, Life, Opening, Stake};
-use tarn_format::{Ino, Kind};
+use tarn_coordination::{Generation, InUse, Life, Opening, Stake};
+use tarn_format::{Attributes, Ino, Kind};
 
 use crate::errno::require;
 use crate::limits::HANDLES_MAX;
 use crate::losses::{HandleLosses, Loss, Losses};
-use crate::old_ends::{ClosedEnds, End, OldEnds};
 use crate::quota::{Account, Nameless};
 use crate::staged::Staged;
 use crate::streams::Stream;
@@ -20,8 +19,6 @@ use crate::{Errno, Handle, Result, Stat};
 /// What all of this mount's handles on one inode share.
 pub(crate) struct OpenFile {
     pub(crate) ino: Ino,
-    /// The mount's hearing when the first of them was opened.
-    pub(crate) hearing: Hearing,
     /// The directory in which it was found for its latest open, if that is known.
     pub(crate) found_in: Mutex<Option<Ino>>,
     /// Read and committed inside transactions, so that no reader sees a write twice or not at all.
@@ -37,15 +34,10 @@ pub(crate) struct OpenFile {
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
     written_back: Mutex<Option<(u64, u64)>>,
-    /// The largest size that an open or a commit here has seen. Writes beyond it replace nothing,
-    /// unless another mount has made the file longer.
-    pub(crate) largest_size: AtomicU64,
-    /// The committed size that it last saw.
-    pub(crate) known_end: Mutex<End>,
-    /// The committed sizes that it has shown since its last commit, unless a move has overtaken them.
-    pub(crate) shown_ends: Mutex<Vec<End>>,
-    /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. That commit is a
-    /// rewrite even if it truncates nothing, because the file is new or a shell has committed its truncation.
+    /// The committed file as this mount last saw it. The lock of `staged` comes first.
+    pub(crate) seen: Mutex<Seen>,
+    /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. The file is being
+    /// rewritten even if no truncation is staged, because it is new or a shell has committed its truncation.
     pub(crate) rewriter: Mutex<Option<Handle>>,
     /// What it adds to the volume. The lock of `staged` comes first.
     pub(crate) account: Mutex<Account>,
@@ -54,14 +46,18 @@ pub(crate) struct OpenFile {
     pub(crate) is_damaged: AtomicBool,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Seen {
+    pub(crate) version: u64,
+    pub(crate) size: u64,
+}
+
 pub(crate) struct OpenHandle {
     pub(crate) handle: Handle,
     pub(crate) file: Arc<OpenFile>,
     /// The mount's life when it was opened. In any later one it can at most be read.
     pub(crate) life: Life,
     pub(crate) is_directory: bool,
-    /// Whether it was opened with `O_TRUNC`.
-    pub(crate) is_rewriter: AtomicBool,
     /// Whether its program has let go of it, and left its writes to the release.
     pub(crate) is_finished: AtomicBool,
     /// The round in which it last wrote; 0 if it never did.
@@ -71,7 +67,6 @@ pub(crate) struct OpenHandle {
     /// If its last read showed changes that were not durable, how often the mount had lapsed by then,
     /// and the version of the bytes unless some were only staged.
     pub(crate) read_unsaved: Mutex<Option<(u64, Option<u64>)>>,
-    pub(crate) old_ends: Mutex<OldEnds>,
     pub(crate) losses: Mutex<HandleLosses>,
     pub(crate) stream: Mutex<Stream>,
     /// The last index in which the file, if it is an orphan, was found to have all its extents.
@@ -85,7 +80,6 @@ pub(crate) struct OpenHandle {
 pub(crate) struct OpenFiles {
     tables: Mutex<Tables>,
     pub(crate) losses: Losses,
-    pub(crate) closed_ends: ClosedEnds,
 }
 
 #[derive(Default)]
@@ -96,7 +90,27 @@ struct Tables {
     handles_issued: u64,
 }
 
+impl Seen {
+    pub(crate) fn of(committed: &Attributes) -> Self {
+        Self { version: committed.version, size: committed.size }
+    }
+}
+
 impl OpenFile {
+    /// Whether a commit now might show other mounts an empty file, or half of a new text.
+    pub(crate) fn is_being_rewritten(&self) -> bool {
+        let staged = self.staged.lock();
+        let has_bytes = staged.data_bytes() > 0 || self.seen.lock().size > 0;
+        staged.cut == Some(0) && has_bytes || self.rewriter.lock().is_some()
+    }
+
+    /// Notes that a program here wants to lock the file. Programs open a lock file with `O_TRUNC`, and keep it
+    /// open with nothing to write, so that is no rewrite for other mounts' opens to wait for.
+    pub(crate) fn note_locking(&self) {
+        let staged = self.staged.lock();
+        self.rewriter.lock().take_if(|_| staged.data_bytes() == 0);
+    }
+
     pub(crate) fn note_write_back(&self) {
         let round = self.round.load(Ordering::Relaxed);
         *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
@@ -169,7 +183,7 @@ impl OpenFiles {
     pub(crate) fn insert(
         &self,
         stat: &Stat,
-        (life, hearing): (Life, Hearing),
+        life: Life,
         stake: Option<Stake>,
         in_use: InUse,
     ) -> Result<Handle> {
@@ -181,7 +195,6 @@ impl OpenFiles {
         let new_file = || {
             Arc::new(OpenFile {
                 ino,
-                hearing,
                 found_in: Mutex::default(),
                 staged: Mutex::new(Staged::new(life)),
                 turn: Default::default(),
@@ -189,9 +202,7 @@ impl OpenFiles {
                 first_writer: Mutex::default(),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
-                largest_size: AtomicU64::new(0),
-                known_end: Mutex::new(End::of(&stat.attributes)),
-                shown_ends: Mutex::new(self.closed_ends.take(ino, &stat.attributes)),
+                seen: Mutex::new(Seen::of(&stat.attributes)),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),
                 nameless: Mutex::default(),
@@ -203,18 +214,15 @@ impl OpenFiles {
         let (file, handles) =
             tables.files.entry(ino).or_insert_with(|| (new_file(), BTreeSet::new()));
         handles.insert(handle);
-        file.largest_size.fetch_max(stat.attributes.size, Ordering::Relaxed);
         let open = OpenHandle {
             handle,
             file: file.clone(),
             is_directory: stat.attributes.kind == Kind::Directory,
-            is_rewriter: AtomicBool::new(false),
             is_finished: AtomicBool::new(false),
             life,
             wrote_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),
-            old_ends: Mutex::default(),
             losses: Mutex::default(),
             stream: Mutex::default(),
             whole_in: Mutex::default(),

@@ -19,7 +19,7 @@ const GROUP_EXECUTES: u16 = libc::S_IXGRP as u16;
 ///
 /// This mount shows the new bytes, so what it grants after the writes stays. But only just that does, since
 /// another mount may have replaced it with something that was meant for the old bytes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LostPrivileges {
     pub(crate) set_id_bits: u16,
     pub(crate) capabilities: bool,

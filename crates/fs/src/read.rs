@@ -15,7 +15,6 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rangemap::RangeSet;
 use tarn_chunks::ReadError;
 use tarn_coordination::{ChunkSource, Generation, Transaction, Unavailable, Use};
 use tarn_format::{ChunkId, Damaged, Extent, Identity, Ino, Place, frame};
@@ -30,13 +29,11 @@ use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FRAGMENTS_PER_PAGE;
 use crate::locks::Held;
-use crate::merge::{Merge, within};
 use crate::open::OpenHandle;
-use crate::origin::Origin;
 use crate::pieces::Piece;
 use crate::spilled::{Spilled, SpilledBytes};
 use crate::streams::Streams;
-use crate::{Errno, Handle, Result, blank, inode, lineage, orphans};
+use crate::{Errno, Handle, Result, inode, orphans};
 
 const READ_AHEAD_EXTENTS_MAX: usize = 256;
 /// A read of more fills than this copies each out of its chunk at once, and lets go of the chunk.
@@ -48,6 +45,7 @@ pub struct Excerpt {
     pub bytes: Bytes,
     /// Some are appends that have yet to get their final offset, by a commit of this mount's. Whoever had seen them
     /// would then meet them again further on, so [anchor](crate::Commits::anchor_appends) them first.
+    /// The same goes for staged writes that do not fit the file.
     pub is_floating: bool,
     /// The committed file's version, which each commit changes.
     pub version: u64,
@@ -95,12 +93,27 @@ impl Reads {
         let open = self.context.open.handle(handle)?;
         let range = offset..offset.saturating_add(length.into());
         let ahead = self.streams.advance(handle, &mut open.stream.lock(), &range);
-        open.old_ends.lock().note_read(&range);
         self.read_range(&open, range, ahead).await
     }
 
+    /// Reads `range` of the file as this mount last knew it, which needs no lease.
+    pub(crate) async fn read_as_known(
+        &self,
+        open: &OpenHandle,
+        range: Range<u64>,
+    ) -> Result<Excerpt> {
+        let plan =
+            self.context.mount.glimpse(|it| Ok(self.plan(it, open, range.clone()))).await??;
+        if let Some(plan @ Plan { has_more: false, is_floating, version, .. }) = plan
+            && let Some(bytes) = self.carry_out(plan).await?
+        {
+            return Ok(Excerpt { bytes, is_floating, version });
+        }
+        self.read_range(open, range, None).await
+    }
+
     /// Reads `range`, and begins to fetch `ahead`.
-    pub(crate) async fn read_range(
+    async fn read_range(
         &self,
         open: &OpenHandle,
         range: Range<u64>,
@@ -250,16 +263,8 @@ impl Reads {
         let (mut unstaged, mut guard) = (Default::default(), open.file.staged.lock());
         let staged =
             if transaction.has_lapsed_since(guard.life) { &mut unstaged } else { &mut *guard };
-        let merge = Merge::of(transaction, ino, &attributes, staged)?;
-        let committed_size = merge.base_size;
-        if staged.is_empty() {
-            blank::note_shown(transaction, ino, &attributes);
-        }
-        // Whoever begins to read a log can read on to its end, even if the mount is then briefly cut off.
-        if !transaction.is_ready_to_show(ino) && ends_in_append(transaction, ino, attributes.size)?
-        {
-            transaction.prepare_to_show(ino);
-        }
+        let (fits, committed_size) =
+            (staged.fits(transaction, (ino, &attributes))?, attributes.size);
         // Whoever has lost writes here, or a lock, would not be reading what they think. The holder of a lock
         // can use any descriptor, and the pages that another program has read.
         let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
@@ -274,35 +279,18 @@ impl Reads {
             let is_saved = staged.is_empty() && transaction.is_saved(ino);
             *read_unsaved = (!is_saved).then_some((lapses, version));
         }
-        let mut range = range.start..range.end.min(merge.size).max(range.start);
+        let mut range = range.start..range.end.min(staged.size(committed_size)).max(range.start);
         let mut committed = range.start..range.end.min(staged.kept(committed_size));
         let mut page = extents::find(transaction, ino, committed.clone(), FRAGMENTS_PER_PAGE + 1)?;
         let beyond = page.split_off(page.len().min(FRAGMENTS_PER_PAGE));
         if let Some(next) = beyond.first() {
             (range.end, committed.end) = (next.start, next.start);
         }
-        // Each stretch of filler that gives way leaves a fragment to be shown, too.
-        let mut superseded = staged.superseded_filler(
-            transaction,
-            (ino, &attributes),
-            &merge,
-            range.clone(),
-            FRAGMENTS_PER_PAGE + 1,
-        )?;
-        let excess = superseded.split_off(superseded.len().min(FRAGMENTS_PER_PAGE));
-        if let Some(next) = excess.first() {
-            (range.end, committed.end) = (next.start, next.start.min(committed.end));
-            page.retain(|located| located.start < next.start);
-        }
         let (mut fills, mut found, mut is_fragmented) = (Vec::new(), 0, false);
         for located in page {
             is_fragmented |= located.range() != (0..committed_size);
             let Located { start, extent } = located.clip(&committed);
             found += u64::from(extent.length);
-            if Origin::of(extent.chunk) == Origin::Append {
-                // To the end of the extent, or reading a log in small steps would keep the steward busy.
-                transaction.note_shown(ino, lineage::of(attributes.version), located.range().end);
-            }
             fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
         }
         if attributes.links == 0
@@ -311,19 +299,12 @@ impl Reads {
         {
             return Ok(None);
         }
-        for located in within(&merge.spared, &range).iter().chain(within(&merge.moved, &range)) {
-            let Located { start, extent } = located.clip(&range);
-            fills.push((start, Fill::Chunk(extent, transaction.chunk(ino, extent.chunk)?)));
-        }
-        let superseded = RangeSet::from_iter(superseded);
         for (start, piece) in staged.overlapping(committed_size, range.clone()) {
             let shown = start.max(range.start)..(start + piece.length()).min(range.end);
-            for Range { start: from, end: to } in superseded.gaps(&shown) {
-                fills.push((from, Fill::part_of(piece, from - start, (to - from) as usize)));
-            }
+            let (at, length) = (shown.start - start, (shown.end - shown.start) as usize);
+            fills.push((shown.start, Fill::part_of(piece, at, length)));
         }
-        staged.note_read(committed_size, &range);
-        let is_floating = merge.is_unsettled(&range)
+        let is_floating = !fits
             || staged.has_floating_appends()
                 && range.end > range.start.max(staged.appends_start(committed_size));
         Ok(Some(Plan {
@@ -331,7 +312,7 @@ impl Reads {
             range,
             fills,
             is_fragmented,
-            has_more: !beyond.is_empty() || !excess.is_empty(),
+            has_more: !beyond.is_empty(),
             is_floating,
             version: attributes.version,
             generation: transaction.generation(),
@@ -341,7 +322,7 @@ impl Reads {
     async fn assemble(&self, plan: Plan) -> Result<Bytes, Failure> {
         let Plan { range, fills, is_fragmented, .. } = plan;
         let copies = fills.len() > CHUNKS_HELD_MAX;
-        // Filler that gives way can cut one chunk into thousands of fills, which must not each decode it.
+        // Scattered writes can cut one chunk into thousands of fills, which must not each decode it.
         let (mut groups, mut group_of) = (Vec::<Vec<_>>::new(), BTreeMap::new());
         for (order, (start, fill)) in fills.into_iter().enumerate() {
             let group = *group_of.entry(fill.chunk()).or_insert_with(|| {
@@ -450,11 +431,6 @@ impl Fill {
             }
         }
     }
-}
-
-fn ends_in_append(transaction: &mut Transaction<'_>, ino: Ino, size: u64) -> Result<bool> {
-    let last = extents::find(transaction, ino, size.saturating_sub(1)..size, 1)?.pop();
-    Ok(last.is_some_and(|last| Origin::of(last.extent.chunk) == Origin::Append))
 }
 
 fn seek_data(transaction: &mut Transaction<'_>, ino: Ino, range: Range<u64>) -> Result<u64> {

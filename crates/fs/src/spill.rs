@@ -103,12 +103,15 @@ impl Spiller {
     /// Starts uploading all that `file` has in memory. The caller has its turn.
     pub(crate) fn spill(&self, file: &OpenFile) -> Result<()> {
         // Names come first, since a transaction may be waiting for `staged` with the mount locked.
-        let (origins, bytes) = {
+        let (pieces, bytes) = {
             let staged = file.staged.lock();
-            (staged.memory_origins(), staged.memory_bytes())
+            (
+                staged.positioned.memory_pieces() + staged.appended.memory_pieces(),
+                staged.memory_bytes(),
+            )
         };
-        let mut ids = (origins.into_iter())
-            .map(|origin| self.context.mount.new_chunk_id().map(|id| origin.mark(id)))
+        let mut ids = (0..pieces)
+            .map(|_| self.context.mount.new_chunk_id())
             .collect::<Result<Vec<_>, _>>()?
             .into_iter();
         let names = (0..bytes.div_ceil(PACK_BYTES))
@@ -185,20 +188,13 @@ impl Spiller {
         self.usage.stretches.load(Ordering::Relaxed)
     }
 
-    /// The memory that it takes to tell all files' filler from their stores.
-    pub(crate) fn filler_bytes(&self) -> usize {
-        self.usage.filler_bytes.load(Ordering::Relaxed)
-    }
-
     /// Brings the totals up to date with `staged`, and returns its bytes.
-    pub(crate) fn account(&self, staged: &mut Staged) -> usize {
+    fn account(&self, staged: &mut Staged) -> usize {
         let (bytes, stretches) = (staged.memory_bytes(), staged.stretches());
         staged.memory_share = None;
         self.usage.bytes.fetch_add(bytes, Ordering::Relaxed);
         self.usage.stretches.fetch_add(stretches, Ordering::Relaxed);
-        let (total, filler_bytes) = (self.usage.clone(), staged.filler.memory_bytes());
-        total.filler_bytes.fetch_add(filler_bytes, Ordering::Relaxed);
-        staged.memory_share = Some(MemoryShare { total, bytes, stretches, filler_bytes });
+        staged.memory_share = Some(MemoryShare { total: self.usage.clone(), bytes, stretches });
         bytes
     }
 

@@ -39,7 +39,6 @@ pub(crate) struct Upload {
 pub(crate) struct MemoryUse {
     pub(crate) bytes: AtomicUsize,
     pub(crate) stretches: AtomicUsize,
-    pub(crate) filler_bytes: AtomicUsize,
     /// Bytes that have been spilled, and whose uploads have yet to start.
     pub(crate) waiting_bytes: AtomicUsize,
 }
@@ -49,7 +48,6 @@ pub(crate) struct MemoryShare {
     pub(crate) total: Arc<MemoryUse>,
     pub(crate) bytes: usize,
     pub(crate) stretches: usize,
-    pub(crate) filler_bytes: usize,
 }
 
 impl Spilled {
@@ -77,6 +75,5 @@ impl Drop for MemoryShare {
     fn drop(&mut self) {
         self.total.bytes.fetch_sub(self.bytes, Ordering::Relaxed);
         self.total.stretches.fetch_sub(self.stretches, Ordering::Relaxed);
-        self.total.filler_bytes.fetch_sub(self.filler_bytes, Ordering::Relaxed);
     }
 }

@@ -1,8 +1,8 @@
 //! What a mount that is back from a stall needs to know, to make its lost changes again without harm.
 
 use parking_lot::Mutex;
-use tarn_coordination::{Hearing, Timing, Transaction, Use};
-use tarn_format::{Attributes, Ino, Key, Time};
+use tarn_coordination::{Timing, Transaction, Use};
+use tarn_format::{Attributes, Ino, Key, Time, WriterId};
 
 use crate::Result;
 use crate::context::Context;
@@ -16,12 +16,16 @@ pub(crate) fn note_write_in(transaction: &mut Transaction<'_>, directory: Ino) -
     note_below(transaction, directory, Use::Write)
 }
 
-/// Waits until an open of `file` for writing, noted during `hearing`, will stop any late removal. If word of
+/// Waits until an open of `file` for writing, noted after these `suspensions`, will stop any late removal. If word of
 /// it was lost and the file has gone meanwhile, ESTALE has the kernel walk the path again.
-pub(crate) async fn confirm_open(context: &Context, file: Ino, hearing: Hearing) -> Result<()> {
+pub(crate) async fn confirm_open(
+    context: &Context,
+    file: Ino,
+    suspensions: (WriterId, u64),
+) -> Result<()> {
     context.mount.confirm_use(file).await?;
     let confirmed = context.inspect(|transaction| {
-        let is_there = transaction.hearing() == hearing
+        let is_there = transaction.suspensions() == suspensions
             || context.stat_in(transaction, file)?.attributes.links > 0;
         require(is_there, libc::ESTALE)
     });

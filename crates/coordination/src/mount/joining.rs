@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Ino, Key, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, Ino, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::holdings::Holdings;

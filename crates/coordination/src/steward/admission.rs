@@ -1,6 +1,6 @@
 //! Letting mounts in: registering newcomers, and welcoming them and those that return.
 
-use tarn_format::{BatchId, DurableBatch, Key, WriterId};
+use tarn_format::{BatchId, DurableBatch, WriterId};
 use tarn_host::Link;
 
 use super::job::{Applicant, Job};

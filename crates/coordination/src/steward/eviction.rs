@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tarn_chunks::ReadError;
-use tarn_format::{Key, LaneEnd, WriterId};
+use tarn_format::{LaneEnd, WriterId};
 use tarn_host::Moment;
 
 use super::job::{Job, Summoned};

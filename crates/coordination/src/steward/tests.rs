@@ -309,19 +309,3 @@ fn a_mount_whose_welcome_is_put_off_is_asked_for_its_leases_afterwards() {
     rig.run(GRACE);
     assert!(rig.messages(LATE).iter().any(|message| matches!(message, ToMount::Recall { .. })));
 }
-
-#[test]
-fn every_mount_hears_at_once_that_one_may_poll() {
-    let mut rig = Rig::taking_over();
-    rig.join(PREDECESSOR);
-    rig.join(LATE);
-    rig.run(2 * READ_LEASE);
-    // The second comes just after deferred messages have been sent.
-    for poller in [PREDECESSOR, LATE] {
-        rig.messages(PROMPT);
-        rig.join_with_keys(poller, false);
-        let is_warning =
-            |it: &ToMount| matches!(it, ToMount::Unheard { may_have_polled: true, .. });
-        assert!(rig.messages(PROMPT).iter().any(is_warning));
-    }
-}

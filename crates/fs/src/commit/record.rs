@@ -5,16 +5,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Attributes, ChunkId, Extent, Key, ObjectId, Part, Time, Usage};
+use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, Usage};
 
 use crate::errno::require;
 use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
-use crate::merge::Merge;
-use crate::open::OpenFile;
 use crate::pieces::Piece;
 use crate::staged::Staged;
-use crate::{Result, blank, inode, lineage, privileges, usage};
+use crate::{Result, baseline, inode, privileges, usage};
 
 /// The parts of a commit that can be made ready without a lease.
 pub(super) struct Prepared {
@@ -23,43 +21,26 @@ pub(super) struct Prepared {
     pub(super) packs: Vec<(ObjectId, u64)>,
 }
 
-/// Returns the attributes that the file then has. If there is a conflict it writes nothing.
+/// Lays `staged` over the `committed` file, and returns the attributes that it then has.
 pub(super) fn write_record(
     transaction: &mut Transaction<'_>,
-    file: &OpenFile,
-    staged: &mut Staged,
+    (ino, committed): (Ino, &Attributes),
+    staged: &Staged,
     prepared: &Prepared,
     (random, now): (u64, Time),
-) -> Result<Option<Attributes>> {
-    let OpenFile { ino, hearing, .. } = *file;
-    let mut attributes = inode::load(transaction, ino)?;
-    let (committed_size, usage) = (attributes.size, Usage::of(&attributes));
-    let is_unread = blank::is_unread(transaction, (ino, &attributes), hearing);
-    staged.baseline.iter_mut().for_each(|baseline| baseline.be_thorough(&attributes));
-    let merge = Merge::of(transaction, ino, &attributes, staged)?;
-    if merge.is_conflict {
-        return Ok(None);
-    }
+) -> Result<Attributes> {
     // Only now is it known where appends end.
-    require(merge.size <= FILE_BYTES_MAX, libc::EFBIG)?;
+    require(staged.size(committed.size) <= FILE_BYTES_MAX, libc::EFBIG)?;
 
     let mut replaced = RangeSet::new();
-    replaced.insert(staged.kept(merge.base_size)..u64::MAX);
-    merge.spared.iter().for_each(|located| replaced.remove(located.range()));
-    let pieces = || staged.overlapping(merge.base_size, 0..u64::MAX);
+    replaced.insert(staged.kept(committed.size)..u64::MAX);
+    let pieces = || staged.overlapping(committed.size, 0..u64::MAX);
     replaced.extend(pieces().map(|(start, piece)| start..start + piece.length()));
-    let mut cleared = match staged.wholesale {
-        Some(_) => extents::clear_wholesale(transaction, (ino, &attributes), &replaced)?,
-        None => extents::clear(transaction, ino, committed_size, &replaced)?,
+    let cleared = match staged.is_wholesale {
+        true => extents::clear_wholesale(transaction, (ino, committed), &replaced)?,
+        false => extents::clear(transaction, ino, committed.size, &replaced)?,
     };
     let generation = extents::generation(transaction, ino)?;
-    if !merge.moved.is_empty() && staged.cut.is_none() {
-        transaction.rely_on_unread(ino);
-    }
-    for located in &merge.moved {
-        located.store(transaction, ino, generation);
-        cleared -= u64::from(located.extent.length);
-    }
 
     let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
     let (mut added, mut packed_bytes_used) = (0, 0);
@@ -86,38 +67,22 @@ pub(super) fn write_record(
     // From here on the packs are upkeep's to move or delete, used or not.
     prepared.packs.iter().for_each(|(pack, size)| transaction.put(Key::pack(*pack), size));
     let packed_bytes: u64 = prepared.packs.iter().map(|(_, size)| size).sum();
-    let unreachable = if attributes.links == 0 { added } else { 0 };
+    let unreachable = if committed.links == 0 { added } else { 0 };
     transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
 
     if staged.drops_capabilities() {
         privileges::drop_capabilities(transaction, ino, &staged.lost_privileges)?;
     }
-    let allocated = attributes.allocated.saturating_sub(cleared) + added;
+    let mut attributes = committed.clone();
     staged.show_in(&mut attributes, now);
     // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise
     // the time stays as `fstat` has shown it, which git records.
-    if transaction.change_bytes(ino) && !(is_unread && staged.are_times_shown()) {
+    if transaction.change_bytes(ino) && !staged.is_private() {
         staged.date_in(&mut attributes, now);
     }
-    (attributes.size, attributes.allocated) = (merge.size, allocated);
-    if replaced.overlaps(&(0..committed_size)) {
-        lineage::count_edit(&mut attributes);
-    }
-    if !merge.moved.is_empty() {
-        lineage::count_move(&mut attributes);
-    } else if staged.cut == Some(0) {
-        lineage::forget_moves(&mut attributes);
-    }
-    lineage::advance(
-        &mut attributes,
-        random,
-        staged.cut.is_some(),
-        staged.is_rewrite() || file.rewriter.lock().is_some(),
-    );
-    if let Some(end) = staged.shown_end(merge.base_size) {
-        transaction.note_shown(ino, lineage::of(attributes.version), end);
-    }
+    attributes.allocated = committed.allocated.saturating_sub(cleared) + added;
+    attributes.version = baseline::next_version(committed.version, staged.cut.is_some(), random);
     inode::store(transaction, ino, &attributes);
-    usage::tally(transaction, Usage::of(&attributes) - usage)?;
-    Ok(Some(attributes))
+    usage::tally(transaction, Usage::of(&attributes) - Usage::of(committed))?;
+    Ok(attributes)
 }

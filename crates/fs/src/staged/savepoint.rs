@@ -8,7 +8,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::{Edit, Position, Staged};
-use crate::filler::{Beneath, Bitmap, MEMORY_BYTES_MAX};
+use crate::limits::COST_MAX;
 use crate::pieces::Pieces;
 
 /// What it takes to undo one call.
@@ -21,14 +21,10 @@ pub(crate) enum Savepoint {
 pub(crate) struct Overlay {
     /// Where the whole call goes.
     range: Range<u64>,
-    /// Where it has written, less where a mapping has been storing since.
+    /// Where it has written, less what a mapping has stored since.
     written: RangeSet<u64>,
-    /// What it has written between those stores. Taking that out would leave each as a fragment, so it becomes filler.
-    between_stores: Bitmap,
     /// What had been staged where the call has written.
     displaced: Pieces,
-    /// The part of that which was filler.
-    displaced_filler: Bitmap,
     /// What [`Staged::least_size`] would be without the call, once that has written anything.
     least_size: Option<u64>,
 }
@@ -42,9 +38,7 @@ impl Staged {
                 Savepoint::Overlaying(Box::new(Overlay {
                     range: start..start.saturating_add(length),
                     written: RangeSet::new(),
-                    between_stores: Bitmap::default(),
                     displaced: Pieces::default(),
-                    displaced_filler: Bitmap::default(),
                     least_size: None,
                 }))
             }
@@ -63,7 +57,6 @@ impl Staged {
                     return;
                 }
                 for gap in call.written.gaps(&range) {
-                    call.displaced_filler.absorb(self.filler.gaps().within(gap.clone()).collect());
                     call.displaced.absorb(self.positioned.take(gap), 0);
                 }
                 call.written.insert(range);
@@ -76,27 +69,17 @@ impl Staged {
     }
 
     /// Notes that `stores` through a mapping have just been staged, which are no part of the call.
-    pub(crate) fn keep_stores(&mut self, stores: impl Iterator<Item = Range<u64>>) {
-        let room = self.room_to_give_way();
+    pub(crate) fn keep_stores(&mut self, stores: impl DoubleEndedIterator<Item = Range<u64>>) {
+        let room = (COST_MAX / 2).saturating_sub(self.stretches());
         let Some(Savepoint::Overlaying(call)) = &mut self.savepoint else { return };
-        let stores = Vec::from_iter(stores);
-        let Some((first, last)) = stores.first().zip(stores.last()) else { return };
-        let span = first.start..last.end;
-        call.least_size = call.least_size.map(|size| size.max(span.end));
-        for part in call.written.overlapping(&span) {
-            call.between_stores.insert(part.start.max(span.start)..part.end.min(span.end));
-        }
-        call.written.remove(span);
         // Cutting a piece copies what follows the cut, so this goes from the end.
-        for store in stores.into_iter().rev() {
-            call.between_stores.remove(store.clone());
-            call.displaced_filler.remove(store.clone());
+        for store in stores.rev() {
+            call.least_size = call.least_size.map(|size| size.max(store.end));
+            call.written.remove(store.clone());
             call.displaced.remove(store);
         }
-        // Beyond these bounds the call stays, since what would be put back could not be committed.
-        if call.between_stores.memory_bytes() > MEMORY_BYTES_MAX
-            || 2 * call.displaced.count() > room
-        {
+        // Beyond this bound the call stays, since the fragments that it would leave could not be committed.
+        if call.written.len() + call.displaced.count() > room {
             self.savepoint = None;
         }
     }
@@ -110,16 +93,7 @@ impl Staged {
             }
             Some(Savepoint::Overlaying(call)) => {
                 call.written.iter().rev().for_each(|range| self.positioned.remove(range.clone()));
-                let Overlay { between_stores: mut filler, displaced, .. } = *call;
-                let pieces = displaced.overlapping(0..u64::MAX);
-                let restored = Vec::from_iter(pieces.map(|(at, piece)| at..at + piece.length()));
-                for range in restored.into_iter().rev() {
-                    self.positioned.remove(range.clone());
-                    filler.remove(range);
-                }
-                filler.absorb(call.displaced_filler);
-                self.positioned.absorb(displaced, 0);
-                self.filler.add(filler, Beneath::unknown(call.range));
+                self.positioned.absorb(call.displaced, 0);
                 self.least_size = call.least_size.unwrap_or(self.least_size);
             }
             _ => {}

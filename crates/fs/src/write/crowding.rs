@@ -5,18 +5,11 @@
 //! each committed fragment that it replaces. A costly file is committed early, between two `write()`
 //! calls. Only an edit that cannot be made to fit that way fails, and it fails before it is staged.
 
-use std::ops::Range;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
-
-use tarn_coordination::Transaction;
-use tokio::time::timeout;
-
 use super::Writes;
 use crate::errno::require;
 use crate::limits::COST_MAX;
 use crate::open::OpenFile;
-use crate::{Handle, Result, extents};
+use crate::{Handle, Result};
 
 /// From this cost on, a file is committed before the next call that is known to be a new one.
 const COST_CROWDED: usize = 1 << 17;
@@ -51,61 +44,11 @@ impl Writes {
         staged.cost() >= cost || (is_high && staged.stretches() >= stretches_when_high)
     }
 
-    /// Fails unless `file` has room for an edit that replaces its bytes in `range`, and otherwise
-    /// takes that edit into account. The caller has the file's turn. Once its `patience` is at an end, it goes by what this mount knows.
-    pub(super) async fn admit_edit(
-        &self,
-        file: &OpenFile,
-        range: Range<u64>,
-        patience: Option<Duration>,
-    ) -> Result<()> {
-        let range = range.start..range.end.min(file.largest_size.load(Ordering::Relaxed));
-        let (cost, to_count) = {
-            let mut staged = file.staged.lock();
-            let (cost, is_full) =
-                (staged.cost(), staged.stretches() > 2 * STRETCHES_FULL_WHEN_HIGH);
-            require(cost <= COST_MAX, libc::EFBIG)?;
-            require(!is_full || self.spiller.stretches() < 2 * MOUNT_STRETCHES_HIGH, libc::ENOMEM)?;
-            if range.is_empty() {
-                return Ok(());
-            }
-            let replaced = &mut staged.replaced;
-            let new: Vec<_> = replaced.ranges.gaps(&range).collect();
-            let bytes = new.iter().map(|gap| gap.end - gap.start).sum::<u64>();
-            if cost as u64 + replaced.uncounted_bytes + bytes < COST_CROWDED as u64 {
-                replaced.ranges.insert(range);
-                replaced.uncounted.extend(new);
-                replaced.uncounted_bytes += bytes;
-                return Ok(());
-            }
-            (cost, replaced.uncounted.iter().cloned().chain(new).collect::<Vec<_>>())
-        };
-        let count = |transaction: &mut Transaction<'_>| {
-            let mut fragments = 0;
-            for range in &to_count {
-                let room = COST_MAX - cost - fragments;
-                fragments += extents::find(transaction, file.ino, range.clone(), room + 1)?.len();
-                require(cost + fragments <= COST_MAX, libc::EFBIG)?;
-            }
-            Ok(fragments)
-        };
-        // The commit allows for fragments that this mount has not heard of.
-        let is_out_of_touch = file.staged.lock().is_out_of_touch;
-        let current = || Box::pin(self.context.inspect(count));
-        let counted = match patience {
-            _ if is_out_of_touch => None,
-            Some(patience) => timeout(patience, current()).await.ok(),
-            None => Some(current().await),
-        };
-        file.staged.lock().is_out_of_touch = counted.is_none();
-        let fragments = match counted {
-            Some(counted) => counted?,
-            None => Box::pin(self.context.mount.glimpse(|it| Ok(count(it)))).await??,
-        };
-        let replaced = &mut file.staged.lock().replaced;
-        replaced.ranges.insert(range);
-        replaced.fragments += fragments;
-        (replaced.uncounted, replaced.uncounted_bytes) = Default::default();
-        Ok(())
+    /// Fails unless `file` has room for one more stretch.
+    pub(super) fn require_room(&self, file: &OpenFile) -> Result<()> {
+        let staged = file.staged.lock();
+        require(staged.cost() <= COST_MAX, libc::EFBIG)?;
+        let is_full = staged.stretches() > 2 * STRETCHES_FULL_WHEN_HIGH;
+        require(!is_full || self.spiller.stretches() < 2 * MOUNT_STRETCHES_HIGH, libc::ENOMEM)
     }
 }

@@ -114,9 +114,7 @@ impl Redo {
                 }
                 let record = self.bring_up_to_date(change, transaction, now)?;
                 transaction.repeat(record);
-                if !holds
-                    || self.meanwhile.is_undone_by(change)
-                {
+                if !holds || self.meanwhile.is_undone_by(change) {
                     return Err(CHANGED);
                 }
                 early.map_or(Ok(()), Err)?;
