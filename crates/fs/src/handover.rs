@@ -60,17 +60,17 @@ impl Handovers {
             return;
         }
         let commit = self.commit(&file, &token).boxed();
-        let commit = match self.between_calls.get() {
+        let mut commit = match self.between_calls.get() {
             Some(between_calls) => between_calls(file.ino, commit),
             None => commit,
         };
         tokio::select! {
             biased;
-            () = commit => {}
-            () = outlast_progress(&file) => {
-                tracing::warn!("giving up the token of inode {}, which cannot be committed", file.ino);
-            }
+            () = &mut commit => return,
+            () = outlast_progress(&file) => token.give_up(),
         }
+        tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
+        commit.await
     }
 
     /// How long after its recall the holder may keep a token, going by what it is doing now.
@@ -95,12 +95,23 @@ impl Handovers {
 
     async fn commit(&self, file: &OpenFile, token: &Token) {
         let _turn = file.turn.lock().await;
-        if token.is_held() {
-            *file.rewriter.lock() = None;
+        // Once the token has gone there is no reason to commit, nor to hold up the file's writes.
+        let gone = async {
+            while token.is_held() {
+                sleep(TURN).await;
+            }
+        };
+        let uploaded = tokio::select! {
+            biased;
+            () = gone => return,
+            uploaded = self.commits.upload(file) => uploaded,
+        };
+        *file.rewriter.lock() = None;
+        if uploaded.is_ok() && token.is_held() {
             // After a failure the writes are still staged or recorded as lost, and their close reports it.
             let _ = self.commits.commit_in_turn(file).await;
-            file.staged.lock().token = None;
         }
+        file.staged.lock().token = None;
     }
 }
 
