@@ -4,7 +4,7 @@ use std::future::pending;
 
 use async_trait::async_trait;
 use tarn_chunks::CacheConfig;
-use tarn_format::{Head, Manifest, Part, VolumeId};
+use tarn_format::{Head, Key, Manifest, Part, VolumeId};
 use tarn_host::{Channel, DialError, Network, Secret, TokioHost};
 use tarn_store::{Backend, Condition, MemoryBackend, Store};
 
