@@ -83,7 +83,7 @@ impl Handovers {
             return if is_closing { GRACE } else { Duration::ZERO };
         }
         let written = file.staged.lock().written_at();
-        let is_recent = |at| u128::from(host.wall_clock_ns().abs_diff(at)) < LULL.as_nanos();
+        let is_recent = |at| host.wall_clock_ns().abs_diff(at) < LULL.as_nanos();
         if right == Right::Change && file.is_being_rewritten() {
             GRACE
         } else if is_busy || written.is_some_and(is_recent) {
