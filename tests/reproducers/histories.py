@@ -254,21 +254,20 @@ def play(seed, mounts, disk, reach, changes):
     return None
 
 
-def compare_with_disk(rig, count, reach, side_by_side, contained=False):
+def compare_with_disk(rig, count, reach, side_by_side, untraced=False):
     """Plays `count` histories, whose calls begin within `reach` bytes. Then every mount is killed, and a new one must show the same."""
     rig.start(latency="2")
-    mounts, disk = [rig.mount(name, prefix=rig.container() if contained else ()) for name in "abc"], rig.home / "disk"
+    mounts, disk = [rig.mount(name, prefix=rig.without_tracing() if untraced else ()) for name in "abc"], rig.home / "disk"
     disk.mkdir()
     # A daemon that cannot inspect a call cannot tell RWF_APPEND from a write at the size that its kernel last knew.
-    changes = [kind for kind in CHANGES if not (contained and kind == "flagged_append")]
+    changes = [kind for kind in CHANGES if not (untraced and kind == "flagged_append")]
     with ThreadPoolExecutor(side_by_side) as pool:
         outcomes = {seed: pool.submit(in_own_process, play, seed, mounts, disk, reach, changes) for seed in seeds(count)}
     failures = [f"seed {seed}: {it.result()}" for seed, it in outcomes.items() if it.result()]
     if not rig.expect(not failures, f"{len(failures)} of {len(outcomes)} histories differ from the local disk, as in {failures[:2]}"):
         return
     for name in "abc":
-        # A contained daemon's pid file counts in its own namespace.
-        rig.cut(name) if contained else rig.kill(name)
+        rig.kill(name)
 
     def digests(root):
         return {path.name: hashlib.sha1(path.read_bytes()).digest() for path in root.iterdir()}

@@ -15,7 +15,7 @@ from histories import contents, punch, seeds, store
 TIMEOUT = 600
 MOUNTS, PROGRAMS, FAULTS = "abcd", 3, 8
 CELL, CELLS, FILES, PERIOD = 512, 48, 4, 3
-KINDS = ["write", "write", "write at the end", "append", "append", "cut", "hole", "rewrite", "store"]
+KINDS = ["write", "write", "write at the end", "append", "append", "cut", "hole", "rewrite"]
 # A call, with the cells that it names, and when its close or fsync succeeded.
 Call = collections.namedtuple("Call", "id kind first end began ended confirmed session")
 
@@ -34,17 +34,20 @@ def current_name(chance, age=0):
     return f"{int(time.monotonic() / PERIOD) - age}.{chance.randrange(FILES)}"
 
 
-def session(path, chance, ids, note):
+def session(path, number, chance, ids, note):
     """Opens a file, changes it a few times, and confirms that."""
-    kinds = random.Random(path.name).sample(KINDS, 4)
+    # Unlocked stores and writes to the same bytes can mix, so in a file that is mapped each program has cells of its own.
+    is_mapped = path.name.endswith(".0")
+    kinds = ["store", "store", "write", "hole"] if is_mapped else random.Random(path.name).sample(KINDS, 4)
     plain, others = os.open(path, os.O_RDWR | os.O_CREAT), []
     try:
         for _ in range(chance.randint(1, 4)):
             id, kind, first, count = next(ids), chance.choice(kinds), chance.randrange(CELLS), chance.randint(1, 12)
             size = os.fstat(plain).st_size // CELL
             first = {"write at the end": size, "rewrite": 0}.get(kind, first)
-            # A store beyond the end would be killed by SIGBUS.
-            if kind == "store" and (first + count > size or {"cut", "rewrite"} & set(kinds)):
+            if is_mapped:
+                first, count = first - first % (len(MOUNTS) * PROGRAMS) + number - 1, 1
+            if kind == "store" and first >= size:
                 continue
             if kind == "rewrite":
                 note("call", next(ids), "cut", 0, 0)
@@ -97,7 +100,7 @@ def start_program(rig, mount, number, seed):
             note("open", path.name)
             try:
                 if mount != "reader":
-                    session(path, chance, iter(range(serial * 10, serial * 10 + 10)), note)
+                    session(path, number, chance, iter(range(serial * 10, serial * 10 + 10)), note)
                 elif path.exists():
                     note("read", owners(contents(os.open(path, os.O_RDONLY))))
             except (OSError, AssertionError) as error:

@@ -5,4 +5,4 @@ TIMEOUT = 900
 
 
 def run(rig):
-    compare_with_disk(rig, count=80, reach=12_000, side_by_side=40, contained=True)
+    compare_with_disk(rig, count=80, reach=12_000, side_by_side=40, untraced=True)
