@@ -372,7 +372,10 @@ fn a_truncation_spares_what_another_mount_appends_after_it() {
     log.write_all(b"short").unwrap();
     fs::write(there.join("log"), "much longer than it has ever been").unwrap();
     drop(log);
-    assert_eq!(testbed.start_cold([here, there]).run("cat log"), "much longer than it has ever been");
+    assert_eq!(
+        testbed.start_cold([here, there]).run("cat log"),
+        "much longer than it has ever been"
+    );
 }
 
 /// The kernel sends such a call as a write at the end of the file as it last knew it.
