@@ -40,6 +40,13 @@ impl AttributeChanges {
             && accessed.or(*modified).is_none()
     }
 
+    /// Whether it may let anybody do more with a file that has `old` attributes.
+    fn grants(&self, old: &Attributes) -> bool {
+        self.mode.is_some_and(|mode| mode & 0o7777 & !old.mode != 0)
+            || self.uid.is_some_and(|uid| uid != old.uid)
+            || self.gid.is_some_and(|gid| gid != old.gid)
+    }
+
     /// Whether all that it does to a file with `old` attributes is to take permissions away.
     fn only_restricts(&self, old: &Attributes) -> bool {
         self.mode.is_some_and(|mode| mode & 0o7777 & !old.mode == 0)
@@ -175,8 +182,8 @@ impl Inodes {
             .await
     }
 
-    /// Whether `changes` must be part of the file's commit. One that only takes permissions away is as true of
-    /// the old bytes as of the new, so even the writer's is no reason to publish what may be unfinished.
+    /// Whether `changes` must be part of the file's commit. One that grants access must never apply to the old bytes,
+    /// however unfinished the new ones are. One that only takes permissions away is as true of the old bytes as of the new.
     async fn must_commit(
         &self,
         file: &OpenFile,
@@ -184,11 +191,11 @@ impl Inodes {
         changes: &AttributeChanges,
     ) -> Result<bool> {
         let goes_with = |author| self.commits.goes_with_attributes(file, author);
-        if !goes_with(author) || goes_with(Author::Bystander) {
+        if goes_with(Author::Bystander) || !self.commits.may_yet_commit(file.ino) {
             return Ok(goes_with(author));
         }
         let old = self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
-        Ok(!changes.only_restricts(&old))
+        Ok(changes.grants(&old) || goes_with(author) && !changes.only_restricts(&old))
     }
 
     async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<()> {

@@ -26,6 +26,7 @@ pub(crate) struct Baseline {
     misfit: Option<u64>,
     /// They fit no other version, since they truncate the file or what is beneath them is not known.
     pub(crate) is_strict: bool,
+    is_wholesale: bool,
     /// What they replace.
     ranges: RangeSet<u64>,
     beneath: Beneath,
@@ -42,15 +43,18 @@ pub(crate) struct Beneath {
 
 impl Baseline {
     pub(crate) fn at(version: u64) -> Self {
-        let (misfit, is_strict, ranges, beneath) = Default::default();
-        Self { version, misfit, is_strict, ranges, beneath }
+        let (misfit, is_strict, is_wholesale, ranges, beneath) = Default::default();
+        Self { version, misfit, is_strict, is_wholesale, ranges, beneath }
     }
 
-    /// For changes that replace the whole file, but for this many `fragments`.
-    pub(crate) fn wholesale(version: u64, fragments: usize) -> Self {
-        let ranges = RangeSet::from_iter(std::iter::once(0..u64::MAX));
-        let beneath = Beneath { fragments, digest: 0 };
-        Self { version, misfit: None, is_strict: true, ranges, beneath }
+    /// Stops noting what is beneath the changes, whose commit will be [wholesale](crate::wholesale).
+    pub(crate) fn go_wholesale(&mut self) {
+        self.ranges.insert(0..u64::MAX);
+        (self.beneath, self.is_strict, self.is_wholesale) = (Beneath::default(), true, true);
+    }
+
+    pub(crate) fn is_wholesale(&self) -> bool {
+        self.is_wholesale
     }
 
     /// How many committed fragments the commit will have to list.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use tarn_coordination::Transaction;
-use tarn_format::{Attributes, Extent, Ino, Key, Part};
+use tarn_format::{Extent, Ino, Key, Part};
 
 use crate::Result;
 use crate::errno::require;
@@ -104,23 +104,4 @@ pub(crate) fn clear(
         }
     }
     Ok(cleared)
-}
-
-/// Does the same by storing all that lies outside `ranges` as a new generation.
-pub(crate) fn clear_wholesale(
-    transaction: &mut Transaction<'_>,
-    (ino, committed): (Ino, &Attributes),
-    ranges: &RangeSet<u64>,
-) -> Result<u64> {
-    let mut kept = Vec::new();
-    for gap in ranges.gaps(&(0..committed.size)) {
-        let found = find(transaction, ino, gap.clone(), REPLACED_FRAGMENTS_MAX + 1 - kept.len())?;
-        kept.extend(found.iter().map(|located| located.clip(&gap)));
-        require(kept.len() <= REPLACED_FRAGMENTS_MAX, libc::EFBIG)?;
-    }
-    let generation = generation(transaction, ino)? + 1;
-    transaction.put(Key::new(ino, Part::Generation), &generation);
-    kept.iter().for_each(|located| located.store(transaction, ino, generation));
-    let kept_bytes = kept.iter().map(|located| u64::from(located.extent.length)).sum();
-    Ok(committed.allocated.saturating_sub(kept_bytes))
 }

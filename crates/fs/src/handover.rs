@@ -3,6 +3,7 @@
 //! That takes an ordinary commit, between two `write()` calls. The durations here only trade the waiting mount's
 //! time against the holder's convenience (`journal/write-token.md`).
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -115,12 +116,9 @@ impl Handovers {
     }
 }
 
-/// Returns once the file's packs have stopped leaving. Until then a long call or a large commit is only taking its time.
+/// Returns once the file's commit has stopped coming nearer. Until then a long call or a large commit is only taking its time.
 async fn outlast_progress(file: &OpenFile) {
-    let progress = || {
-        let uploads = &file.staged.lock().uploads;
-        uploads.iter().filter(|it| it.stored.clone().now_or_never().is_some()).count()
-    };
+    let progress = || (file.staged.lock().uploads.len(), file.progress.load(Ordering::Relaxed));
     let (mut last, mut waited, mut stalled) = (progress(), Duration::ZERO, Duration::ZERO);
     // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
     while stalled < PATIENCE && waited < DEADLINE {

@@ -44,6 +44,7 @@ mod streams;
 mod usage;
 mod uses;
 mod watch;
+mod wholesale;
 mod write;
 mod xattr;
 

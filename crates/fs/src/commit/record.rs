@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use rangemap::RangeSet;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, Usage};
 
@@ -12,13 +11,16 @@ use crate::extents::{self, Located};
 use crate::limits::FILE_BYTES_MAX;
 use crate::pieces::Piece;
 use crate::staged::Staged;
+use crate::wholesale::NextGeneration;
 use crate::{Result, baseline, inode, privileges, usage};
 
-/// The parts of a commit that can be made ready without a lease.
+/// The parts of a commit that are made ready before its transaction.
 pub(super) struct Prepared {
     /// A chunk for each piece in memory, in the order of the file.
     pub(super) inline: Vec<(ChunkId, Bytes)>,
     pub(super) packs: Vec<(ObjectId, u64)>,
+    /// Present if the commit is wholesale.
+    pub(super) next_generation: Option<NextGeneration>,
 }
 
 /// Lays `staged` over the `committed` file, and returns the attributes that it then has.
@@ -32,19 +34,16 @@ pub(super) fn write_record(
     // Only now is it known where appends end.
     require(staged.size(committed.size) <= FILE_BYTES_MAX, libc::EFBIG)?;
 
-    let mut replaced = RangeSet::new();
-    replaced.insert(staged.kept(committed.size)..u64::MAX);
-    let pieces = || staged.overlapping(committed.size, 0..u64::MAX);
-    replaced.extend(pieces().map(|(start, piece)| start..start + piece.length()));
-    let cleared = match staged.is_wholesale {
-        true => extents::clear_wholesale(transaction, (ino, committed), &replaced)?,
-        false => extents::clear(transaction, ino, committed.size, &replaced)?,
+    let replaced = staged.replaced(committed.size);
+    let cleared = match prepared.next_generation {
+        Some(next) => next.finish(transaction, (ino, committed), &replaced)?,
+        None => extents::clear(transaction, ino, committed.size, &replaced)?,
     };
     let generation = extents::generation(transaction, ino)?;
 
     let (mut inline, mut placed) = (prepared.inline.iter(), BTreeSet::new());
     let (mut added, mut packed_bytes_used) = (0, 0);
-    for (start, piece) in pieces() {
+    for (start, piece) in staged.overlapping(committed.size, 0..u64::MAX) {
         let extent = match piece {
             Piece::Hole(_) => continue,
             Piece::Memory(bytes) => {

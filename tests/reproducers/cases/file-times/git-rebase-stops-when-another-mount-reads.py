@@ -1,8 +1,7 @@
-"""`git rebase` stops with "Your local changes would be overwritten" if another mount is searching the work tree, though nobody has edited it.
+"""`git rebase` goes through while another mount is searching the work tree.
 
-git records each file's `fstat` just before it closes it. If another mount has opened the new file meanwhile, its commit moves its times. A file of over
-4 MiB is first uploaded, so those often fall in a later second, which git takes for an edit. A fix could take the time before that upload, and make other
-mounts' reads wait from then on. The same search on git's own mount is the control.
+git records each file's `fstat` just before it closes it, and takes a later time for an edit. A file of over 4 MiB is first uploaded, so a
+time from its commit would often fall in a later second. The same search on git's own mount is the control.
 """
 import os
 import subprocess

@@ -1,7 +1,6 @@
-"""`make` keeps an archive for good that has a new file as empty, if that file's writer called `fstat` between its last write and its close.
+"""`make` builds an archive again that has a new file as empty, even if that file's writer called `fstat` between its last write and its close.
 
-git records such a time, so it is kept unless the empty file has been opened or read. `tar` does not open a file whose size is 0,
-and so looks to the file system like `git status` (journal/bugs/make-misses-a-new-file-that-tar-saw-empty.md).
+`tar` does not open a file whose size is 0, and so looks to the file system like `git status`.
 """
 import subprocess
 import sys

@@ -1,6 +1,7 @@
 """Other mounts see a rewritten file go from old to new, whoever changes its mode, times or extended attributes meanwhile.
 
 Another program's change, as by `chmod -R` or `touch`, publishes no part of the rewrite. Nor does the writer's own publish an empty file.
+The exception is a mode that grants something, which the old bytes must never get.
 """
 import os
 import subprocess
@@ -25,7 +26,7 @@ def run(rig):
                 eval(change)
             other.communicate("\n" if who == "the writer" else f"{path}\n")
             seen = there.read_bytes()
-            rig.expect(seen == b"old", f"after {name} by {who}, another mount reads {seen}")
+            rig.expect(seen == (first if name == "set-uid" else b"old"), f"after {name} by {who}, another mount reads {seen}")
             if name == "time":
                 os.close(file)
                 rig.expect(there.stat().st_mtime == 7, "the commit has replaced a time that was set after its writes")

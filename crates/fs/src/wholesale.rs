@@ -1,0 +1,133 @@
+//! Changes over more fragments than one commit could delete.
+//!
+//! Such a *wholesale* commit lists what it keeps. It stores that as a new generation of the file's extents, and
+//! upkeep drops the old generation. If it keeps too many to list as well, it first stores those in steps. No step
+//! changes a byte, since a generation does not count until the commit names it.
+
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use tarn_coordination::Transaction;
+use tarn_format::{Attributes, Ino, Key, Part};
+use tokio::time::{sleep, timeout};
+
+use crate::context::Context;
+use crate::errno::require;
+use crate::extents::{self, Located};
+use crate::open::OpenFile;
+use crate::{Errno, Result, inode};
+
+const FRAGMENTS_PER_STEP: usize = 1 << 15;
+/// How long to wait for a checkpoint, which is due every ten seconds.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(40);
+const CHECKPOINT_POLL: Duration = Duration::from_millis(50);
+
+/// How much of what a commit keeps is in the next generation.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NextGeneration {
+    /// Chosen when the first extents are stored.
+    number: Option<u64>,
+    reached: u64,
+    bytes: u64,
+}
+
+impl NextGeneration {
+    /// Takes all the steps that come before the commit of `file`, whose turn the caller has.
+    pub(crate) async fn prepare(context: &Context, file: &OpenFile) -> Result<Self> {
+        let (ino, mut next) = (file.ino, Self::default());
+        loop {
+            let step = context.change(|transaction, now| {
+                let committed = inode::load(transaction, ino)?;
+                let staged = &mut *file.staged.lock();
+                require(!transaction.has_lapsed_since(staged.life), libc::EIO)?;
+                let inode = (ino, &committed);
+                let kept = next.find_kept(transaction, inode, &staged.replaced(committed.size))?;
+                if kept.len() < FRAGMENTS_PER_STEP || !staged.fits(transaction, inode)? {
+                    return Ok(None);
+                }
+                inode::store(transaction, ino, &Attributes { changed: now, ..committed });
+                next.store(transaction, ino, &kept).map(Some)
+            });
+            let Some(further) = step.await? else { return Ok(next) };
+            next = further;
+            file.note_progress();
+        }
+    }
+
+    /// Does what [`extents::clear`] does, by making this the generation that counts.
+    pub(crate) fn finish(
+        self,
+        transaction: &mut Transaction<'_>,
+        (ino, committed): (Ino, &Attributes),
+        replaced: &RangeSet<u64>,
+    ) -> Result<u64> {
+        let kept = self.find_kept(transaction, (ino, committed), replaced)?;
+        require(kept.len() < FRAGMENTS_PER_STEP, libc::EIO)?;
+        let Self { number, bytes, .. } = self.store(transaction, ino, &kept)?;
+        number.inspect(|number| transaction.put(Key::new(ino, Part::Generation), number));
+        Ok(committed.allocated.saturating_sub(bytes))
+    }
+
+    /// The next step's worth of the extents that are not `replaced`.
+    fn find_kept(
+        self,
+        transaction: &mut Transaction<'_>,
+        (ino, committed): (Ino, &Attributes),
+        replaced: &RangeSet<u64>,
+    ) -> Result<Vec<Located>> {
+        let mut kept = Vec::new();
+        for gap in replaced.gaps(&(self.reached.min(committed.size)..committed.size)) {
+            let found =
+                extents::find(transaction, ino, gap.clone(), FRAGMENTS_PER_STEP - kept.len())?;
+            kept.extend(found.iter().map(|located| located.clip(&gap)));
+        }
+        Ok(kept)
+    }
+
+    fn store(self, transaction: &mut Transaction<'_>, ino: Ino, kept: &[Located]) -> Result<Self> {
+        let number = match self.number {
+            Some(number) => number,
+            None => unused_generation(transaction, ino)?,
+        };
+        kept.iter().for_each(|located| located.store(transaction, ino, number));
+        Ok(Self {
+            number: Some(number),
+            reached: kept.last().map_or(self.reached, |last| last.range().end),
+            bytes: self.bytes + kept.iter().map(|it| u64::from(it.extent.length)).sum::<u64>(),
+        })
+    }
+}
+
+/// A generation beyond those that count, or that steps have left whose commit never came.
+fn unused_generation(transaction: &mut Transaction<'_>, ino: Ino) -> Result<u64> {
+    let (mut last, end) =
+        (extents::generation(transaction, ino)?, Key::family(ino, Part::Extent(0)).end);
+    loop {
+        let later = transaction.scan(&(Key::extent(ino, last + 1, 0)..end.clone()), 1)?;
+        match later.first().and_then(|(key, _)| key.part()?.extent()) {
+            Some((generation, _)) => last = generation,
+            None => return Ok(last + 1),
+        }
+    }
+}
+
+/// Waits until the head has the format that keeps away builds which would read the old generation.
+pub(crate) async fn allow_generations(context: &Context) -> Result<()> {
+    let is_allowed = || context.mount.glimpse(|it| Ok(it.has_generations()));
+    if is_allowed().await? {
+        return Ok(());
+    }
+    let marked = context.change(|transaction, _| {
+        transaction.put(Key::generations_mark(), &0u64);
+        Ok(())
+    });
+    marked.await?;
+    context.mount.flush().await?;
+    let checkpointed = async {
+        while !is_allowed().await? {
+            sleep(CHECKPOINT_POLL).await;
+        }
+        Ok(())
+    };
+    timeout(CHECKPOINT_PATIENCE, checkpointed).await.unwrap_or(Err(Errno(libc::EIO)))
+}
