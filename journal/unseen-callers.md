@@ -20,6 +20,10 @@ reproducers, of which 26 still failed, and it raised no inotify events without s
 The rule is `Dispatcher::admit`, ahead of every request. It never refuses a write-back, FLUSH, FSYNC, RELEASE or unlock. The kernel
 sends write-backs and releases with id 0 for everybody, and the others only finish what a seen caller began.
 
+With the mode went the referrals, the reservations, the sending back of calls with `ESTALE`, and the shared table of lookups. A seen caller can still have rights
+that `/proc` does not show: a worker of io_uring with lent credentials, or anybody but root if `/proc` is another pid namespace's. Where the kernel's verdict cannot stand, such a call is
+now refused (`call-that-cannot-be-judged-is-refused`). Keeping the fallbacks for those callers would have kept all their races.
+
 ## What we guessed wrong
 
 **We took all 26 open cases for the mode's own.** A daemon that sees its callers but may not trace them (no `CAP_SYS_PTRACE`, or no root

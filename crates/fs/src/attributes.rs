@@ -5,7 +5,7 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Reservation, Transaction, Use};
+use tarn_coordination::{Transaction, Use};
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
@@ -77,17 +77,6 @@ impl Inodes {
     /// The attributes of `ino`; ESTALE if it is gone.
     pub async fn stat(&self, ino: Ino) -> Result<Stat> {
         self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
-    }
-
-    /// Keeps other mounts from changing `ino` for a moment, for a call that is about to be tried again. If that
-    /// is `to_change` its attributes, they cannot read them either.
-    pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
-        self.context.mount.reserve_patiently(ino, to_change).await
-    }
-
-    /// EIO if this mount has lapsed, and so can change no inode.
-    pub fn check_lease(&self) -> Result<()> {
-        Ok(self.context.mount.check_lease()?)
     }
 
     /// A symbolic link's target.

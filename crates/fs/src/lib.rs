@@ -58,8 +58,8 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Reservation, Setup,
-    Suspension, Tenure, Timing, Vitals, VolumeStatus,
+    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Setup, Suspension, Tenure,
+    Timing, Vitals, VolumeStatus,
 };
 use tarn_format::Totals;
 

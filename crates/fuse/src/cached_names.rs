@@ -167,21 +167,6 @@ impl CachedNames {
         Ok(())
     }
 
-    /// Waits until the kernel has to look `dentry` up, for a request whose caller has the directory's lock.
-    /// Returns false if that could take long.
-    pub(crate) async fn outlast(&self, dentry: &Dentry) -> bool {
-        for name in self.names_at(dentry) {
-            name.note_lock_taken();
-            while name.probe_is_live() {
-                if name.is_overdue() && !name.has_receipt() {
-                    return false;
-                }
-                sleep(POLL_INTERVAL).await;
-            }
-        }
-        true
-    }
-
     /// Follows a rename or a removal by `thread`, which the kernel applies to its own names once it has the
     /// reply. Each of `moves` is a name that has changed, and where the kernel will put what it has there.
     /// The reply must hold what this returns until it has been sent.

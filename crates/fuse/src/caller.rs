@@ -4,8 +4,8 @@
 //! `/proc`, which costs more than the request itself, so they are looked up only when they decide. The
 //! thread waits for our reply meanwhile, and so cannot change them.
 //!
-//! A thread in another process-id namespace cannot be found in `/proc`. Such a caller is not known
-//! to have any supplementary group or capability, even if its user id is 0.
+//! If `/proc` is another pid namespace's, a caller is not known to have any supplementary group, nor any
+//! capability unless its user id is 0.
 
 use rustix::thread::CapabilitySet;
 use tarn_format::Attributes;
@@ -68,16 +68,15 @@ impl Caller {
         self.has(capability, &[("uid_map", inode.uid), ("gid_map", inode.gid)])
     }
 
-    /// Whether the caller has `capability` in the daemon's own user namespace, or passes for root.
+    /// Whether the caller has `capability` in the daemon's own user namespace. An unseen caller, who may only
+    /// read, is taken to have it if its user id is 0.
     pub(crate) fn has_everywhere(self, capability: CapabilitySet) -> bool {
-        self.passes_for_root()
-            || self.has(capability, &[]) && self.thread.shares_user_namespace() != Some(false)
-    }
-
-    /// Whether it has user id 0 and capabilities that cannot be seen. That must do where the kernel
-    /// has no verdict to give.
-    pub(crate) fn passes_for_root(self) -> bool {
-        self.user == 0 && self.thread.capabilities().is_none()
+        match self.thread.is_unseen() {
+            true => self.user == 0,
+            false => {
+                self.has(capability, &[]) && self.thread.shares_user_namespace() != Some(false)
+            }
+        }
     }
 
     fn has(self, capability: CapabilitySet, ids: &[(&str, u32)]) -> bool {

@@ -7,7 +7,7 @@ use tarn_format::Ino;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct NodeId(pub(crate) u64);
 
-/// A name in a directory. Dentries sort by directory first.
+/// A name in a directory.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Dentry {
     pub(crate) directory: NodeId,
@@ -22,12 +22,5 @@ impl NodeId {
 impl From<Ino> for NodeId {
     fn from(Ino(number): Ino) -> Self {
         Self(number)
-    }
-}
-
-impl Dentry {
-    /// Sorts before every real dentry in `directory`.
-    pub(crate) fn first_in(directory: NodeId) -> Self {
-        Self { directory, name: Vec::new() }
     }
 }

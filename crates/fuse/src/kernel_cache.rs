@@ -183,23 +183,8 @@ impl KernelCache {
         }
     }
 
-    /// Sees to it that the kernel's checks of later calls on `node` are known to go by its present owner.
-    ///
-    /// A call on a descriptor cannot be sent back to the kernel (see `permissions.rs`), so this is done at
-    /// the open, if we cannot judge its `caller` ourselves. A SETATTR of our own outlasts every earlier check.
-    pub(crate) async fn settle_owner(&'static self, node: NodeId, caller: Thread) {
-        if !caller.is_visible() && self.nodes.copy(node, |copy| copy.has_former_owner()) {
-            Box::pin(async {
-                tokio::select! {
-                    () = self.impose_as(Errand::Precaution, node, Some(caller)) => {}
-                    _ = self.deadlock(node) => {}
-                }
-            })
-            .await;
-        }
-    }
-
-    /// Does the same for a node that is open already, and that another mount has given a new owner.
+    /// Sees to it that the kernel's checks of later calls on `node`, which is open, go by the new owner that another
+    /// mount has given it. A SETATTR of our own outlasts every earlier check.
     ///
     /// That mount's `chown` waits for this, and whoever has the inode's lock may be waiting for that one.
     /// So this waits only briefly, and the call of our own goes on. Giving up is safe: `permissions.rs`

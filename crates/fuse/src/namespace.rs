@@ -64,7 +64,7 @@ impl Namespace {
             nodes,
             notifier,
             own_calls,
-            sightings: Sightings::new(notifier.clone()),
+            sightings: Sightings::new(),
             cached_names: CachedNames::new(cache),
             moves: Moves::default(),
             contests: Contests::new(),
@@ -159,8 +159,11 @@ impl Namespace {
             note(None);
         } else {
             self.cache.drop_outgrown_pages(&stat).await;
-            let stale = self.stale_names(thread, dentry, &stat).await;
-            match self.sightings.judge(thread, dentry.directory, stat.ino, &stale).await {
+            let verdict = match self.has_stale_name(thread, dentry, &stat).await {
+                true => self.sightings.judge(thread).await,
+                false => Verdict::Answer,
+            };
+            match verdict {
                 Verdict::Answer => note(Some(stat.ino)),
                 Verdict::Disguise(node) => {
                     note(None);
@@ -221,17 +224,13 @@ impl Namespace {
         Entry { node, stat }
     }
 
-    /// The other names by which `thread` has just looked up the file that it has now `found`,
-    /// leaving out those that are still hard links to that file.
-    async fn stale_names(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> Vec<Dentry> {
-        let has_links = found.attributes.links > 1;
-        let mut stale = Vec::new();
-        for other in self.sightings.other_names(thread, dentry, found.ino) {
-            if !(has_links && self.find(&other).await.is_ok_and(|there| there.ino == found.ino)) {
-                stale.push(other);
-            }
-        }
-        stale
+    /// Whether `thread` has just looked up the file that it has now `found` by another name, which is no
+    /// longer a hard link to that file.
+    async fn has_stale_name(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> bool {
+        let Some(other) = self.sightings.other_name(thread, dentry, found.ino) else {
+            return false;
+        };
+        found.attributes.links <= 1 || !self.find(&other).await.is_ok_and(|it| it.ino == found.ino)
     }
 
     async fn find(&self, dentry: &Dentry) -> Result<Stat> {

@@ -100,8 +100,6 @@ struct Node {
     returning: Option<Box<unlinked::Returning>>,
     last_told: ReplyMark,
     version_told: Option<u64>,
-    /// When a reply last showed another mode or owner than the one before it.
-    reprotected: ReplyMark,
     /// When a WRITE was last staged.
     last_written: ReplyMark,
     /// When the kernel last proved its size, by taking a reply or by a store to a page.

@@ -5,248 +5,93 @@
 //! since we may not see all of a caller's groups and capabilities. So each [`Right`] is settled thus:
 //!
 //! 1. If the kernel can only have gone by the values that the transaction has read, its verdict stands.
-//! 2. Otherwise we apply the same rule, to what we can see of the caller.
-//! 3. If we would refuse a caller who may have more than we see, the kernel is given the true values, and
-//!    the call fails with ESTALE. The kernel then makes it again if it names a path, and 1 applies.
+//! 2. Otherwise we apply the same rule, to the rights that `/proc` shows of the caller.
+//!
+//! So a call is refused, though a disk would allow it, only if it rests on rights that `/proc` does not show: those
+//! that io_uring or a stacked filesystem lends to a thread, or any if `/proc` is another pid namespace's.
 //!
 //! That the kernel has allowed a call by one owner shows nothing about another, not even for user 0: a
 //! capability reaches only the users of its holder's namespace.
 //!
-//! The kernel makes no call on a descriptor again, and checks it by the owner that it has cached. So a
-//! `chown` waits until every kernel that has the inode open has the new owner (`KernelCache::impose_owner`).
+//! The kernel checks a call on a descriptor by the owner that it has cached. So a `chown` waits until
+//! every kernel that has the inode open has the new owner (`KernelCache::impose_owner`).
 
-mod referrals;
-mod reservations;
 mod right;
 
-use std::collections::{BTreeMap, HashMap};
-
-use parking_lot::Mutex;
 use tarn_format::{Attributes, Ino, Kind};
 use tarn_fs::{
     AttributeChanges, Errno, NewNode, Permissions, Place, RenameMode, Result, SetTime, Stat,
 };
 
-use self::referrals::{Referral, Referrals};
-use self::reservations::Reservations;
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use crate::adapter::bits_lost;
-use crate::cached_names::CachedNames;
 use crate::caller::Caller;
-use crate::dentry::{Dentry, NodeId};
-use crate::kernel_cache::KernelCache;
+use crate::dentry::NodeId;
 use crate::nodes::{Nodes, Protection};
 
-/// Starts checks, and remembers what they have referred to the kernel.
-pub(crate) struct Checks {
-    cache: &'static KernelCache,
-    pub(crate) referrals: Referrals,
-    reservations: Reservations,
-}
-
-/// The check of one request.
+/// The check of one request. Drop it before the reply lets the kernel check another call on the same nodes.
 pub(crate) struct Check {
-    checks: &'static Checks,
+    nodes: &'static Nodes,
     pub(crate) caller: Caller,
     /// The nodes that the request names. Its caller holds their locks exclusively.
     locked: [NodeId; 2],
-    doubts: Mutex<Doubts>,
 }
 
-/// What the kernel must have before it makes the call again.
-#[derive(Default)]
-struct Doubts {
-    nodes: Vec<NodeId>,
-    /// Those that must not change meanwhile, each with whether the call itself changes it.
-    kept: BTreeMap<NodeId, bool>,
-    /// The names over whose inodes the caller needs a right that we cannot see.
-    occupants: HashMap<Dentry, Ino>,
-}
-
-impl Checks {
-    pub(crate) fn new(cache: &'static KernelCache, cached_names: &'static CachedNames) -> Self {
-        Self {
-            cache,
-            referrals: Referrals::new(cache, cached_names),
-            reservations: Reservations::default(),
+impl Drop for Check {
+    fn drop(&mut self) {
+        for node in self.locked {
+            self.nodes.copy(node, |copy| copy.note_check_ended());
         }
-    }
-
-    /// A request that names only one node gives it twice. Pass its outcome to [`Check::end`].
-    pub(crate) fn begin(&'static self, caller: Caller, locked: [NodeId; 2]) -> Check {
-        Check { checks: self, caller, locked, doubts: Mutex::default() }
     }
 }
 
 impl Check {
-    /// Call this last, before the reply lets the kernel check another call on the same nodes.
-    pub(crate) async fn end<T>(&self, outcome: Result<T>) -> Result<T> {
-        let Checks { cache, referrals, reservations } = self.checks;
-        for node in self.locked {
-            reservations.note_call((node, self.caller.user));
-        }
-        let mut is_sent_back = false;
-        if let Err(errno) = &outcome {
-            let mut doubts = std::mem::take(&mut *self.doubts.lock());
-            is_sent_back = *errno == Errno(libc::ESTALE) && !doubts.nodes.is_empty();
-            // The second try is checked against both nodes again, so a change of the other would fail it too.
-            for node in self.locked {
-                if !doubts.kept.is_empty() && !doubts.kept.contains_key(&node) {
-                    doubts.kept.insert(node, !cache.nodes.is_directory(node));
-                    doubts.nodes.push(node);
-                }
-            }
-            if is_sent_back {
-                // A new request would queue behind the mounts that wait for an earlier one.
-                self.end_reservations();
-                for (node, to_change) in doubts.kept {
-                    self.reserve(node, to_change).await;
-                }
-                for ino in doubts.occupants.values() {
-                    reservations.end(((*ino).into(), self.caller.user));
-                    self.reserve((*ino).into(), !cache.nodes.is_directory((*ino).into())).await;
-                }
-            }
-            for node in doubts.nodes {
-                cache.nodes.copy(node, |copy| copy.note_lock_taken(node));
-                // This is rare, and would make every request's future several times as large.
-                Box::pin(cache.catch_up(node, Some(self.caller.thread))).await?;
-            }
-            for (dentry, ino) in doubts.occupants.into_iter().filter(|_| is_sent_back) {
-                // It may have changed before it was kept.
-                let Ok(stat) = Box::pin(cache.filesystem.inodes.stat(ino)).await else { continue };
-                let referral = Referral { dentry, ino, protection: (&stat.attributes).into() };
-                Box::pin(referrals.make(referral, self.locked)).await;
-            }
-        }
-        for node in self.locked {
-            cache.nodes.copy(node, |copy| copy.note_check_ended());
-        }
-        if is_sent_back {
-            // A lapsed mount would refuse the second try anyway, and can keep no inode for it.
-            cache.filesystem.inodes.check_lease()?;
-        }
-        outcome
+    /// A request that names only one node gives it twice.
+    pub(crate) fn new(nodes: &'static Nodes, caller: Caller, locked: [NodeId; 2]) -> Self {
+        Self { nodes, caller, locked }
     }
 
-    /// Lets other mounts have the inodes that are kept for this user's calls while it awaits `round`, in which they
-    /// read `node`. The attributes in the reply must be read afterwards.
-    pub(crate) async fn yield_during(&self, node: NodeId, round: impl Future<Output = ()>) {
-        let was_kept = self.end_reservations();
-        round.await;
-        if was_kept {
-            self.reserve(node, true).await;
-        }
-    }
-
-    async fn reserve(&self, node: NodeId, to_change: bool) {
-        let (inodes, ino) = (&self.checks.cache.filesystem.inodes, self.nodes().ino(node));
-        if let Some(reservation) = Box::pin(inodes.reserve(ino, to_change)).await {
-            self.checks.reservations.keep((node, self.caller.user), reservation);
-        }
-    }
-
-    /// Returns whether there were any.
-    fn end_reservations(&self) -> bool {
-        let end = |node| self.checks.reservations.end((node, self.caller.user));
-        self.locked.map(end).contains(&true)
-    }
-
-    /// Whether the caller has `right` over one of the inodes that the request names.
+    /// Whether the caller has `right` over one of the inodes that the request names. Fails if that cannot be judged.
     fn has(&self, right: Right, inode: &Stat) -> Result<bool> {
         if self.kernel_knew(right, inode) || right.is_held_by(self.caller, &inode.attributes) {
             return Ok(true);
         }
-        if self.caller.is_fully_seen() {
-            return Ok(false);
-        }
-        // ESTALE would be the end of such a call.
-        if right.is_checked_once() && self.was_fetched_for(right, inode) {
-            return Ok(true);
-        }
-        let mut doubts = self.doubts.lock();
-        doubts.nodes.extend(self.nodes_of(inode.ino));
-        doubts.kept.extend(self.nodes_of(inode.ino).take(1).map(|it| (it, !right.is_for_names())));
-        Err(Errno(libc::ESTALE))
+        if self.caller.is_fully_seen() { Ok(false) } else { Err(right.refusal()) }
     }
 
     fn require(&self, right: Right, inode: &Stat) -> Result<()> {
         if self.has(right, inode)? { Ok(()) } else { Err(right.refusal()) }
     }
 
-    /// Fails unless the caller has `right` over what is at `place`, which the request does not name.
+    /// Fails unless the caller has `right` over what is at `place`. The request does not say which inode
+    /// the kernel found there, so its verdict is of no use.
     fn require_at(&self, right: Right, place: &Place<'_>) -> Result<()> {
-        let Some(Stat { ino, attributes }) = &place.occupant else { return Ok(()) };
-        self.checks.reservations.note_call(((*ino).into(), self.caller.user));
-        if right.is_held_by(self.caller, attributes) {
-            return Ok(());
+        match &place.occupant {
+            Some(it) if !right.is_held_by(self.caller, &it.attributes) => Err(right.refusal()),
+            _ => Ok(()),
         }
-        if self.caller.is_fully_seen() {
-            return Err(right.refusal());
-        }
-        let directory = self.nodes_of(place.directory.ino).next().ok_or(right.refusal())?;
-        let dentry = Dentry { directory, name: place.name.to_vec() };
-        self.doubts.lock().occupants.insert(dentry.clone(), *ino);
-        let is_guarded = |it: Protection| it.mode & STICKY != 0 && it.uid != self.caller.user;
-        if matches!(right, Right::Evict)
-            && self.all_checked(place.directory.ino, is_guarded)
-            && self.checks.referrals.has_shown_only_owner(&dentry, attributes.into())
-        {
-            return Ok(());
-        }
-        let referral = Referral { dentry, ino: *ino, protection: attributes.into() };
-        if self.kernel_knew(Right::ChangeNames, &place.directory)
-            && self.checks.referrals.stands(&referral)
-        {
-            return Ok(());
-        }
-        let mut doubts = self.doubts.lock();
-        doubts.nodes.push(directory);
-        doubts.kept.entry(directory).or_insert(false);
-        Err(Errno(libc::ESTALE))
     }
 
     /// Whether all the attributes that the kernel may have gone by are as good for `right` as `inode`'s.
     fn kernel_knew(&self, right: Right, inode: &Stat) -> bool {
         let actual = Protection::from(&inode.attributes);
-        self.all_checked(inode.ino, |checked| right.carries_over(self.caller, checked, actual))
-    }
-
-    /// Whether the kernel has gone by attributes that it fetched during the call, and not by an old owner.
-    fn was_fetched_for(&self, right: Right, inode: &Stat) -> bool {
-        let (actual, user) = (Protection::from(&inode.attributes), self.caller.user);
-        let has_actual = |node| self.nodes().copy(node, |copy| copy.has_protection(actual));
-        let is_current = || self.nodes_of(inode.ino).any(has_actual);
-        let is_fair = || self.all_checked(inode.ino, |it| it.uid != user || actual.uid == user);
-        match right.is_granted_to_cached_owner() {
-            // So it is to a namespace's root, for any owner in that namespace. That the kernel has the
-            // present owner by now shows nothing, since another thread may have fetched it.
-            true => self.kernel_knew(Right::Own, inode),
-            false => is_fair() || is_current(),
-        }
-    }
-
-    fn all_checked(&self, ino: Ino, holds: impl Fn(Protection) -> bool) -> bool {
-        let mut nodes = self.nodes_of(ino).peekable();
+        let carries_over = |checked| right.carries_over(self.caller, checked, actual);
+        let mut nodes = self.nodes_of(inode.ino).peekable();
         nodes.peek().is_some()
-            && nodes.all(|node| self.nodes().copy(node, |copy| copy.all_checked(&holds)))
-    }
-
-    fn nodes(&self) -> &Nodes {
-        &self.checks.cache.nodes
+            && nodes.all(|node| self.nodes.copy(node, |copy| copy.all_checked(carries_over)))
     }
 
     fn nodes_of(&self, ino: Ino) -> impl Iterator<Item = NodeId> {
-        self.locked.into_iter().filter(move |node| self.nodes().ino(*node) == ino)
+        self.locked.into_iter().filter(move |node| self.nodes.ino(*node) == ino)
     }
 
     /// What it takes to put something else at `place`, or nothing.
-    fn vacate(&self, place: &Place<'_>) -> [Result<()>; 2] {
+    fn vacate(&self, place: &Place<'_>) -> Result<()> {
+        self.require(Right::ChangeNames, &place.directory)?;
         let Attributes { mode, uid, .. } = place.directory.attributes;
         let is_guarded = mode & STICKY != 0 && uid != self.caller.user;
-        let unguarded = if is_guarded { self.require_at(Right::Evict, place) } else { Ok(()) };
-        [self.require(Right::ChangeNames, &place.directory), unguarded]
+        if is_guarded { self.require_at(Right::Evict, place) } else { Ok(()) }
     }
 
     /// A directory that gets another parent must itself be writable, as its `..` changes.
@@ -262,17 +107,11 @@ impl Check {
     /// The set-id bits that `changes` clears. The kernel leaves this rule to us.
     fn cleared_by(&self, changes: &AttributeChanges, file: &Attributes) -> Result<u16> {
         let lost = bits_lost(self.caller, file) & changes.cleared_mode;
-        let may_clear = || self.caller.owns(file) || self.caller.passes_for_root();
-        if lost == 0 || changes.size.is_some() || may_clear() {
+        if lost == 0 || changes.size.is_some() || self.caller.owns(file) {
             return Ok(lost);
         }
-        match changes.is_empty() {
-            // If this announces a write, that will clear them.
-            true => Ok(0),
-            false if self.caller.is_fully_seen() => Err(Errno(libc::EPERM)),
-            // Whoever may change the owner could take the file first.
-            false => Ok(lost),
-        }
+        // If this announces a write, that will clear them.
+        if changes.is_empty() { Ok(0) } else { Err(Errno(libc::EPERM)) }
     }
 }
 
@@ -293,19 +132,19 @@ impl Permissions for Check {
     }
 
     fn remove(&self, place: &Place<'_>) -> Result<()> {
-        self.vacate(place).into_iter().collect()
+        self.vacate(place)
     }
 
-    /// Every part is checked even after one has failed, since the kernel starts again only once.
     fn rename(&self, from: &Place<'_>, to: &Place<'_>, mode: RenameMode) -> Result<()> {
-        let mut outcome = [self.vacate(from), self.vacate(to)].into_iter().flatten().collect();
+        self.vacate(from)?;
+        self.vacate(to)?;
         if from.directory.ino != to.directory.ino {
-            outcome = Result::and(outcome, self.reparent(from));
+            self.reparent(from)?;
             if mode == RenameMode::Exchange {
-                outcome = outcome.and(self.reparent(to));
+                self.reparent(to)?;
             }
         }
-        outcome
+        Ok(())
     }
 
     fn set_attributes(&self, inode: &Stat, changes: AttributeChanges) -> Result<AttributeChanges> {

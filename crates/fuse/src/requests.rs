@@ -25,7 +25,6 @@ use crate::adapter::{Locking, Read, Write};
 use crate::caller::Caller;
 use crate::dentry::{Dentry, NodeId};
 use crate::meter::Operation;
-use crate::namespace::Found;
 use crate::nodes::LIMBO;
 
 impl Dispatcher {
@@ -54,11 +53,7 @@ impl Dispatcher {
             FUSE_LOOKUP => {
                 let dentry = request.take_dentry()?;
                 self.answer(id, Operation::Lookup, async move {
-                    adapter.checks.referrals.await_refresh(thread, &dentry).await;
-                    let found = adapter.namespace.lookup(thread, &dentry).await;
-                    let node = found.as_ref().ok().map(|Found(entry, _)| entry.node);
-                    adapter.checks.referrals.note_shown(&dentry, node);
-                    found
+                    adapter.namespace.lookup(thread, &dentry).await
                 })
             }
             FUSE_FORGET => {
@@ -82,16 +77,12 @@ impl Dispatcher {
                 let handle = (set.valid & FATTR_FH != 0).then_some(Handle(set.fh));
                 let (changes, drops_privileges) =
                     (attribute_changes(&set), set.valid & FATTR_KILL_SUIDGID != 0);
-                let check = adapter.checks.begin(caller, [node; 2]);
+                let check = adapter.check(caller, [node; 2]);
                 self.answer(id, Operation::SetAttr, async move {
-                    let work = adapter.attributes.set_attributes(
-                        &check,
-                        node,
-                        handle,
-                        changes,
-                        drops_privileges,
-                    );
-                    check.end(work.await).await
+                    adapter
+                        .attributes
+                        .set_attributes(&check, node, handle, changes, drops_privileges)
+                        .await
                 })
             }
             FUSE_READLINK => {
@@ -124,27 +115,23 @@ impl Dispatcher {
             FUSE_LINK => {
                 let linked = Ino(request.take::<fuse_link_in>()?.oldnodeid);
                 let (dentry, check) =
-                    (request.take_dentry()?, adapter.checks.begin(caller, [node, linked.into()]));
+                    (request.take_dentry()?, adapter.check(caller, [node, linked.into()]));
                 self.answer(id, Operation::Create, async move {
-                    check.end(adapter.namespace.link(&check, linked, dentry).await).await
+                    adapter.namespace.link(&check, linked, dentry).await
                 })
             }
             FUSE_UNLINK => {
-                let (dentry, check) =
-                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 self.answer(id, Operation::Remove, async move {
-                    check.end(adapter.namespace.unlink(&check, dentry).await).await
+                    adapter.namespace.unlink(&check, dentry).await
                 })
             }
             FUSE_RMDIR => {
-                let (dentry, check) =
-                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
                 let directories = [adapter.cache.nodes.directory_found_at(&dentry), None];
                 self.answer(Heading { directories, ..id }, Operation::Remove, async move {
                     let hand_over = adapter.locks.hand_over_guarded_database(caller, &dentry);
-                    let removal =
-                        adapter.namespace.remove_directory(&check, dentry.clone(), hand_over);
-                    check.end(removal.await).await
+                    adapter.namespace.remove_directory(&check, dentry.clone(), hand_over).await
                 })
             }
             kind @ (FUSE_RENAME | FUSE_RENAME2) => {
@@ -152,15 +139,10 @@ impl Dispatcher {
                 let [flags, _padding] = if kind == FUSE_RENAME2 { request.take()? } else { [0; 2] };
                 let (from, to) =
                     (request.take_dentry()?, Dentry { directory, name: request.take_name()? });
-                let (mode, check) =
-                    (rename_mode(flags)?, adapter.checks.begin(caller, [node, directory]));
+                let (mode, check) = (rename_mode(flags)?, adapter.check(caller, [node, directory]));
                 let directories = [&from, &to].map(|it| adapter.cache.nodes.directory_found_at(it));
                 self.answer(Heading { directories, ..id }, Operation::Rename, async move {
-                    let renamed = adapter.namespace.rename(&check, &from, &to, mode).await;
-                    for dentry in [&from, &to].into_iter().filter(|_| renamed.is_ok()) {
-                        adapter.checks.referrals.note_shown(dentry, None);
-                    }
-                    check.end(renamed).await
+                    adapter.namespace.rename(&check, &from, &to, mode).await
                 })
             }
 
@@ -176,11 +158,8 @@ impl Dispatcher {
             FUSE_CREATE => {
                 let fuse_create_in { flags, mode, open_flags, .. } = request.take()?;
                 let (new, how) = (new_node(caller, mode)?, open(caller, flags, open_flags));
-                let (dentry, check) =
-                    (request.take_dentry()?, adapter.checks.begin(caller, [node; 2]));
-                let work = async move {
-                    check.end(adapter.handles.create(&check, dentry, new, how).await).await
-                };
+                let (dentry, check) = (request.take_dentry()?, adapter.check(caller, [node; 2]));
+                let work = async move { adapter.handles.create(&check, dentry, new, how).await };
                 self.answer(id, Operation::Create, work.map_ok(Reply::of_created))
             }
             FUSE_READ => {
@@ -265,7 +244,6 @@ impl Dispatcher {
             // Open directories.
             FUSE_OPENDIR => self.answer(id, Operation::Open, async move {
                 let claim = adapter.namespace.claim(caller, node).await?;
-                adapter.cache.settle_owner(node, thread).await;
                 adapter.listings.open_directory(node, claim).await
             }),
             FUSE_READDIR => {
@@ -316,15 +294,15 @@ impl Dispatcher {
                 // This is the short form of the structure, since we do not ask for the long one.
                 let ([size, flags], name) = (request.take()?, request.take_name()?);
                 let (value, mode) = (request.take_bytes(size)?.to_vec(), xattr_mode(flags)?);
-                let check = adapter.checks.begin(caller, [node; 2]);
+                let check = adapter.check(caller, [node; 2]);
                 self.answer(id, Operation::Xattr, async move {
-                    check.end(adapter.xattrs.set_xattr(&check, node, name, value, mode).await).await
+                    adapter.xattrs.set_xattr(&check, node, name, value, mode).await
                 })
             }
             FUSE_REMOVEXATTR => {
-                let (name, check) = (request.take_name()?, adapter.checks.begin(caller, [node; 2]));
+                let (name, check) = (request.take_name()?, adapter.check(caller, [node; 2]));
                 self.answer(id, Operation::Xattr, async move {
-                    check.end(adapter.xattrs.remove_xattr(&check, node, name).await).await
+                    adapter.xattrs.remove_xattr(&check, node, name).await
                 })
             }
 
@@ -367,9 +345,9 @@ impl Dispatcher {
         dentry: Dentry,
         new: NewNode,
     ) -> Result<Option<Reply>> {
-        let check = self.adapter.checks.begin(caller, [dentry.directory; 2]);
+        let check = self.adapter.check(caller, [dentry.directory; 2]);
         self.answer(id, Operation::Create, async move {
-            check.end(self.adapter.namespace.make(&check, dentry, new).await).await
+            self.adapter.namespace.make(&check, dentry, new).await
         })
     }
 }

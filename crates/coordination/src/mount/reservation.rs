@@ -7,11 +7,7 @@ use tarn_format::{Ino, Key};
 
 use super::run::Lack;
 use super::shared::{Mount, Shared};
-use super::state::State;
 use crate::lease::{Lease, Mode};
-
-/// Each but the last has been lost with a link to the steward.
-const REQUESTS_MAX: usize = 4;
 
 /// A pin on an inode's lease. Other mounts wait until it is dropped, or expires as any pin does.
 pub struct Reservation {
@@ -41,35 +37,6 @@ impl Mount {
         // The sender is dropped at the grant, or with the link to the steward.
         let _ = shared.await_patiently(pin!(granted)).await.ok()?;
         Some(reservation)
-    }
-
-    /// Like [`Self::reserve`], for a call that has only one more try. It waits out a stall, as the call itself would,
-    /// and asks again if its request is lost with the link to the steward.
-    pub async fn reserve_patiently(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
-        let shared = &self.shared;
-        let is_hopeless = |state: &State| !shared.setup.may_store || !state.may_go_on();
-        for _ in 0..REQUESTS_MAX {
-            let _waiting = shared.waiting();
-            shared
-                .wait(|state| (state.is_valid() || is_hopeless(state)).then_some(()))
-                .await
-                .ok()?;
-            if let Some(reservation) =
-                self.reserve(ino, to_change).await.filter(Reservation::is_granted)
-            {
-                return Some(reservation);
-            }
-        }
-        None
-    }
-}
-
-impl Reservation {
-    fn is_granted(&self) -> bool {
-        self.shared.with_state(|state| {
-            let request = state.session.as_ref().and_then(|it| it.requests.get(&self.request));
-            request.is_some_and(|request| request.granted.is_none())
-        })
     }
 }
 

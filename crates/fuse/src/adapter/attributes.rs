@@ -75,7 +75,7 @@ impl InodeAttributes {
             Box::pin(self.cache.outlast_silence_for(thread)).await?;
         }
         self.nodes.copy(node, |copy| copy.note_request(thread));
-        self.namespace.sightings.note_stat(thread, node).await;
+        self.namespace.sightings.note_stat(thread);
         if self.nodes.is_directory(node) || node == NodeId::ROOT {
             self.namespace.give_way_to_moves(thread).await;
             self.catch_up_with_names(thread, node).await?;
@@ -141,7 +141,7 @@ impl InodeAttributes {
             }
         }
         if changes.size == Some(0) {
-            self.nodes.note_rewriter(ino, thread);
+            self.nodes.note_writer(ino, Some(thread), true);
         }
         if let Some((handle, size)) = handle.zip(changes.size) {
             changes.size = self.size_meant(thread, handle, size).await?;
@@ -164,10 +164,7 @@ impl InodeAttributes {
             self.filesystem.writes.drop_privileges(handle, lost)?;
         }
         let set = || {
-            let author = match changes.modified {
-                Some(SetTime::To(_)) => self.nodes.author_of_time(ino, thread),
-                _ => self.nodes.author(ino, thread),
-            };
+            let author = self.nodes.author(ino, thread);
             self.filesystem.inodes.set_attributes(check, author, ino, handle, changes)
         };
         // This waits for alerts, which wait for every reply that has been registered. So it comes first.
@@ -185,7 +182,7 @@ impl InodeAttributes {
                     false => self.filesystem.commits.await_alerts(ino).await,
                 }
             };
-            Box::pin(check.yield_during(node, round)).await;
+            Box::pin(round).await;
         }
         let holding = self.notifier.holding(node);
         let unsent = self.nodes.copy(node, |copy| copy.begin_unconditional(thread, node));

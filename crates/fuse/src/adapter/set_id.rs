@@ -69,7 +69,7 @@ impl SetId {
     /// only the error: for such a caller, nothing short of the write itself clears a bit.
     pub(super) async fn refuse_strangers_chown(&self, caller: Caller, ino: Ino) -> Result<()> {
         let file = self.filesystem.inodes.stat(ino).await?.attributes;
-        if bits_lost(caller, &file) == 0 || caller.owns(&file) || caller.passes_for_root() {
+        if bits_lost(caller, &file) == 0 || caller.owns(&file) {
             return Ok(());
         }
         let is_chown = self.files.find(|it| it.ino == ino && it.access.writes).is_none()
@@ -89,8 +89,6 @@ pub(crate) fn bits_lost(caller: Caller, file: &Attributes) -> u16 {
         return 0;
     }
     let keeps_group = file.mode & GROUP_EXECUTES == 0
-        && (caller.is_in_group(file.gid)
-            || caller.has_over(CapabilitySet::FSETID, file)
-            || caller.passes_for_root());
+        && (caller.is_in_group(file.gid) || caller.has_over(CapabilitySet::FSETID, file));
     file.mode & if keeps_group { SET_USER } else { SET_USER | SET_GROUP }
 }

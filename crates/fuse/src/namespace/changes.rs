@@ -1,9 +1,8 @@
 //! Making, moving and removing names.
 
 use futures::FutureExt;
-use futures::future::try_join_all;
 use tarn_format::{Ino, Kind};
-use tarn_fs::{Errno, NewNode, Permissions, Place, RenameMode, Result, Stat};
+use tarn_fs::{NewNode, RenameMode, Result, Stat};
 
 use super::moves::RENAME_LOCK;
 use super::{Entry, Namespace};
@@ -79,12 +78,11 @@ impl Namespace {
 
     pub(crate) async fn unlink(&self, check: &Check, dentry: Dentry) -> Result<()> {
         let _changing = self.changing(dentry.directory);
-        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
+        self.confirm_paths(check, [&dentry]).await?;
         let lock_file = self.own_lock_file(check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
-        self.sightings.note_removed(&dentry);
         self.store_change_of(lock_file).await;
         Ok(())
     }
@@ -98,7 +96,7 @@ impl Namespace {
     ) -> Result<Option<Unsent>> {
         let _changing = self.changing(dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
-        self.confirm_paths_to_move(check, [&dentry], |[place]| check.remove(place)).await?;
+        self.confirm_paths(check, [&dentry]).await?;
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
             .names
@@ -122,8 +120,7 @@ impl Namespace {
         let _changing = [from, to].map(|dentry| self.changing(dentry.directory));
         let _moving = (from.directory != to.directory).then(|| self.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
-        self.confirm_paths_to_move(check, [from, to], |[from, to]| check.rename(from, to, mode))
-            .await?;
+        self.confirm_paths(check, [from, to]).await?;
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));
         // A file that has taken the name since the kernel looked may be in the middle of a write.
@@ -150,7 +147,6 @@ impl Namespace {
             }
         };
         self.note_unlinked(thread, &mut unlinking);
-        [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
         for (ino, dentry) in moving.iter().zip([to, from]) {
@@ -240,28 +236,6 @@ impl Namespace {
             .await
     }
 
-    /// The same for a call that moves or removes what is there, which its `permissions` may send back too.
-    ///
-    /// The kernel starts a call again only once. So they are tried now, and [`Check::end`] settles their doubts.
-    async fn confirm_paths_to_move<const N: usize>(
-        &self,
-        check: &Check,
-        dentries: [&Dentry; N],
-        permissions: impl FnOnce(&[Place<'_>; N]) -> Result<()>,
-    ) -> Result<()> {
-        let confirmed = self.confirm_paths(check, dentries).await;
-        if confirmed == Err(Errno(libc::ESTALE)) {
-            let places = try_join_all(dentries.map(|dentry| self.place(dentry))).await;
-            let _ = places.ok().and_then(|it| it.try_into().ok()).map(|it| permissions(&it));
-        }
-        confirmed
-    }
-
-    async fn place<'a>(&self, dentry: &'a Dentry) -> Result<Place<'a>> {
-        let directory = self.filesystem.inodes.stat(self.nodes.ino(dentry.directory)).await?;
-        Ok(Place { directory, name: &dentry.name, occupant: self.find(dentry).await.ok() })
-    }
-
     /// Registers the reply to a request that has made the name `dentry`, and holds the lock of its
     /// directory. The attributes in that reply must be read after this call.
     pub(crate) fn begin_naming(
@@ -280,7 +254,6 @@ impl Namespace {
 
     /// Records a request whose caller holds `directory`'s lock exclusively.
     pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
-        self.sightings.note_change_in(directory);
         self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
         self.notifier.holding(directory)
     }

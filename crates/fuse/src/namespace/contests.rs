@@ -1,7 +1,7 @@
 //! Getting the calls in a moved directory out of the move's way.
 //!
 //! A call that changes a directory checks it under its lock, and that GETATTR waits for the move. But the move needs
-//! the mount's rename lock. That call may hold it, if it is a rename that cannot be seen, or a rename may hold it and
+//! the mount's rename lock. That call may hold it, if it is a rename that cannot be inspected, or a rename may hold it and
 //! wait for the directory's. So the call is *turned back* with ESTALE. It lets go and starts again, and then waits for
 //! the move without any lock.
 //!
@@ -10,10 +10,8 @@
 
 use std::collections::HashSet;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
 use tarn_fs::{Errno, Result};
-use tokio::time::sleep;
 
 use super::Namespace;
 use super::moves::Obstacle;
@@ -21,9 +19,6 @@ use crate::dentry::NodeId;
 use crate::own_calls::{NAME_BYTES, step};
 use crate::sharded::{Sharded, sharded};
 use crate::threads::Thread;
-
-/// How long a call that has been turned back is given to come again, so that it is not taken for the next.
-const RETURN_TIME: Duration = Duration::from_millis(8);
 
 /// The directories whose calls have been turned back, until they are in their true parents.
 pub(super) struct Contests(Sharded<NodeId, Contest>);
@@ -93,11 +88,9 @@ impl Namespace {
             self.contests.end(directory);
             return Ok(());
         }
-        // A rename that can be seen is let through.
-        if caller.waiting_call().await.is_none_or(|call| call.changes_names() && !call.renames()) {
-            if caller.is_unseen() {
-                sleep(RETURN_TIME).await;
-            }
+        // A rename that can be inspected is let through. The next check of an unseen caller may be anybody's.
+        let call = caller.waiting_call().await;
+        if !caller.is_unseen() && call.is_none_or(|call| call.changes_names() && !call.renames()) {
             self.contests.with_queued(directory, |queued| queued.insert(caller));
         }
         Ok(())

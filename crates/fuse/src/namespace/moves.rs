@@ -189,10 +189,7 @@ impl Namespace {
         while !self.moves.urgent().into_iter().any(is_held_up) {
             sleep(LOOK_INTERVAL).await;
         }
-        // Its next request could not be told from that of another rename, which has the lock by then.
-        if !thread.is_unseen() {
-            self.moves.obstructors.lock().push(thread);
-        }
+        self.moves.obstructors.lock().push(thread);
     }
 
     /// Call this for each GETATTR by a program. A move only tries to take its locks, and so would miss the

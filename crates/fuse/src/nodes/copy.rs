@@ -36,8 +36,6 @@ pub(crate) struct KernelCopy {
     former_sizes: FormerSizes,
     /// What else the kernel may have gone by, in checking a call that holds the inode's lock.
     former: Former,
-    /// Whether any two replies have shown different owners or groups.
-    has_changed_hands: bool,
     /// The latest change time that any reply has shown.
     latest_change_time: Time,
     changes: u64,
@@ -110,7 +108,6 @@ impl KernelCopy {
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
             self.changes += 1;
-            self.has_changed_hands |= !old.protection.has_owner_of(facts.protection);
             if old.protection != facts.protection {
                 self.former.add(old.protection, self.changes);
             }
@@ -308,29 +305,6 @@ impl KernelCopy {
         self.told.is_some_and(|told| holds(told.protection)) && self.former.all(holds)
     }
 
-    /// The mode and owner in our latest reply.
-    pub(super) fn protection(&self) -> Option<Protection> {
-        self.told.map(|told| told.protection)
-    }
-
-    /// Whether the copy is known to have this mode and owner by now.
-    pub(crate) fn has_protection(&self, protection: Protection) -> bool {
-        self.told.is_some_and(|told| told.protection == protection)
-            && self.former.last_change().is_none_or(|change| self.has(change))
-    }
-
-    /// Whether every reply has shown the owner and group in `protection`.
-    pub(crate) fn has_had_only_owner(&self, protection: Protection) -> bool {
-        !self.has_changed_hands && self.protection().is_some_and(|it| it.has_owner_of(protection))
-    }
-
-    /// Whether a call may have been checked against an earlier owner or group.
-    pub(crate) fn has_former_owner(&self) -> bool {
-        self.told.is_some_and(|Facts { protection: told, .. }| {
-            !self.former.all(|it| it.has_owner_of(told))
-        })
-    }
-
     /// Records that the call which holds the inode's lock is about to be answered. The next one
     /// will be checked against what the copy has now, or something later.
     pub(crate) fn note_check_ended(&mut self) {
@@ -389,11 +363,11 @@ impl KernelCopy {
 
     /// Records a request from `thread`, which proves that the kernel has taken its last reply.
     pub(crate) fn note_request(&mut self, thread: Thread) {
-        self.conclude(|reply| reply.thread == thread && !thread.is_unseen());
+        self.conclude(|reply| reply.thread == thread);
     }
 
     /// Records a program's request that names the inode. It could not before the reply that made the
-    /// inode was taken, which nothing else may show if that reply's caller is anonymous.
+    /// inode was taken, which nothing else may show if that reply's caller cannot be inspected.
     pub(crate) fn note_named(&mut self) {
         self.conclude(|reply| reply.makes_inode);
     }

@@ -17,13 +17,6 @@ pub(crate) struct Protection {
 #[derive(Default)]
 pub(super) struct Former(Vec<(Option<Protection>, u64)>);
 
-impl Protection {
-    /// Whether it has the same owner and group.
-    pub(crate) fn has_owner_of(self, other: Self) -> bool {
-        (self.uid, self.gid) == (other.uid, other.gid)
-    }
-}
-
 impl Former {
     pub(super) fn add(&mut self, protection: Protection, replaced_by: u64) {
         self.0.retain(|(other, _)| *other != Some(protection));
@@ -37,10 +30,6 @@ impl Former {
     /// Forgets those that were replaced by a change which `is_final`.
     pub(super) fn forget(&mut self, is_final: impl Fn(u64) -> bool) {
         self.0.retain(|(_, replaced_by)| !is_final(*replaced_by));
-    }
-
-    pub(super) fn last_change(&self) -> Option<u64> {
-        self.0.last().map(|(_, replaced_by)| *replaced_by)
     }
 
     pub(super) fn all(&self, holds: impl Fn(Protection) -> bool) -> bool {

@@ -30,8 +30,6 @@ pub(super) struct Open {
     last_writer: Option<Thread>,
     /// The leader of that thread's process, if the write was part of a rewrite.
     last_rewriter: Option<Thread>,
-    /// Whether it has been emptied, and since then only stored to.
-    is_rewritten_by_stores: bool,
     /// Kept while one of the handles could be mapped for writing.
     pub(super) twins: Twins,
     write_calls: Arc<WriteCalls>,
@@ -108,27 +106,8 @@ impl Nodes {
         self.with(ino, |node| {
             if let Some(open) = &mut node.open {
                 (open.last_writer, open.last_rewriter) = (thread, process);
-                open.is_rewritten_by_stores = false;
             }
         });
-    }
-
-    /// Notes the thread that has emptied `ino`.
-    pub(crate) fn note_rewriter(&self, ino: Ino, thread: Thread) {
-        self.note_writer(ino, Some(thread), true);
-        self.with(ino, |node| node.open.as_mut().map(|open| open.is_rewritten_by_stores = true));
-    }
-
-    /// Like [`Self::author`], for a chosen time. That has stores written back however far their program has got,
-    /// so they are no sign that a caller who cannot be seen has finished a rewrite.
-    pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {
-        let has_only_stores = self
-            .with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_rewritten_by_stores));
-        if thread.is_unseen() && has_only_stores {
-            Author::Bystander
-        } else {
-            self.author(ino, thread)
-        }
     }
 
     /// Whether `thread` may belong to the process that last wrote to `ino`.

@@ -52,10 +52,7 @@ impl Receipts {
             may_block_first: AtomicBool::new(true),
             given_at,
         });
-        // All callers outside our pid namespace have one id, so a request from that proves nothing.
-        if !thread.is_unseen() {
-            *self.slot(thread).lock() = Some(receipt.clone());
-        }
+        *self.slot(thread).lock() = Some(receipt.clone());
         (receipt, unsent)
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use tarn_format::{Ino, Kind};
 use tarn_fs::Stat;
 
-use super::{Node, Nodes, Protection, Unsent};
+use super::{Node, Nodes, Unsent};
 use crate::dentry::NodeId;
 
 /// A moment in the order of replies.
@@ -83,16 +83,6 @@ impl Nodes {
         });
     }
 
-    /// Whether the kernel has been shown `protection` for the node, and nothing else since `mark`.
-    pub(crate) fn has_shown_only(
-        &self,
-        id: NodeId,
-        protection: Protection,
-        mark: ReplyMark,
-    ) -> bool {
-        self.with(id, |node| node.reprotected <= mark && node.copy.protection() == Some(protection))
-    }
-
     /// Notes that a notification is about to give the kernel the size in `stat`, which was read after `mark`.
     /// Returns a token to hold until it has, or `None` if a reply may be about to impose a smaller size.
     pub(crate) fn begin_raising(&self, stat: &Stat, mark: ReplyMark) -> Option<Arc<()>> {
@@ -146,9 +136,6 @@ impl Nodes {
         node.is_fifo = stat.attributes.kind == Kind::Fifo;
         if node.version_told.replace(stat.attributes.version) == Some(stat.attributes.version) {
             node.copy.note_staged_size(stat.attributes.size);
-        }
-        if node.copy.protection().is_some_and(|told| told != Protection::from(&stat.attributes)) {
-            node.reprotected = node.last_told;
         }
         node.note_change(&stat.attributes);
         node.copy.tell((&stat.attributes).into())

@@ -70,7 +70,7 @@ impl Nodes {
     pub(crate) fn may_overtake_unlink(&self, thread: Thread, stat: &Stat) -> bool {
         stat.attributes.kind != Kind::Directory
             && self.with(stat.ino, |node| {
-                let is_back = |it: &Returning| it.thread == thread && !thread.is_unseen();
+                let is_back = |it: &Returning| it.thread == thread;
                 node.returning.take_if(|it| is_back(it) || it.answered_at.elapsed() > RETURN_TIME);
                 node.returning.as_ref().is_some_and(|it| it.changed == stat.attributes.changed)
                     && node.copy.has(node.copy.changes())

@@ -108,22 +108,6 @@ impl Right {
         }
     }
 
-    /// Whether it is needed by calls that the kernel does not make again after ESTALE, and for
-    /// which it asks for the inode's mode while it holds the inode's lock.
-    pub(super) fn is_checked_once(self) -> bool {
-        matches!(self, Self::Bind | Self::Touch | Self::Annotate)
-    }
-
-    /// Whether the kernel grants it to an owner without asking for the inode's attributes.
-    pub(super) fn is_granted_to_cached_owner(self) -> bool {
-        matches!(self, Self::Touch)
-    }
-
-    /// Whether it is needed over a directory for a change of its names, which leaves its attributes alone.
-    pub(super) fn is_for_names(self) -> bool {
-        matches!(self, Self::ChangeNames | Self::Bind | Self::InheritSetGroup)
-    }
-
     pub(super) fn refusal(self) -> Errno {
         match self {
             Self::ChangeNames | Self::Bind | Self::Write | Self::Touch | Self::Annotate => {

@@ -31,16 +31,9 @@ impl Dispatcher {
             }
             (FUSE_SETATTR, None) => {
                 let nothing = AttributeChanges::default();
-                let check = adapter.checks.begin(caller, [node; 2]);
+                let check = adapter.check(caller, [node; 2]);
                 let work = async move {
-                    check
-                        .end(
-                            adapter
-                                .attributes
-                                .set_attributes(&check, node, None, nothing, false)
-                                .await,
-                        )
-                        .await
+                    adapter.attributes.set_attributes(&check, node, None, nothing, false).await
                 };
                 return self.answer(id, Operation::SetAttr, work);
             }
