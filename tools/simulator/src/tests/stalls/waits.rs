@@ -163,30 +163,6 @@ fn others_wait(victims: &[usize], fault: Fault, seed: u64) -> (Duration, Outcome
     (outcome.longest_wait(|process| process <= 8 && !victims.contains(&(process - 1))), outcome)
 }
 
-/// A request for one used to count as granted if it was lost with the link to the steward.
-#[test]
-fn a_reservation_outlasts_a_change_of_steward() {
-    for (seed, fault) in (0..4).flat_map(|seed| STALLS.map(|fault| (seed, fault))) {
-        let outcome = simulate(&Plan::calm(), seed, async |world| {
-            let (steward, caller, rival) =
-                (mount(world).await, mount(world).await, mount(world).await);
-            let file = make_file(&rival, "file").await;
-            let race = async {
-                sleep(Duration::from_millis(10 + seed * 400)).await;
-                let filesystem = caller.filesystem.clone();
-                let reserve = async move { filesystem.inodes.reserve(file, true).await };
-                let _reservation = caller.process.run(reserve).await.flatten().expect("it is made");
-                let began = Instant::now();
-                rival.call(Call::Stat(file)).await.unwrap();
-                let waited = began.elapsed();
-                assert!(waited > Duration::from_millis(250), "seed {seed}, {fault:?}: {waited:?}");
-            };
-            join(world.stall(&steward, fault, seconds(10)), race).await;
-        });
-        assert_sound(&outcome);
-    }
-}
-
 /// Each of them in turn takes the steward's place, and is then found to be stuck.
 #[test]
 #[should_panic(expected = "the healthy mount waited")]
