@@ -165,8 +165,8 @@ impl Steward {
         self.peers[writer].heard_at = self.now;
         self.table.forget_recalls(self.peers[writer].record.seat);
         self.peers[writer].send(&ToMount::Welcome(Box::new(welcome)));
-        if let first_new_file @ Some(_) = self.unknown_readers.first_new_file() {
-            self.peers[writer].send(&ToMount::UnknownReaders { first_new_file });
+        if let first_new_writer @ Some(_) = self.unknown_readers.first_new_writer() {
+            self.peers[writer].send(&ToMount::UnknownReaders { first_new_writer });
         }
         self.holders.welcome(writer, &mut self.peers);
         self.late_commits.welcome(writer, &mut self.peers);

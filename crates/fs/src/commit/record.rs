@@ -70,7 +70,7 @@ pub(super) fn write_record(
     transaction.note_freed(cleared + unreachable + packed_bytes - packed_bytes_used);
 
     if staged.drops_capabilities() {
-        privileges::drop_capabilities(transaction, ino, &staged.lost_privileges)?;
+        privileges::drop_capabilities(transaction, ino)?;
     }
     let mut attributes = committed.clone();
     staged.show_in(&mut attributes, now);

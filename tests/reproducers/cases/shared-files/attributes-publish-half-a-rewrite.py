@@ -17,7 +17,7 @@ def run(rig):
     for name, change in CHANGES.items():
         for who, first in ("the writer", b""), ("another program", b""), ("another program", b"first half, "):
             path, there = a / name, b / name
-            path.write_bytes(b"old")
+            path.write_bytes(b"old"), path.chmod(0o644)
             # It starts before the open, since its `exec` would close a duplicate.
             other = subprocess.Popen([sys.executable, "-c", f"import os; path = input(); path and {change}"], stdin=subprocess.PIPE, text=True)
             file = os.open(path, os.O_WRONLY | os.O_TRUNC)
