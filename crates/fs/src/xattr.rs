@@ -45,9 +45,8 @@ impl Xattrs {
         let key = Key::new(ino, Part::Xattr(name));
         self.context
             .inspect(|transaction| {
-                let value = transaction
-                    .get_bytes(&key)?
-                    .filter(|it| !self.is_dropped(transaction, &key, it));
+                let value =
+                    transaction.get_bytes(&key)?.filter(|_| !self.is_dropped(transaction, &key));
                 value.ok_or(Errno(libc::ENODATA))
             })
             .await
@@ -58,7 +57,7 @@ impl Xattrs {
         let found = self.context.inspect(|transaction| {
             let mut found = scan(transaction, ino, LISTED_MAX)?;
             require(found.len() < LISTED_MAX, libc::E2BIG)?;
-            found.retain(|(key, value)| !self.is_dropped(transaction, key, value));
+            found.retain(|(key, _)| !self.is_dropped(transaction, key));
             Ok(found)
         });
         Ok(found.await?.iter().map(|(key, _)| name_in(key).to_vec()).collect())
@@ -91,13 +90,11 @@ impl Xattrs {
     }
 
     /// Whether `key` holds capabilities that this mount's staged writes have taken away.
-    fn is_dropped(&self, transaction: &Transaction<'_>, key: &Key, value: &Bytes) -> bool {
+    fn is_dropped(&self, transaction: &Transaction<'_>, key: &Key) -> bool {
         name_in(key) == CAPABILITIES
             && self.context.open.file(key.ino()).is_some_and(|file| {
                 let staged = file.staged.lock();
-                staged.drops_capabilities()
-                    && staged.lost_privileges.includes_capabilities(value)
-                    && !transaction.has_lapsed_since(staged.life)
+                staged.drops_capabilities() && !transaction.has_lapsed_since(staged.life)
             })
     }
 
@@ -132,15 +129,12 @@ impl Xattrs {
             return self.context.change(store).await;
         };
         let _turn = file.turn.lock().await;
-        if self.commits.goes_with_attributes(&file, author) {
+        // Capabilities must never be granted to the old bytes.
+        let grants = name == CAPABILITIES && self.commits.may_yet_commit(ino);
+        if grants || self.commits.goes_with_attributes(&file, author) {
             return Box::pin(self.commits.commit_with(&file, &store)).await;
         }
-        self.context.change(store).await?;
-        if name == CAPABILITIES {
-            // The staged writes came first, so their commit must not remove it.
-            file.staged.lock().lost_privileges.note_capabilities_set(value);
-        }
-        Ok(())
+        self.context.change(store).await
     }
 }
 
