@@ -1,9 +1,8 @@
-"""A close on the steward's mount fails with EIO if it stalls together with a bystander while others append in its way. Nobody has read the records.
-
-It succeeds if the steward stalls alone (journal/bugs/crash-fails-a-write-beside-appends.md).
-"""
+"""If the steward's mount stalls together with a bystander while others append where it has an uncommitted write, that write's close fails, and the records stay."""
 import os
 import time
+
+from lost_tokens import succeeds
 
 
 def run(rig):
@@ -20,7 +19,7 @@ def run(rig):
             log.write(b"a note\n")
     time.sleep(2)
     rig.resume("steward"), rig.resume("bystander")
-    try:
-        os.close(job)
-    except OSError as error:
-        rig.expect(False, f"after the stall, the close gave {error}")
+    rig.expect(not succeeds(os.close, job), "the close succeeded, though its write had been overtaken")
+    found = [(mount / "log").read_bytes() for mount in (steward, a)]
+    rig.expect(found == [b"head\n" + 2 * b"a note\n"] * 2, f"the mounts read {found}")
+    rig.expect(succeeds((steward / "other").write_bytes, b"x"), "the mount has lapsed")
