@@ -5,7 +5,7 @@ mod paths;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tarn_coordination::{Reservation, Transaction};
+use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, Key, Kind, Part, Time};
 
 use crate::commit::Commits;
@@ -38,6 +38,13 @@ impl AttributeChanges {
             && uid.or(*gid).is_none()
             && size.is_none()
             && accessed.or(*modified).is_none()
+    }
+
+    /// Whether it may let anybody do more with a file that has `old` attributes.
+    fn grants(&self, old: &Attributes) -> bool {
+        self.mode.is_some_and(|mode| mode & 0o7777 & !old.mode != 0)
+            || self.uid.is_some_and(|uid| uid != old.uid)
+            || self.gid.is_some_and(|gid| gid != old.gid)
     }
 
     /// Whether all that it does to a file with `old` attributes is to take permissions away.
@@ -76,18 +83,7 @@ impl Inodes {
 
     /// The attributes of `ino`; ESTALE if it is gone.
     pub async fn stat(&self, ino: Ino) -> Result<Stat> {
-        self.context.inspect(|transaction| self.context.stat_in(transaction, ino)).await
-    }
-
-    /// Keeps other mounts from changing `ino` for a moment, for a call that is about to be tried again. If that
-    /// is `to_change` its attributes, they cannot read them either.
-    pub async fn reserve(&self, ino: Ino, to_change: bool) -> Option<Reservation> {
-        self.context.mount.reserve_patiently(ino, to_change).await
-    }
-
-    /// EIO if this mount has lapsed, and so can change no inode.
-    pub fn check_lease(&self) -> Result<()> {
-        Ok(self.context.mount.check_lease()?)
+        self.context.inspect(|transaction| self.context.show_in(transaction, ino)).await
     }
 
     /// A symbolic link's target.
@@ -148,31 +144,30 @@ impl Inodes {
                 return self.stat(ino).await;
             }
         }
-        self.context
-            .change(|transaction, now| {
-                let new = store(transaction, now)?;
-                let outlasts_writes = modified.is_some() || changes.mode.is_some();
-                if let Some(file) = self.context.open.file(ino).filter(|_| outlasts_writes) {
-                    // Reading first means that nothing can fail once what is staged has been changed.
-                    self.context.stat_in(transaction, ino)?;
-                    transaction.confirm()?;
-                    let mut staged = file.staged.lock();
-                    match modified {
-                        Some(SetTime::Now) => staged.touch(new.modified),
-                        Some(SetTime::To(_)) => staged.set_modified(new.modified),
-                        None => {}
-                    }
-                    if changes.mode.is_some() {
-                        staged.lost_privileges.note_mode_set(&new);
-                    }
-                }
-                self.context.stat_in(transaction, ino)
-            })
-            .await
+        let change = |transaction: &mut Transaction<'_>, now| {
+            Ok((store(transaction, now)?, self.context.stat_in(transaction, ino)?))
+        };
+        let outlast_writes = |(new, stat): (Attributes, Stat)| {
+            let Some(file) = self.context.open.file(ino) else { return (stat, false) };
+            let mut staged = file.staged.lock();
+            match modified {
+                Some(SetTime::Now) => staged.touch(new.modified),
+                Some(SetTime::To(_)) => staged.set_modified(new.modified),
+                None => {}
+            }
+            if changes.mode.is_some() {
+                staged.lost_privileges.note_mode_set(&new);
+            }
+            (stat, !staged.is_empty())
+        };
+        match self.context.change_then(change, outlast_writes).await? {
+            (stat, true) => Ok(self.stat(ino).await.unwrap_or(stat)),
+            (stat, false) => Ok(stat),
+        }
     }
 
-    /// Whether `changes` must be part of the file's commit. One that only takes permissions away is as true of
-    /// the old bytes as of the new, so even the writer's is no reason to publish what may be unfinished.
+    /// Whether `changes` must be part of the file's commit. One that grants access must never apply to the old bytes,
+    /// however unfinished the new ones are. One that only takes permissions away is as true of the old bytes as of the new.
     async fn must_commit(
         &self,
         file: &OpenFile,
@@ -180,11 +175,11 @@ impl Inodes {
         changes: &AttributeChanges,
     ) -> Result<bool> {
         let goes_with = |author| self.commits.goes_with_attributes(file, author);
-        if !goes_with(author) || goes_with(Author::Bystander) {
+        if goes_with(Author::Bystander) || !self.commits.may_yet_commit(file.ino) {
             return Ok(goes_with(author));
         }
         let old = self.context.inspect(|transaction| inode::load(transaction, file.ino)).await?;
-        Ok(!changes.only_restricts(&old))
+        Ok(changes.grants(&old) || goes_with(author) && !changes.only_restricts(&old))
     }
 
     async fn truncate_by_name(&self, ino: Ino, size: u64, cleared_mode: u16) -> Result<()> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::Unavailable;
+use tarn_coordination::{Right, Unavailable};
 use tarn_format::{Ino, Key, Part};
 
 use crate::batches::Batches;
@@ -18,7 +18,7 @@ use crate::open::OpenHandle;
 use crate::quota::Quotas;
 use crate::rebuildable::Rebuildable;
 use crate::write::Writes;
-use crate::{Errno, Handle, Result, blank, inode, orphans};
+use crate::{Errno, Handle, Result, orphans};
 
 /// How long a close that does not wait gathers others to share its PUT.
 const ASYNC_CLOSE_DELAY: Duration = Duration::from_millis(100);
@@ -65,25 +65,17 @@ impl Handles {
         let opened = self.context.inspect(|transaction| {
             let stat = self.context.stat_in(transaction, ino)?;
             if !writes {
-                if stat.attributes.size == 0 {
-                    let committed = inode::load(transaction, ino)?;
-                    blank::note_shown(transaction, ino, &committed);
-                }
-                return Ok((stat, (transaction.life(), transaction.hearing()), None));
+                return Ok((stat, transaction.life(), None));
             }
             require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
             require_file(&stat.attributes)?;
-            Ok((
-                stat,
-                (transaction.life(), transaction.hearing()),
-                Some(transaction.confirm_with_stake()?),
-            ))
+            Ok((stat, transaction.life(), Some(transaction.confirm_with_stake()?)))
         });
-        let (mut stat, moment, stake) = opened.await?;
+        let (mut stat, life, stake) = opened.await?;
         if stat.attributes.links == 0 {
             Box::pin(orphans::require_not_reclaimed(&self.context, ino)).await?;
         }
-        let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
         if mode.truncate {
             self.writes
                 .begin_rewrite(handle)
@@ -98,13 +90,13 @@ impl Handles {
 
     /// Opens a file that has just been made. No outage can fail that, which would leave an empty file behind.
     pub async fn open_made(&self, made: Made, mode: OpenMode) -> Result<(Handle, Stat)> {
-        let Made { stat, slot, moment, stake } = made;
+        let Made { stat, slot, life, stake } = made;
         let (ino, stake) = (stat.ino, mode.write.then_some(stake));
         let in_use = self.context.mount.keep(ino).ok_or(Errno(libc::ESTALE))?;
         // Another mount may have written to it already, and alerts are heeded only for open files.
         let latest = self.context.inspect(|transaction| self.context.stat_in(transaction, ino));
         let stat = latest.await.unwrap_or(stat);
-        let handle = self.context.open.insert(slot, &stat, moment, stake, in_use)?;
+        let handle = self.context.open.insert(slot, &stat, life, stake, in_use)?;
         Ok((handle, stat))
     }
 
@@ -122,7 +114,13 @@ impl Handles {
     pub fn note_rewriter(&self, handle: Handle) {
         if let Ok(open) = self.context.open.handle(handle) {
             *open.file.rewriter.lock() = Some(handle);
-            open.is_rewriter.store(true, Ordering::Relaxed);
+            // A new file's maker has the lease already, and keeps it against a rival that opens the file with `O_TRUNC` too.
+            if let Ok(_turn) = open.file.turn.try_lock()
+                && open.file.staged.lock().token.is_none()
+            {
+                let token = self.context.mount.try_token(open.file.ino, Right::Change);
+                open.file.staged.lock().token = token;
+            }
         }
     }
 
@@ -314,7 +312,7 @@ impl Handles {
     }
 
     async fn settle_account(&self, open: Arc<OpenHandle>) {
-        self.quotas.end_rewrite(&open.file, open.handle).await;
+        self.quotas.end_rewrite(&open.file, open.handle);
         drop(open);
         self.quotas.trim_reservation().await;
     }

@@ -17,6 +17,7 @@ mod ports;
 mod progress;
 mod runtime;
 mod volume;
+mod will;
 
 use std::process::ExitCode;
 
@@ -54,7 +55,7 @@ fn run() -> Result<(), Failure> {
 }
 
 fn main() -> ExitCode {
-    tarn_fuse::serve_if_sentinel();
+    tarn_fuse::serve_if_sentinel(will::execute);
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_format::{BatchId, DurableBatch, Key, LooseBatch, WriterId};
+use tarn_format::{BatchId, DurableBatch, LooseBatch, WriterId};
 use tarn_host::{Link, Moment};
 
 use super::copies::Copies;
@@ -101,8 +101,6 @@ impl Shared {
             lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,
-            next_report: state.reporting.next,
-            unheard: state.reporting.unconfirmed(),
             resumption,
             read_leases_left: state
                 .read_leases_end
@@ -127,15 +125,6 @@ impl Shared {
         // The steward now has these on offer.
         state.kept = Kept::default();
         state.alert(None, Vec::new());
-        let last_holdings = state.reporting.take_last_holdings(welcome.next_report);
-        let retained = state.writer.as_ref().filter(|it| !it.is_suspended).map(|it| &it.retained);
-        let has_missed = state.reporting.resume(welcome.next_report, joining.hosts_steward);
-        let missed = has_missed.then(Key::everything);
-        let held = match state.reporting.knows_of_poller {
-            true => &Holdings::default(),
-            false => retained.unwrap_or(&last_holdings),
-        };
-        self.in_use.note_unheard(missed.as_slice(), held);
         match welcome.keeps_view {
             true => state.view.previews = Previews::default(),
             false => state.view.reset(&welcome.manifest, &welcome.watermarks),
@@ -169,6 +158,7 @@ impl Shared {
         self.late_commits.note_welcome(&sender);
         state.shares_lane = welcome.share_lane;
         self.liveness.lock().connect(state.now, sender.clone(), joining.heartbeat);
+        self.in_use.tokens.keep_only(&writer.retained);
         state.session = Some(Session {
             sender,
             hosts_steward: joining.hosts_steward,

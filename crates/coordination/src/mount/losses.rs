@@ -64,7 +64,7 @@ impl Shared {
         let writer = state.writer.as_mut().expect("just seen");
         writer.promised_by_suspension = writer.outbox.promised;
         writer.lane = OwnLane::after(writer.lane.settled_slot());
-        state.reporting.note_suspension(std::mem::take(&mut writer.retained));
+        writer.retained = Default::default();
         (writer.is_suspended, writer.suspensions) = (true, writer.suspensions + 1);
         self.tell_election(Event::Restart);
     }

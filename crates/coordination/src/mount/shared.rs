@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use tarn_chunks::Reader;
-use tarn_host::Task;
+use tarn_host::{Secret, Task};
 use tokio::sync::{Notify, mpsc};
 
 use super::in_use::Registry;
@@ -14,6 +14,7 @@ use super::liveness::Liveness;
 use super::lock_releases::FinishReleases;
 use super::nameless::Nameless;
 use super::state::State;
+use super::will::Executor;
 use crate::election::Event;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
@@ -42,6 +43,8 @@ pub(super) struct Shared {
     pub(super) nameless: Nameless,
     pub(super) late_commits: Arc<LateCommits>,
     pub(super) finish_releases: OnceLock<FinishReleases>,
+    pub(super) secret: Secret,
+    pub(super) executor: OnceLock<Executor>,
     pub(super) next_name: AtomicU64,
 }
 

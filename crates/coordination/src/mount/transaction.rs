@@ -19,7 +19,7 @@ use super::record::Record;
 use super::view::{Generation, View};
 use super::writer::{Life, Writer};
 use crate::lease::{Lease, Mode, is_leased};
-use crate::message::{Roster, Shown};
+use crate::message::Roster;
 
 /// A scan for no more keys than this is remembered.
 const SHORT_SCAN_KEYS: usize = 8;
@@ -69,7 +69,6 @@ pub(super) struct Effects {
     pub(super) inodes_created: u32,
     pub(super) changed_file: Option<Ino>,
     pub(super) given_away: Option<Ino>,
-    pub(super) shown: Option<Shown>,
     pub(super) watches: Vec<(Key, oneshot::Sender<()>)>,
     pub(super) last_scan: Option<ShortScan>,
 }
@@ -102,7 +101,7 @@ impl Effects {
 
     /// Whether the attempt had all that it needed, and leaves nothing to be done.
     pub(super) fn is_plain_read(&self) -> bool {
-        !self.lacks_anything() && !self.writes && self.watches.is_empty() && self.shown.is_none()
+        !self.lacks_anything() && !self.writes && self.watches.is_empty()
     }
 }
 
@@ -225,6 +224,11 @@ impl Transaction<'_> {
     pub fn change_bytes(&mut self, file: Ino) -> bool {
         self.effects.changed_file = Some(file).filter(|_| !self.holdings.is_private(file));
         self.effects.changed_file.is_some()
+    }
+
+    /// Whether no other mount can have seen `file` since its bytes last changed.
+    pub fn is_private(&self, file: Ino) -> bool {
+        self.holdings.is_private(file)
     }
 
     /// Notes that this changes the owner or the group of `ino`, of which other mounts are alerted.

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | The term | [`renewal`] of the head, with [`long_read_leases`] on a slow store, the [`quorum_check`], the [`recovery`] that begins it and the [`handover`] that ends it |
 //! | Members | [`peers`], each a [`peer`] with its [`outgoing`] messages, the [`holders`] of nameless files, their [`late_commits`], and the [`unknown_readers`] of a volume that was paused |
-//! | Leases | the [`table`], its [`contention`], what suspended writers have [`vacated`], and the [`reports`] of what was read under them |
+//! | Leases | the [`table`], its [`contention`], and what suspended writers have [`vacated`] |
 //! | The log | the [`ledger`], the [`keeping`] of second copies, [`offers`], [`rounds`] of news, and the [`traffic`] that decides whether a lane is shared |
 //! | The index | [`chores`] |
 //!
@@ -40,7 +40,6 @@ mod quorum_check;
 mod recovery;
 mod relay;
 mod renewal;
-mod reports;
 mod resumption;
 mod retirement;
 mod rounds;
@@ -73,7 +72,6 @@ use self::peers::Peers;
 use self::quorum_check::QuorumCheck;
 use self::recovery::Recovery;
 use self::renewal::Renewal;
-use self::reports::Reports;
 use self::retirement::Retirement;
 use self::rounds::Rounds;
 use self::status::Evictions;
@@ -168,7 +166,6 @@ struct Steward {
     deputy_link: Option<u64>,
     previews: Previews,
     rounds: Rounds,
-    reports: Reports,
     traffic: Traffic,
     chores: Chores,
 }
@@ -212,7 +209,6 @@ impl Steward {
             deputy_link: None,
             previews: Previews::default(),
             rounds: Rounds::default(),
-            reports: Reports::new(current.head.epoch),
             traffic: Traffic::new(now, shares_lane),
             chores: Chores::new(now, &current.head),
             renewal: Renewal::new(current, sent, now),
@@ -232,13 +228,11 @@ impl Steward {
             // This process was paused, so the silence of that time must not count against the other
             // mounts.
             self.renewal.woke(self.now);
-            self.note_possible_poller();
         }
         // The pause may have begun with the longest nap of `next_check`.
         if self.now - self.wakes_at + timing::HICCUP / 2 > timing::PATIENCE {
             self.stalled_until = self.now;
         }
-        self.report_polling();
         events.into_iter().try_for_each(|event| self.handle_event(event))?;
         self.advance()?;
         self.appoint_deputy();

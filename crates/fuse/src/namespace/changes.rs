@@ -65,7 +65,6 @@ impl Namespace {
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
-        self.sightings.note_removed(&dentry);
         self.store_change_of(lock_file).await;
         Ok(())
     }
@@ -125,7 +124,6 @@ impl Namespace {
             self.cached_names.await_receipts([from, to]).await?;
         }
         self.note_unlinked(thread, &mut unlinking);
-        [from, to].into_iter().for_each(|dentry| self.sightings.note_removed(dentry));
         self.retire_if_alive(doomed).await;
         self.nodes.note_renamed(from, to, mode);
         for (ino, dentry) in moving.iter().zip([to, from]) {
@@ -198,7 +196,6 @@ impl Namespace {
 
     /// Records a request whose caller holds `directory`'s lock exclusively.
     pub(crate) fn changing(&self, directory: NodeId) -> Holding<'_> {
-        self.sightings.note_change_in(directory);
         self.nodes.copy(directory, |copy| copy.note_lock_taken(directory));
         self.notifier.holding(directory)
     }

@@ -3,7 +3,8 @@
 use std::fs::File;
 use std::mem::offset_of;
 use std::os::fd::{FromRawFd, OwnedFd};
-use std::{env, io, mem, process, ptr};
+use std::time::Duration;
+use std::{env, io, mem, process, ptr, thread};
 
 use libc::{SIGCONT, SIGHUP, SIGINT, SIGTERM, c_int};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -13,9 +14,12 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use super::sweep::{HoldUps, Sweep};
 use super::{NAME, list};
 
+const END_LOOK_INTERVAL: Duration = Duration::from_millis(5);
+const END_LOOKS: u32 = 1000;
+
 /// Returns at once, unless a daemon has started this process as its sentinel. A program that mounts
-/// must call this first.
-pub fn serve_if_sentinel() {
+/// must call this first. Once that daemon has gone, `execute` is given its [will](crate::Mount::will).
+pub fn serve_if_sentinel(execute: fn(File)) {
     if env::args_os().next().is_none_or(|name| name != NAME) {
         return;
     }
@@ -23,7 +27,9 @@ pub fn serve_if_sentinel() {
     let daemon = numbers.next().and_then(Pid::from_raw);
     // SAFETY: the daemon has passed these descriptors on for us alone.
     let mut files = numbers.map(|number| unsafe { File::from_raw_fd(number) });
-    let (Some(daemon), Some(timer), list) = (daemon, files.next(), files.next()) else {
+    let (Some(daemon), Some(timer), Some(will), list) =
+        (daemon, files.next(), files.next(), files.next())
+    else {
         process::exit(2)
     };
     // Whoever kills every `tarn` by name means the daemons.
@@ -39,6 +45,14 @@ pub fn serve_if_sentinel() {
     let last = sweep(HoldUps::Wait);
     let _ = rustix::io::write(io::stdout(), b"1");
     last.finish();
+    // The signal says only that one of its threads has ended.
+    for _ in 0..END_LOOKS {
+        if getppid() != Some(daemon) {
+            execute(will);
+            break;
+        }
+        thread::sleep(END_LOOK_INTERVAL);
+    }
     process::exit(0);
 }
 

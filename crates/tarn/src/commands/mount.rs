@@ -239,6 +239,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
     })?;
     let control = Control::listen(mount.place())?;
     drop(lock);
+    let executor = crate::will::executor(mount.will()?, volume.url.clone());
     let mut setup = volume.setup(&args.network, disk_cache).await?;
     setup.is_errand = false;
     let mut hold = None;
@@ -254,6 +255,7 @@ async fn start(args: &Args) -> Result<Started, Failure> {
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
     let filesystem = Filesystem::mount(setup, options).await?;
+    filesystem.leave_will_with(executor);
     Ok(Started { mount, filesystem, store, control, metrics, pid_file, hold })
 }
 

@@ -1,6 +1,6 @@
 """Set-id bits and capabilities that another mount grants to a file's old bytes never apply to a rewrite that was staged before.
 
-That holds even if the file's owner has set a mode or capabilities of its own since that write. Those alone outlast the commit.
+That holds even if the writer's mount has set a mode since that write. What that mount grants commits the rewrite, and so applies to the new bytes alone.
 """
 import os
 import struct
@@ -30,15 +30,17 @@ def run(rig):
         os.chown(path, 0, 0), os.chmod(path, 0o4755)
 
     set_user, set_capability = lambda path: os.chmod(path, 0o4755), lambda path: os.setxattr(path, CAPABILITIES, capability(13))
-    for name, here, there in (("plain-mode", lambda path: os.chmod(path, 0o755), make_set_root), ("set-uid", set_user, make_set_root),
-                              ("capability", set_capability, lambda path: os.setxattr(path, CAPABILITIES, capability(7))),
+    restrict = lambda path: os.chmod(path, 0o750)
+    for name, here, there in (("plain-mode", restrict, make_set_root), ("set-uid", restrict, set_user),
+                              ("capability", restrict, lambda path: os.setxattr(path, CAPABILITIES, capability(7))),
                               ("own-set-uid", set_user, None), ("own-capability", set_capability, None)):
-        (a / name).write_bytes(b"old")
+        (a / name).write_bytes(b"old"), (a / name).chmod(0o755)
         os.chown(a / name, 1000, 1000)
         writer = subprocess.Popen([sys.executable, "-c", WRITER, a / name], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         writer.stdout.readline()
         here(a / name)
-        rig.expect((b / name).read_bytes() == b"old", f"{name}: the rewrite was published early")
+        seen = (b / name).read_bytes()
+        rig.expect(seen == (b"old" if there else b"new"), f"{name}: another mount reads {seen} after the change")
         if there:
             there(b / name)
             rig.expect(not is_privileged(a / name), f"{name}: the staged bytes are shown with what was granted to the old ones")

@@ -1,9 +1,6 @@
-"""Under a daemon that may not trace its callers, a close fails with EIO because another mount wrote the same range at the end of the file.
+"""Under daemons that may not trace their callers, two mounts can make a plain write at the offset where a file ends, and the later one wins.
 
-Two mounts make a plain write at the offset where the file ends, and close. The later commit should win, as it does if the daemons can see their
-callers, which is the control. Instead it is refused, and its bytes are lost.
-Cause: the daemons get the very same requests as in untraced-appends-at-the-end-overwrite, where the later commit must not win.
-No fix is possible: see journal/bugs/unseen-writes-at-the-end-fail.md.
+In the control the daemons can see their callers.
 """
 import os
 

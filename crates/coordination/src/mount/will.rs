@@ -1,0 +1,58 @@
+//! Letting the other mounts know for certain that this one has died.
+//!
+//! Silence, or a closed port, may be a stall or a firewall, so a suspended mount keeps its locks for its write lease. But a
+//! process that outlives the daemon can say that it is dead, once the kernel has dropped its pages. The *will* is all that this takes.
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tarn_format::WriterId;
+use tarn_host::{Channel, Network, Secret};
+use tokio::time::timeout;
+
+use super::shared::{Mount, Shared};
+use super::state::State;
+use crate::message::{Greeting, split};
+use crate::timing::FIRST_CONTACT;
+
+/// Takes each new will in place of the last. An empty one says that there is nobody to tell.
+pub type Executor = Box<dyn Fn(&[u8]) + Send + Sync>;
+
+#[derive(Serialize, Deserialize)]
+struct Will {
+    secret: Secret,
+    writer: WriterId,
+    /// All of them are told, since any may be the next steward.
+    others: Vec<String>,
+}
+
+impl Mount {
+    /// Keeps `executor` supplied with this mount's will, which holds the volume's secret. Call it at most once.
+    pub fn leave_will_with(&self, executor: Executor) {
+        let _ = self.shared.executor.set(executor);
+        self.shared.with_state(|state| self.shared.revise_will(state));
+    }
+}
+
+impl Shared {
+    pub(super) fn revise_will(&self, state: &State) {
+        let Some(executor) = self.executor.get() else { return };
+        let will = state.writer_id().map(|writer| {
+            let others = state.roster.members.iter().filter(|(member, _)| *member != writer);
+            Will { secret: self.secret, writer, others: others.map(|(_, it)| it.clone()).collect() }
+        });
+        let will = will.filter(|will| !will.others.is_empty());
+        executor(&will.map_or(Vec::new(), |it| postcard::to_stdvec(&it).expect("it serialises")));
+    }
+}
+
+/// Tells the other mounts that the one which left `will` is dead. Its daemon must have ended, and its kernel have no pages.
+pub async fn execute_will(network: &dyn Network, will: &[u8]) {
+    let Ok(Will { secret, writer, others }) = postcard::from_bytes(will) else { return };
+    network.trust(&secret);
+    let tell = async |address: String| {
+        let (sender, mut receiver) = split(network.dial(&address, Channel::Control).await.ok()?);
+        sender.send(&Greeting::Died(writer));
+        receiver.next::<bool>().await
+    };
+    let _ = timeout(FIRST_CONTACT, join_all(others.into_iter().map(tell))).await;
+}
