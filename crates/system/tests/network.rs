@@ -50,6 +50,47 @@ async fn everything_sent_before_a_close_arrives_in_order() {
 }
 
 #[tokio::test]
+async fn what_an_outlet_has_sent_arrives_though_its_runtime_never_runs_again() {
+    let right = endpoint(1).await;
+    let (address, (stopped, has_stopped)) = (right.address(), tokio::sync::oneshot::channel());
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let near = runtime.block_on(async {
+            let near = endpoint(1).await.dial(&address, Channel::Control).await.unwrap();
+            near.outgoing.send("queued".into()).unwrap();
+            let outlet = near.outlet.as_ref().unwrap().upgrade().unwrap();
+            assert!(outlet.send_now("at once".into()));
+            assert!(
+                !outlet.send_now(vec![0; Link::MESSAGE_BYTES_MAX].into()),
+                "no socket holds it"
+            );
+            near
+        });
+        std::mem::forget((near, runtime));
+        stopped.send(()).unwrap();
+    });
+    let mut far = right.accept(Channel::Control).await;
+    has_stopped.await.unwrap();
+    assert_eq!(far.incoming.recv().await.unwrap(), "queued");
+    assert_eq!(far.incoming.recv().await.unwrap(), "at once");
+}
+
+#[tokio::test]
+async fn an_outlet_keeps_the_order_and_leaves_the_rest_to_its_link() {
+    let (left, right) = (endpoint(1).await, endpoint(1).await);
+    let (near, mut far) = connect(&left, &right, Channel::Control).await;
+    let outlet = near.outlet.as_ref().unwrap().upgrade().unwrap();
+    let messages = Vec::from_iter((0..200).map(|it| Bytes::from(vec![it as u8; it * 1000])));
+    for pair in messages.chunks(2) {
+        near.outgoing.send(pair[0].clone()).unwrap();
+        outlet.send_now(pair[1].clone());
+    }
+    for message in &messages {
+        assert!(far.incoming.recv().await.unwrap() == message);
+    }
+}
+
+#[tokio::test]
 async fn channels_are_kept_apart() {
     let (left, right) = (endpoint(1).await, endpoint(1).await);
     let bulk = left.dial(&right.address(), Channel::Bulk).await.unwrap();

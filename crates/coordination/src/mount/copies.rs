@@ -4,6 +4,7 @@
 //! keeper's socket before its call returns, and the call waits for the answer too, unless it is one of a [burst](super::bursts).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tarn_format::BatchId;
 use tarn_host::Moment;
@@ -41,7 +42,7 @@ pub(super) enum Urge {
 }
 
 impl Copies {
-    fn lag(&self, now: Moment) -> std::time::Duration {
+    fn lag(&self, now: Moment) -> Duration {
         self.unanswered.front().map(|(_, sent, _)| now - *sent).unwrap_or_default()
     }
 }
@@ -68,6 +69,10 @@ impl State {
         }
         let writer = self.writer.as_mut()?;
         let flight = Flight { batch, ticket: writer.outbox.last_own_ticket, began: self.now };
+        if writer.outbox.closed().next_back().is_some_and(|last| last.bytes > OFFER_BYTES_MAX) {
+            // It is worth a PUT of its own, and a close must not wait for the two transfers in turn.
+            writer.outbox.close_within(self.now, Duration::ZERO);
+        }
         let written = leases.into_iter().filter(|lease| lease.mode == Mode::Exclusive);
         writer.in_flight.add(flight, written.map(|lease| lease.range).collect());
         self.send_copies(Urge::Routine);

@@ -119,6 +119,11 @@ impl Shared {
     ) {
         tracing::info!(epoch = %welcome.epoch, writer = %welcome.writer, "joined the volume");
         state.epoch = welcome.epoch;
+        // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
+        let dropped = std::mem::take(&mut state.dropped);
+        if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {
+            state.lost_earlier.extend(dropped);
+        }
         state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
         // What became durable since the last link broke will never be published to this mount.
         state.taps.clear();

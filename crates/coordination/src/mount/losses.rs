@@ -82,11 +82,10 @@ impl Shared {
             self.lapse(state, "it was suspended, and did not come back within its lease");
         } else {
             tracing::info!(%writer, "this mount's lane has ended, and it had nothing to lose");
-            // Nothing shows any more whether what it carried was stored, so no fsync may say that it was.
             let carried = state.writer.iter().flat_map(|writer| writer.outbox.losses());
             let shown = carried.filter(|(_, loss)| *loss > Loss::Lock).map(|(ino, _)| ino);
             let open = self.in_use.open_among(shown);
-            state.lost_earlier.extend(open);
+            state.dropped.extend(open);
             self.start_afresh(state);
         }
     }

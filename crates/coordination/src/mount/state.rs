@@ -64,6 +64,8 @@ pub(super) struct State {
     pub(super) life: Life,
     /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
     pub(super) lost_earlier: BTreeSet<Ino>,
+    /// The open inodes with changes that this mount was carrying when its id expired, until its next welcome.
+    pub(super) dropped: BTreeSet<Ino>,
     pub(super) mount_failure: Option<MountError>,
     /// Whether this mount last became the steward while every seat was taken.
     pub(super) took_office_unseated: bool,
@@ -129,6 +131,7 @@ impl State {
             may_revive: false,
             life: Life::default(),
             lost_earlier: BTreeSet::new(),
+            dropped: BTreeSet::new(),
             mount_failure: None,
             took_office_unseated: false,
             is_unmounting: false,

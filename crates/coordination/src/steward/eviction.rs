@@ -44,7 +44,10 @@ impl Steward {
         let here = self.renewal.head().steward.as_ref().map(|it| machine_of(&it.address));
         let is_replaced = matches!(outcome, Summoned::Gone)
             || (is_gone
-                && self.succession == Succession::Crash
+                && matches!(
+                    self.succession,
+                    Succession::Crash | Succession::Desertion | Succession::Abandonment
+                )
                 && here == Some(machine_of(&peer.record.address)));
         // A mount that has joined this steward may only have missed its welcome.
         peer.is_dead |= is_replaced && peer.last_join == 0;
