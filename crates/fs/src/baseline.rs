@@ -17,7 +17,7 @@ use crate::extents::{self, Located};
 use crate::limits::REPLACED_FRAGMENTS_MAX;
 
 /// The part of a file's version that counts the commits which have truncated it. The rest is random.
-const TRUNCATIONS: u64 = 0xffff << 48;
+const TRUNCATIONS: u64 = 0xffff_ffff << 32;
 
 pub(crate) struct Baseline {
     /// A version of the file that the changes fit.

@@ -1,6 +1,6 @@
 """A stalled mount's rewrite or write replaces nothing that another mount has saved meanwhile, even if that has truncated the file exactly 65,536 times.
 
-A file's version counts truncations in only 16 bits. With no stall, the last call wins and both closes succeed.
+That would bring a count of 16 bits round again. With no stall, the last call wins and both closes succeed.
 """
 import contextlib
 import os

@@ -1,8 +1,4 @@
-"""Under daemons that may not trace their callers, two mounts open one file with O_TRUNC, and then each adds a record with RWF_APPEND. The first to be closed is lost, with no error.
-
-Cause: the daemons get the very same requests as in untraced-rewrites-fail-each-other, where the later commit must win
-(journal/bugs/unseen-rewrites-fail-each-other.md).
-"""
+"""Under daemons that may not trace their callers, two mounts open one file with O_TRUNC, and then each adds a record with RWF_APPEND. The first to be closed stays."""
 import contextlib
 import os
 
