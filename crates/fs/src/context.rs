@@ -98,9 +98,13 @@ impl Context {
                 // needs them to be later than any other mount's look at the empty file. So those looks wait for a moment.
                 let is_new = (attributes.version, attributes.size) == (0, 0);
                 if fixes_times && is_new && staged.has_unfixed_times() {
-                    let was_seen = !transaction.is_private(ino) && !staged.is_private();
-                    let privacy = transaction.take_token(ino, Right::Privacy)?;
-                    staged.fix_times(privacy, was_seen.then_some(now), self.host.now());
+                    if !staged.is_private() {
+                        staged.privacy = Some(transaction.take_token(ino, Right::Privacy)?);
+                        if !transaction.is_private(ino) {
+                            staged.redate(now);
+                        }
+                    }
+                    staged.fix_times(self.host.now());
                 }
                 staged.show_in(&mut attributes, now);
                 // Another mount's commit can push staged appends over the limit. Their own commit

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tarn_coordination::{Right, Timing, Token};
 use tarn_format::Ino;
+use tarn_host::Moment;
 use tokio::time::sleep;
 
 use crate::commit::Commits;
@@ -54,7 +55,7 @@ impl Handovers {
     async fn hand_over(&self, token: Token) {
         let Some(file) = self.context.open.file(token.ino()) else { return };
         let (host, began) = (&self.context.host, self.context.host.now());
-        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right()) {
+        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right(), began) {
             sleep(POLL).await;
         }
         if token.right() == Right::Privacy || !token.is_held() {
@@ -74,12 +75,12 @@ impl Handovers {
         commit.await
     }
 
-    /// How long after its recall the holder may keep a token, going by what it is doing now.
-    fn time_allowed(&self, file: &OpenFile, right: Right) -> Duration {
+    /// How long after its recall, which came at `began`, the holder may keep a token, going by what it is doing now.
+    fn time_allowed(&self, file: &OpenFile, right: Right, began: Moment) -> Duration {
         let (host, is_busy) = (&self.context.host, file.turn.try_lock().is_err());
         if right == Right::Privacy {
             // The close that follows an `fstat` is about to arrive, or its commit is under way.
-            let shown_at = file.staged.lock().times_fixed_at();
+            let shown_at = file.staged.lock().times_fixed_at().filter(|at| *at <= began);
             let is_closing = shown_at.is_some_and(|at| is_busy || host.now() - at < TURN);
             return if is_closing { GRACE } else { Duration::ZERO };
         }
