@@ -3,7 +3,8 @@
 //! That takes an ordinary commit, between two `write()` calls. The durations here only trade the waiting mount's
 //! time against the holder's convenience (`journal/write-token.md`).
 
-use std::sync::atomic::Ordering;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -55,21 +56,19 @@ impl Handovers {
     async fn hand_over(&self, token: Token) {
         let Some(file) = self.context.open.file(token.ino()) else { return };
         let (host, began) = (&self.context.host, self.context.host.now());
-        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right(), began) {
+        while token.is_held() && host.now() - began < self.time_allowed(&file, token.right(), began)
+        {
             sleep(POLL).await;
         }
         if token.right() == Right::Privacy || !token.is_held() {
             return;
         }
-        let commit = self.commit(&file, &token).boxed();
-        let mut commit = match self.between_calls.get() {
-            Some(between_calls) => between_calls(file.ino, commit),
-            None => commit,
-        };
+        let is_in_transaction = AtomicBool::new(false);
+        let mut commit = pin!(self.commit_after_outage(&file, &token, &is_in_transaction));
         tokio::select! {
             biased;
             () = &mut commit => return,
-            () = outlast_progress(&file) => token.give_up(),
+            () = self.outlast_progress(&file, &is_in_transaction) => token.give_up(),
         }
         tracing::warn!("inode {} cannot be committed in time, and has lost its token", file.ino);
         commit.await
@@ -95,37 +94,68 @@ impl Handovers {
         }
     }
 
-    async fn commit(&self, file: &OpenFile, token: &Token) {
+    /// An outage stops the waiting mount too, so the token is kept through it. The file's own writes go on meanwhile.
+    async fn commit_after_outage(
+        &self,
+        file: &OpenFile,
+        token: &Token,
+        is_in_transaction: &AtomicBool,
+    ) {
+        while while_held(token, self.context.mount.outlast_outage()).await.is_some() {
+            let commit = self.commit(file, token, is_in_transaction).boxed();
+            match self.between_calls.get() {
+                Some(between_calls) => between_calls(file.ino, commit).await,
+                None => commit.await,
+            }
+        }
+    }
+
+    /// Gives the token up, unless an outage has failed the commit.
+    async fn commit(&self, file: &OpenFile, token: &Token, is_in_transaction: &AtomicBool) {
         let _turn = file.turn.lock().await;
         // Once the token has gone there is no reason to commit, nor to hold up the file's writes.
-        let gone = async {
-            while token.is_held() {
-                sleep(TURN).await;
-            }
-        };
-        let uploaded = tokio::select! {
-            biased;
-            () = gone => return,
-            uploaded = self.commits.upload(file) => uploaded,
-        };
-        *file.rewriter.lock() = None;
-        if uploaded.is_ok() && token.is_held() {
-            // After a failure the writes are still staged or recorded as lost, and their close reports it.
-            let _ = self.commits.commit_in_turn(file).await;
+        let Some(uploaded) = while_held(token, self.commits.upload(file)).await else { return };
+        let mut outcome = uploaded.map(drop);
+        if outcome.is_ok() && token.is_held() {
+            *file.rewriter.lock() = None;
+            is_in_transaction.store(true, Ordering::Relaxed);
+            outcome = self.commits.commit_in_turn(file).await;
+            is_in_transaction.store(false, Ordering::Relaxed);
         }
-        file.staged.lock().token = None;
+        // After a failure the writes are still staged or recorded as lost, and their close reports it.
+        if outcome.is_ok() || !self.context.mount.is_out_of_reach() {
+            token.give_up();
+        }
+    }
+
+    /// Returns once the file's commit has stopped coming nearer, for a reason of this mount's own. A long call or
+    /// a large file is only taking its time, and a transaction waits for the steward, as the other mount's would.
+    async fn outlast_progress(&self, file: &OpenFile, is_in_transaction: &AtomicBool) {
+        let progress =
+            || (file.staged.lock().uploads.len(), file.packs_awaited.load(Ordering::Relaxed));
+        let (mut last, mut waited, mut stalled) = (progress(), Duration::ZERO, Duration::ZERO);
+        // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
+        while stalled < PATIENCE && waited < DEADLINE {
+            sleep(TURN).await;
+            let has_moved = std::mem::replace(&mut last, progress()) != last;
+            let is_working = !self.context.mount.read_lease_left().is_zero();
+            let is_stalled = is_working && !has_moved && !is_in_transaction.load(Ordering::Relaxed);
+            stalled = if is_stalled { stalled + TURN } else { Duration::ZERO };
+            waited += if is_working { TURN } else { Duration::ZERO };
+        }
     }
 }
 
-/// Returns once the file's commit has stopped coming nearer. Until then a long call or a large commit is only taking its time.
-async fn outlast_progress(file: &OpenFile) {
-    let progress = || (file.staged.lock().uploads.len(), file.progress.load(Ordering::Relaxed));
-    let (mut last, mut waited, mut stalled) = (progress(), Duration::ZERO, Duration::ZERO);
-    // Steps are counted and not time, so that a pause of the daemon is not taken for a failure to commit.
-    while stalled < PATIENCE && waited < DEADLINE {
-        sleep(TURN).await;
-        let is_stalled = std::mem::replace(&mut last, progress()) == last;
-        (waited, stalled) =
-            (waited + TURN, if is_stalled { stalled + TURN } else { Duration::ZERO });
+/// Drops `work` if the token goes first.
+async fn while_held<T>(token: &Token, work: impl Future<Output = T>) -> Option<T> {
+    let gone = async {
+        while token.is_held() {
+            sleep(TURN).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = gone => None,
+        outcome = work => Some(outcome),
     }
 }

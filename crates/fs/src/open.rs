@@ -30,8 +30,8 @@ pub(crate) struct OpenFile {
     pub(crate) round: AtomicU64,
     /// The last round in which anything was written, and the oldest handle that wrote in it.
     first_writer: Mutex<Option<(u64, Opening)>>,
-    /// Rises with each step of a commit that takes several.
-    pub(crate) progress: AtomicU64,
+    /// Rises with each pack that a commit finds stored.
+    pub(crate) packs_awaited: AtomicU64,
     /// How often the kernel has filled pages of the file.
     pub(crate) page_fills: AtomicU64,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
@@ -121,10 +121,6 @@ impl OpenFile {
     pub(crate) fn note_locking(&self) {
         let staged = self.staged.lock();
         self.rewriter.lock().take_if(|_| staged.data_bytes() == 0);
-    }
-
-    pub(crate) fn note_progress(&self) {
-        self.progress.fetch_add(1, Ordering::Relaxed);
     }
 
     pub(crate) fn note_write_back(&self) {
@@ -244,7 +240,7 @@ impl OpenFiles {
                 turn: Default::default(),
                 round: AtomicU64::new(1),
                 first_writer: Mutex::default(),
-                progress: AtomicU64::new(0),
+                packs_awaited: AtomicU64::new(0),
                 page_fills: AtomicU64::new(0),
                 written_back: Mutex::default(),
                 seen: Mutex::new(Seen::of(&stat.attributes)),

@@ -50,7 +50,6 @@ impl NextGeneration {
             });
             let Some(further) = step.await? else { return Ok(next) };
             next = further;
-            file.note_progress();
         }
     }
 
