@@ -14,6 +14,6 @@ does apply to the old bytes until the commit.
 
 **Cost.** The call waits for a large file's upload, which its close would have waited for, and fails if the commit does.
 
-**Test.** `attributes-overtake-their-bytes`, and `posix/late_commits.rs` for the empty file.
+**Test.** `attributes-overtake-their-bytes`, and `posix/turns.rs` for the empty file.
 
 **Attacked.** Each kind of attribute was set at each stage of a rewrite, by the writer and by another program. The first form of this fix [published empty and half-written files](attributes-publish-half-a-rewrite.md), and missed extended attributes.

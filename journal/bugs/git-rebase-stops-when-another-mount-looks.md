@@ -12,7 +12,7 @@ would then take an object that was compiled from the empty file for up to date. 
 
 **Cost.** Opening an empty file that has never been written sends the steward one message. A program that does read git's files while they are being checked out can still stop a rebase.
 
-**Test.** `git-rebase-stops-when-another-mount-looks`, and `posix/late_commits.rs` for both sides of the rule.
+**Test.** `git-rebase-stops-when-another-mount-looks`, and `posix/turns.rs` for both sides of the rule.
 
 **Attacked.** Somebody who did not write the fix ran `git rebase --apply` and `git cherry-pick` beside `ls -lR` and `git status`, with neither mount
 the steward. Neither stopped.

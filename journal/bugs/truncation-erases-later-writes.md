@@ -16,7 +16,7 @@ Committing first would have shown half a rewrite at every `stat`.
 at the call too. A read of appended bytes that nobody has read sends one message. The protocol's version rises, and an appended chunk's number takes up to nine more bytes before compression. The stored format is the same.
 
 **Test.** `truncation-erases-later-writes`, `append-overwritten-by-earlier-write`, `append-overwritten-by-pinned-append` and `staged-truncation-hides-appends`;
-`posix/late_commits.rs`; and the simulator, whose reference predicts every byte of a merge, and which refusals are allowed.
+`posix/turns.rs`; and the simulator, whose reference predicts every byte of a merge, and which refusals are allowed.
 
 **Attacked.** About 3,500 random scripts of writes, appends, truncations, holes, reads and closes on three mounts, with every commit checked, some under daemons in a container. Also writes made while
 cut off, killed writes beside appends, and volumes of the previous build. That found [appends that moved after a read](read-append-moves.md), [a count that wraps](truncation-count-wraps.md)

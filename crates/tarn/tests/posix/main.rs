@@ -3,7 +3,6 @@
 mod access;
 mod directories;
 mod kinds;
-mod late_commits;
 mod limits;
 mod locks;
 mod logs;
@@ -15,6 +14,7 @@ mod renames;
 mod scale;
 mod shared_files;
 mod sparse;
+mod turns;
 
 use std::fmt::Debug;
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! What a commit does with the bytes that other mounts have committed since its calls.
+//! Mounts that write one file take turns, so that their calls take effect in order.
 //!
 //! No test starts a process while it has writes staged, since its `exec` would commit them.
 
@@ -7,7 +7,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use rustix::io::Errno;
-use tarn_testbed::Mount;
+use tarn_testbed::{Mount, Signal};
 
 use crate::{content, errno, open, testbed};
 
@@ -20,7 +20,7 @@ fn text(mount: &Mount, name: &str) -> String {
 }
 
 #[test]
-fn a_write_replaces_an_earlier_append_and_goes_before_a_later_one() {
+fn a_write_replaces_earlier_appends_and_comes_before_later_ones() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     let file = open(here.join("file"));
@@ -33,44 +33,46 @@ fn a_write_replaces_an_earlier_append_and_goes_before_a_later_one() {
     file.write_all_at(b" MORE", 11).unwrap();
     drop(file);
     let found = fs::read(testbed.start_cold([here, there]).join("file")).unwrap();
-    assert!(found == [b"earlWRITTEN MORE", &later[..], b"last"].concat());
+    assert!(found == [b"earlWRITTEN MORE", &later[5..], b"last"].concat());
 }
 
 #[test]
-fn the_later_commit_wins_between_plain_writes_at_the_end() {
+fn the_later_call_wins_between_plain_writes_at_the_end() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     let file = open(here.join("file"));
     file.write_all_at(b"ours", 0).unwrap();
     open(there.join("file")).write_all_at(b"theirs", 0).unwrap();
     drop(file);
-    assert_eq!(text(&there, "file"), "oursrs");
+    assert_eq!(text(&there, "file"), "theirs");
 }
 
 #[test]
-fn a_commit_fails_rather_than_move_an_append_that_has_been_read() {
+fn an_append_follows_a_write_that_was_not_yet_committed() {
     let testbed = testbed();
     let [steward, here, there] = testbed.mounts();
     for (name, reader) in [("one", &steward), ("other", &there)] {
         let file = open(here.join(name));
         file.write_all_at(b"the job's output", 0).unwrap();
         append(&there, name, b"a note");
-        assert_eq!(text(reader, name), "a note");
-        assert_eq!(errno(file.sync_all()), Errno::IO);
+        assert_eq!(text(reader, name), "the job's outputa note");
+        file.sync_all().unwrap();
         drop(file);
-        assert_eq!([text(&here, name), text(&there, name)], ["a note"; 2]);
+        assert_eq!([text(&here, name), text(&there, name)], ["the job's outputa note"; 2]);
     }
 }
 
 #[test]
 fn a_writer_whose_writes_were_dropped_adds_nothing_to_them() {
     let testbed = testbed();
-    let [here, there] = testbed.mounts();
+    let [there, here] = testbed.mounts();
     fs::write(here.join("file"), "old bytes").unwrap();
     let file = open(here.join("file"));
     file.write_all_at(b"first", 0).unwrap();
+    here.signal(Signal::STOP);
     File::create(there.join("file")).unwrap();
     append(&there, "file", b"a note");
+    here.signal(Signal::CONT);
     // A reader finds the conflict, and is shown what is confirmed.
     assert_eq!(text(&here, "file"), "a note");
     assert_eq!(errno(file.write_all_at(b"second", 5)), Errno::IO);
@@ -100,7 +102,7 @@ fn an_append_stays_where_the_writers_mount_has_shown_it() {
 }
 
 #[test]
-fn a_rewrite_replaces_a_rival_but_not_what_was_appended_to_that() {
+fn a_rewrite_that_is_closed_late_does_not_replace_a_later_one() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     fs::write(here.join("file"), "old").unwrap();
@@ -109,7 +111,7 @@ fn a_rewrite_replaces_a_rival_but_not_what_was_appended_to_that() {
     fs::write(there.join("file"), "a much longer rewrite").unwrap();
     append(&there, "file", b" appended");
     drop(file);
-    assert_eq!(text(&there, "file"), "ours appended");
+    assert_eq!(text(&there, "file"), "a much longer rewrite appended");
 }
 
 #[test]
@@ -140,26 +142,26 @@ fn a_change_of_mode_commits_bytes_but_shows_no_empty_file() {
 
 /// git records a new file's time before it closes it, and `make` must see that an empty one has been filled.
 #[test]
-fn a_new_file_is_dated_afresh_only_if_it_has_been_read() {
+fn a_new_file_is_dated_afresh_only_if_another_mount_has_seen_it_since_its_time_was_shown() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
-    for (name, is_read) in [("seen", false), ("read", true)] {
+    for (name, is_seen_later) in [("before", false), ("after", true)] {
         let file = open(here.join(name));
         file.write_all_at(b"bytes", 0).unwrap();
-        let written = file.metadata().unwrap().modified().unwrap();
-        assert_eq!(fs::metadata(there.join(name)).unwrap().len(), 0);
-        if is_read {
-            File::open(there.join(name)).unwrap();
+        assert_eq!(text(&there, name), "");
+        let shown = file.metadata().unwrap().modified().unwrap();
+        if is_seen_later {
+            assert_eq!(fs::metadata(there.join(name)).unwrap().len(), 0);
         }
         drop(file);
         let committed = fs::metadata(there.join(name)).unwrap().modified().unwrap();
-        assert_eq!(committed > written, is_read);
+        assert_eq!(committed.cmp(&shown), is_seen_later.cmp(&false));
     }
 }
 
-/// Neither of these has a truncation staged beside its bytes.
+/// Neither the file's maker nor a shell has a truncation staged beside its bytes.
 #[test]
-fn a_rewrite_replaces_that_of_the_files_maker_and_that_of_a_shell() {
+fn a_rewrite_that_is_too_slow_for_another_mount_ends_as_on_a_local_disk() {
     let testbed = testbed();
     let [here, there] = testbed.mounts();
     for is_shell in [false, true] {
@@ -168,9 +170,9 @@ fn a_rewrite_replaces_that_of_the_files_maker_and_that_of_a_shell() {
             drop(theirs.try_clone());
         }
         let mut ours = File::create(here.join("file")).unwrap();
-        ours.write_all(b"short").unwrap();
         theirs.write_all(b"a much longer rewrite").unwrap();
+        ours.write_all(b"short").unwrap();
         drop((theirs, ours));
-        assert_eq!(text(&there, "file"), "short");
+        assert_eq!(text(&there, "file"), "shorth longer rewrite");
     }
 }
