@@ -165,13 +165,16 @@ fn a_write_that_may_be_an_append_replaces_no_committed_byte() {
     simulate(&Plan::calm(), 0, async |world| {
         let (here, there) = (mount(world).await, mount(world).await);
         let theirs = || Data("theirs".into());
-        let cases = [(Edit::Write(0, theirs()), "theirs"), (Edit::Append(theirs()), "ourstheirs")];
-        for (edit, expected) in cases {
-            let ino =
-                here.find(Call::Make((Ino::ROOT, expected.into()), Kind::File)).await.unwrap();
+        let cases = [
+            (Edit::Write(4, theirs()), "ourstheirs"),
+            (Edit::Write(0, theirs()), "theirs"),
+            (Edit::Append(theirs()), "ourstheirs"),
+        ];
+        for (number, (edit, expected)) in cases.into_iter().enumerate() {
+            let ino = make_file(&here, &number.to_string()).await;
             let handle = stage(&here, ino, false, Position::InDoubt(0)).await.unwrap();
             there.edit(ino, vec![edit], async {}, Finish::Close).await.unwrap();
-            assert_eq!(here.filesystem.commits.commit(handle).await.is_ok(), expected != "theirs");
+            here.filesystem.commits.commit(handle).await.unwrap();
             stage(&there, ino, false, Position::InDoubt(4)).await.unwrap_err();
             assert_eq!(content(&there, ino).await, expected);
         }
