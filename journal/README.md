@@ -85,6 +85,7 @@ Before any code, we read [what other systems did](prior-art.md).
 | [How does `git status` avoid asking about every file?](fsmonitor.md) | A hook compares git's index with the volume in bulk. A history of changes could be wrong. |
 | [Can keys that only read mount a volume?](visitors.md) | Yes, as a visitor, which checks the store for each call while it is alone, even after a crash. |
 | [Is a copy of a volume's objects safe to mount?](copied-volumes.md) | It was not. Now it shares no chunk ids and no key with the original. |
+| [Who says how a volume is encrypted?](remembered-encryption.md) | Its head, and not each mount's settings. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |

@@ -1,4 +1,4 @@
-# An export without inodes keeps no files (open)
+# An export without inodes keeps no files
 
 **Found by** a tester of the last leads, at 5a015242.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Files are all made before any directory (`Staging::publish`). They take every inode, so no directory can be made, and they are then removed for want of a parent.
 
-**Test.** `export-without-inodes-keeps-no-files`, which is expected to fail. With enough inodes every file is there.
+**Fix.** The directories are made before any file.
+
+**Test.** `export-without-inodes-keeps-no-files`. With enough inodes every file is there.

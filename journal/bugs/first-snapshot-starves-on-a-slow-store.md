@@ -18,3 +18,6 @@ deletes look for pins, so it does not matter who sets it. A steward whose swap i
 The simulator's `rival_marks_neither_get_lost_nor_depose_the_steward` races both marks with handovers, crashes, stalls, lost replies and late writes, and then collects garbage. 1,500 seeds found nothing.
 With the earlier condition in `swap` it fails, since the steward is deposed. Anybody who can read the head can ask for the mark, which costs the steward a listing for each deletion.
 Two first snapshots and a fork were taken at once, with requests of 0.8 s, and twice more with the steward killed meanwhile. All succeeded within 16 s, and kept a file that was then removed and collected.
+
+**Replaced.** Asking left `first-snapshot-starves-out-of-the-stewards-reach` open. Now every steward's head has the mark, so there is no race to lose, and the greeting and the second try of a swap have gone.
+Setting the mark in `tarn create` alone would have left out the volumes that exist. The cost is one listing each time a steward deletes more than segments.

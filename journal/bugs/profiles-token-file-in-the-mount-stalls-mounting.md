@@ -1,4 +1,4 @@
-# A profile's token file in the mount stalls mounting (open)
+# A profile's token file in the mount stalls mounting
 
 **Found by** a tester of [the fix for tokens that variables name](token-file-in-the-mount-stalls-mounting.md).
 
@@ -6,4 +6,6 @@
 
 **Cause.** The daemon reads the token through its own mount. `files_of_keys` does not look into the profile.
 
-**Test.** `profiles-token-file-in-the-mount-stalls-mounting`, which is expected to fail.
+**Fix.** `files_of_keys` includes the token of the selected profile, and of each `source_profile` behind it.
+
+**Test.** `profiles-token-file-in-the-mount-stalls-mounting`.

@@ -2,6 +2,7 @@
 
 use tarn_format::HeadError;
 use tarn_store::StoreError;
+use tarn_upkeep::LostAncestor;
 
 /// Why a volume could not be mounted.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -24,6 +25,9 @@ pub enum MountError {
     /// The volume's fast log cannot be reached, or has been emptied.
     #[error(transparent)]
     Log(StoreError),
+    /// It is a fork, and what it has inherited is out of reach.
+    #[error(transparent)]
+    Ancestor(#[from] LostAncestor),
     /// A steward is renewing the head, but does not answer us.
     #[error("the mount that coordinates this volume is alive, but cannot be reached at {0}")]
     StewardUnreachable(String),

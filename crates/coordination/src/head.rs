@@ -147,37 +147,13 @@ pub(crate) fn decode(
     Ok((Versioned { head: Head::decode(&bytes)?, version }, age))
 }
 
-/// Replaces the head at `version` with `next`, which still has that head's revision and nonce.
-///
-/// The first fork of a volume marks its head as having pins, and changes nothing else. That is no
-/// rival's swap, so `next` takes the mark over, unless it has it already, and tries again.
-pub(crate) async fn swap(
-    setup: &Setup,
-    version: Version,
-    mut next: Head,
-    precedence: Precedence,
-) -> Swap {
-    let outcome = swap_once(setup, version, next.clone(), precedence).await;
-    if let Swap::Lost(Some(found)) = &outcome
-        && let Ok(marked) = Head::decode(&found.bytes)
-        && (marked.volume, marked.revision, marked.nonce)
-            == (next.volume, next.revision, next.nonce)
-        && marked.has_pins()
-        && marked.fork_id() == next.fork_id()
-    {
-        next.kinship = marked.kinship;
-        return swap_once(setup, found.version.clone(), next, precedence).await;
-    }
-    outcome
-}
-
 /// Replaces the head at `version` with `next`, resending the same bytes until the outcome is known.
 ///
 /// Copies of the write are not abandoned lightly: an abandoned copy may be the one that lands, and
 /// on a slow store the reads that must then reveal that would outlast the lease. So once the most
 /// copies are in flight, reads of the head find out whether they have been lost, and only then is
 /// another sent.
-async fn swap_once(
+pub(crate) async fn swap(
     setup: &Setup,
     version: Version,
     mut next: Head,
@@ -186,6 +162,10 @@ async fn swap_once(
     let Setup { host, store, .. } = setup;
     next.revision += 1;
     next.nonce = host.random();
+    // A fork could find no gap between a steward's swaps in which to set this itself.
+    next.kinship.get_or_insert_default().has_pins = true;
+    // A volume that names no encryption comes to name the first that it is mounted with.
+    next.encryption = next.encryption.or(store.chosen_encryption());
     let body = next.encode();
     if let Err(error) = Head::decode(&body) {
         return Swap::Refused(format!("the new head was not sent, since {error}"));

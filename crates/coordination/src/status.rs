@@ -4,7 +4,7 @@
 //! volume.
 
 use serde::{Deserialize, Serialize};
-use tarn_format::{Epoch, Head, Member, Steward, Totals, WriterId};
+use tarn_format::{Encryption, Epoch, Head, Member, Steward, Totals, WriterId};
 use tarn_host::Channel;
 
 use crate::message::{Greeting, Message, split};
@@ -32,6 +32,9 @@ pub struct VolumeStatus {
     pub totals: Totals,
     /// The URL of its fast log, if it has one.
     pub fast_log: Option<String>,
+    /// The server-side encryption that its head names.
+    #[serde(default)]
+    pub encryption: Encryption,
 }
 
 /// One mount.
@@ -123,6 +126,7 @@ impl VolumeStatus {
             suspended: inherited.chain(witnessed.iter().cloned()).collect(),
             totals: head.manifest.totals,
             fast_log: head.log.as_ref().map(|log| log.url.clone()),
+            encryption: head.encryption.clone(),
         })
     }
 }

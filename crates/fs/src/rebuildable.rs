@@ -92,21 +92,37 @@ impl Rebuildable {
     }
 
     /// The marked paths, relative to the root, as this mount last heard of them. It takes no lease.
-    pub async fn paths(&self) -> Result<Vec<Vec<u8>>, ReadError> {
+    ///
+    /// With each comes whether its mark is in force, which it is not for another owner's directory.
+    pub async fn paths(&self) -> Result<Vec<(Vec<u8>, bool)>, ReadError> {
         let (mut keys, _) = self.context.mount.follow().await?;
-        let (mut marks, mut directories) = (Vec::new(), BTreeMap::new());
+        let (mut marks, mut directories) = (BTreeMap::new(), BTreeMap::new());
+        let mut owners = BTreeMap::new();
         // The marks come first. Only if there are any are the names of all the directories needed.
         while let Some((key, value)) = keys.next_live().await?
             && (!marks.is_empty() || key < RebuildableMark::all().end)
         {
-            marks.extend(RebuildableMark::from_key(&key).map(RebuildableMark::entry));
+            if let Some(mark) = RebuildableMark::from_key(&key) {
+                marks.insert(mark.entry(), u64::decode(&value).ok());
+            }
+            if let Some(Part::Attributes) = key.part()
+                && let Ok(Attributes { kind: Kind::Directory, uid, .. }) =
+                    Attributes::decode(&value)
+            {
+                owners.insert(key.ino(), u64::from(uid));
+            }
             if let Some(Part::Entry(_)) = key.part()
                 && let Ok(Entry { ino, kind: Kind::Directory }) = Entry::decode(&value)
             {
                 directories.insert(ino, key);
             }
         }
-        let mut paths: Vec<_> = marks.iter().filter_map(|it| path_of(it, &directories)).collect();
+        let is_taken_over = |(ino, entry): &(&Ino, &Key)| {
+            marks.get(*entry).is_some_and(|owner| owner.as_ref() != owners.get(*ino))
+        };
+        let inert: Vec<_> = directories.iter().filter(is_taken_over).map(|(_, it)| it).collect();
+        let describe = |entry| Some((path_of(entry, &directories)?, !inert.contains(&entry)));
+        let mut paths: Vec<_> = marks.keys().filter_map(describe).collect();
         paths.sort();
         Ok(paths)
     }

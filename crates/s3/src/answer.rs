@@ -9,7 +9,7 @@ use http::header::{CONTENT_TYPE, ETAG};
 use http::{HeaderMap, Method, StatusCode};
 use object_store::client::HttpRequest;
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 
 /// The hexadecimal digits of an MD5 digest, which stores imitate even where they compute none.
 const E_TAG_DIGITS_MIN: usize = 32;
@@ -26,7 +26,7 @@ pub(crate) enum Question {
     Delete(BTreeSet<String>),
     DeleteOne,
     /// The keys for a session with a directory bucket, which the library checks for itself.
-    Other,
+    Session,
 }
 
 /// A reply that does not answer its request, and so leaves the outcome unknown.
@@ -37,15 +37,23 @@ pub(crate) struct NoAnswer {
     why: &'static str,
 }
 
-#[derive(Deserialize)]
+/// One page of a listing, with its keys as the store gave them.
+#[derive(Clone, Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Page {
+pub(crate) struct Page {
     prefix: Option<String>,
-    is_truncated: bool,
-    next_continuation_token: Option<String>,
+    pub(crate) is_truncated: bool,
+    pub(crate) next_continuation_token: Option<String>,
     key_count: Option<usize>,
     #[serde(default)]
-    contents: Vec<IgnoredAny>,
+    pub(crate) contents: Vec<Line>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(crate) struct Line {
+    pub(crate) key: String,
+    pub(crate) size: u64,
 }
 
 /// The body of a bulk delete, or of its reply.
@@ -86,31 +94,37 @@ impl Question {
                 Self::Delete(keys.unwrap_or_default())
             }
             Method::DELETE => Self::DeleteOne,
-            _ => Self::Other,
+            _ => Self::Session,
         }
     }
 
     /// Whether [`Self::check`] needs the reply's body. An object's is passed on as it arrives.
     pub(crate) fn needs_body(&self) -> bool {
-        !matches!(self, Self::Get | Self::Other)
+        !matches!(self, Self::Get)
     }
 
+    /// Gives the page, if that is what was asked for.
     pub(crate) fn check(
         &self,
         status: StatusCode,
         headers: &HeaderMap,
         body: &[u8],
-    ) -> Result<(), NoAnswer> {
+    ) -> Result<Option<Page>, NoAnswer> {
+        let mut page = None;
         let flaw = match self {
             _ if status == StatusCode::ACCEPTED => Some("it only promises to act later"),
             Self::Put | Self::DeleteOne if !body.trim_ascii().is_empty() => Some("it has a body"),
             Self::Get | Self::Put => flaw_of_object(headers),
-            Self::List { prefix } => flaw_of_page(prefix, body),
+            Self::List { prefix } => {
+                page = document("ListBucketResult", body);
+                page.as_ref()
+                    .map_or(Some("it is not a whole listing"), |it| flaw_of_page(prefix, it))
+            }
             Self::Delete(keys) => (keys_in("DeleteResult", body).as_ref() != Some(keys))
                 .then_some("it does not report on the keys that were to be deleted"),
-            Self::DeleteOne | Self::Other => None,
+            Self::DeleteOne | Self::Session => None,
         };
-        flaw.map_or(Ok(()), |why| Err(NoAnswer { status, why }))
+        flaw.map_or(Ok(page), |why| Err(NoAnswer { status, why }))
     }
 }
 
@@ -127,13 +141,12 @@ fn flaw_of_object(headers: &HeaderMap) -> Option<&'static str> {
     (text(CONTENT_TYPE).starts_with("text/html") && !is_empty).then_some("it is a web page")
 }
 
-fn flaw_of_page(prefix: &str, body: &[u8]) -> Option<&'static str> {
-    let Some(page) = document::<Page>("ListBucketResult", body) else {
-        return Some("it is not a whole listing");
-    };
-    if page.prefix.is_some_and(|listed| listed.trim() != prefix.trim()) {
+fn flaw_of_page(prefix: &str, page: &Page) -> Option<&'static str> {
+    if page.prefix.as_ref().is_some_and(|listed| listed.trim() != prefix.trim()) {
         Some("it lists another prefix")
-    } else if page.is_truncated && page.next_continuation_token.is_none_or(|it| it.is_empty()) {
+    } else if page.is_truncated
+        && page.next_continuation_token.as_ref().is_none_or(|it| it.is_empty())
+    {
         Some("it is truncated, and does not say where to go on")
     } else if page.key_count.is_some_and(|count| count > page.contents.len()) {
         Some("it has fewer keys than it says")

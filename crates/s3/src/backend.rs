@@ -2,24 +2,31 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     GetOptions, GetResult, ObjectStore, PutMode, PutOptions, UpdateVersion, collect_bytes,
 };
-use tarn_store::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+use parking_lot::Mutex;
+use tarn_format::Cipher;
+use tarn_store::{
+    Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
+};
 
 use crate::credentials::Credentials;
 use crate::rejection::{Rejection, classify};
+use crate::route::zone_of;
 use crate::transport::Age;
 use crate::upload::{UploadWatch, in_pieces};
-use crate::{ConfigError, S3Config, VolumeUrl};
+use crate::{ConfigError, S3Config, VolumeUrl, answer, config};
 
 /// The MD5 digest of no bytes.
 const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
@@ -28,6 +35,11 @@ const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
 #[derive(Clone)]
 pub struct S3Backend {
     client: AmazonS3,
+    builder: Arc<AmazonS3Builder>,
+    /// The client for writes, if the volume's cipher has been given.
+    writer: Arc<Mutex<Option<(Cipher, AmazonS3)>>>,
+    /// Whether a listing can start after a key. A directory bucket's cannot.
+    has_order: Arc<AtomicBool>,
     /// None if the keys are in the environment.
     credentials: Option<Arc<Credentials>>,
     config: Arc<S3Config>,
@@ -47,10 +59,14 @@ impl S3Backend {
     pub fn new(url: &VolumeUrl, config: &S3Config) -> Result<Self, ConfigError> {
         let config = config.with_files_read()?;
         let credentials = config.credentials().map(Arc::new);
+        let builder = config.builder(url.bucket(), credentials.clone())?;
         Ok(Self {
-            client: config.client(url.bucket(), credentials.clone())?,
+            client: config::client(&builder, config.cipher()?.as_deref())?,
+            builder: Arc::new(builder),
+            writer: Arc::default(),
+            has_order: Arc::new(AtomicBool::new(zone_of(url.bucket()).is_none())),
             credentials,
-            endpoint: config.endpoint(),
+            endpoint: config.route(url.bucket()).endpoint,
             config: Arc::new(config),
             bucket: url.bucket().to_owned(),
             prefix: format!("{}/", url.volume()),
@@ -60,7 +76,11 @@ impl S3Backend {
     /// Reaches another volume at the same endpoint. One in the same bucket shares the connections.
     pub fn relative(&self, url: &VolumeUrl) -> Result<Self, ConfigError> {
         match url.bucket() == self.bucket {
-            true => Ok(Self { prefix: format!("{}/", url.volume()), ..self.clone() }),
+            true => Ok(Self {
+                prefix: format!("{}/", url.volume()),
+                writer: Arc::default(),
+                ..self.clone()
+            }),
             false => Self::new(url, &self.config),
         }
     }
@@ -87,11 +107,56 @@ impl S3Backend {
         classify(&error, &self.bucket)
     }
 
+    /// Sends a request, and once more if the store has disowned keys that have since been replaced.
+    /// A request that was refused has changed nothing, so that hides no write.
+    async fn signed<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        send: impl Fn() -> F,
+    ) -> object_store::Result<T> {
+        let Some(credentials) = &self.credentials else { return send().await };
+        let keys = credentials.current();
+        let outcome = send().await;
+        let is_disowned =
+            outcome.as_ref().err().and_then(Rejection::behind).is_some_and(Rejection::disowns_keys);
+        if is_disowned && credentials.have_outlived(keys).await { send().await } else { outcome }
+    }
+
+    async fn get_range(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> object_store::Result<GetResult> {
+        self.signed(|| self.client.get_opts(path, GetOptions::new().with_range(range.clone())))
+            .await
+    }
+
+    /// Starting after a key spares a versioned bucket the delete markers of all a lane's old segments.
+    async fn page(
+        &self,
+        prefix: &str,
+        listing: &Listing<'_>,
+    ) -> object_store::Result<Option<answer::Page>> {
+        let after = listing.after.filter(|_| self.has_order.load(Ordering::Relaxed));
+        let options = PaginatedListOptions {
+            offset: after.map(|after| format!("{}{after}", self.prefix)),
+            page_token: listing.token.clone(),
+            ..PaginatedListOptions::default()
+        };
+        let found = self.signed(|| self.client.list_paginated(Some(prefix), options.clone())).await;
+        Ok(found?.result.extensions.remove())
+    }
+
+    /// The key in this volume, unless it is one by which no request of ours could name an object.
+    fn own_key<'a>(&self, listed: &'a str) -> Option<&'a str> {
+        let is_path = Path::parse(listed).is_ok_and(|path| path.as_ref() == listed);
+        listed.strip_prefix(&self.prefix).filter(|_| is_path)
+    }
+
     /// S3 has no empty ranges, so this reads one byte or none, and keeps only the description.
     async fn get_nothing(&self, path: &Path) -> Result<Object, RequestError> {
-        let mut result = self.client.get_opts(path, GetOptions::new().with_range(Some(0..1))).await;
+        let mut result = self.get_range(path, Some(0..1)).await;
         if result.as_ref().is_err_and(is_past_the_end) {
-            result = self.client.get_opts(path, GetOptions::new()).await;
+            result = self.get_range(path, None).await;
         }
         let (version, age) = describe(&result.map_err(|error| self.classify(error))?)?;
         Ok(Object { bytes: Bytes::new(), version, age })
@@ -100,7 +165,7 @@ impl S3Backend {
     /// An empty object is a seal, and has no checksum to tell it from a reply that has lost its
     /// body. But only an empty object has no first byte.
     async fn confirm_emptiness(&self, path: &Path) -> Result<(), RequestError> {
-        match self.client.get_opts(path, GetOptions::new().with_range(Some(0..1))).await {
+        match self.get_range(path, Some(0..1)).await {
             Err(error) if is_past_the_end(&error) => Ok(()),
             Err(error) => Err(self.classify(error)),
             Ok(_) => Err(RequestError::Unknown("the reply lacks the object's bytes".into())),
@@ -108,8 +173,12 @@ impl S3Backend {
     }
 }
 
+fn has_status(error: &object_store::Error, status: StatusCode) -> bool {
+    Rejection::behind(error).is_some_and(|it| it.status == status)
+}
+
 fn is_past_the_end(error: &object_store::Error) -> bool {
-    Rejection::behind(error).is_some_and(|it| it.status == StatusCode::RANGE_NOT_SATISFIABLE)
+    has_status(error, StatusCode::RANGE_NOT_SATISFIABLE)
 }
 
 fn version(e_tag: Option<String>) -> Result<Version, RequestError> {
@@ -134,7 +203,7 @@ impl Backend for S3Backend {
         }
         // Servers parse offsets as signed numbers.
         let range = range.map(|range| range.start..range.end.min(i64::MAX as u64));
-        let result = self.client.get_opts(&path, GetOptions::new().with_range(range)).await;
+        let result = self.get_range(&path, range).await;
         if result.as_ref().err().is_none_or(|error| Rejection::behind(error).is_some()) {
             progress();
         }
@@ -183,7 +252,9 @@ impl Backend for S3Backend {
         let (path, watch, mut options) =
             (self.path(key)?, UploadWatch::default(), PutOptions::from(mode));
         options.extensions.insert(watch.clone());
-        match watch.follow(self.client.put_opts(&path, in_pieces(&body), options), progress).await {
+        let writer = self.writer.lock().as_ref().map_or(&self.client, |(_, it)| it).clone();
+        let put = self.signed(|| writer.put_opts(&path, in_pieces(&body), options.clone()));
+        match watch.follow(put, progress).await {
             Ok(result) => version(result.e_tag),
             Err(error) => Err(match self.classify(error) {
                 // S3 answers `If-Match` on a missing key with 404, and others with 412.
@@ -193,25 +264,48 @@ impl Backend for S3Backend {
         }
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        // S3 Express can neither start after a key nor list in order. Listing all of a lane costs
-        // little, since its segments are deleted within seconds of being checkpointed.
-        let found = self.client.list(Some(&self.path(prefix)?));
-        let found: Vec<_> = found.try_collect().await.map_err(|error| self.classify(error))?;
-        let mut listed: Vec<_> = found
-            .iter()
-            .filter_map(|object| {
-                let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-                (Some(key) > after).then(|| Listed { key: key.to_owned(), size: object.size })
-            })
-            .collect();
-        listed.sort_by(|left, right| left.key.cmp(&right.key));
-        Ok(listed)
+    fn encrypt_with(&self, cipher: &Cipher) -> Result<(), RequestError> {
+        let mut writer = self.writer.lock();
+        if writer.as_ref().is_none_or(|(current, _)| current != cipher) {
+            let refused = |why| {
+                RequestError::Refused(format!("the volume is encrypted with {cipher}: {why}"))
+            };
+            let client = config::client(&self.builder, Some(cipher)).map_err(refused)?;
+            *writer = Some((cipher.clone(), client));
+        }
+        Ok(())
+    }
+
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        let prefix = format!("{}/", self.path(listing.prefix)?);
+        let mut page = self.page(&prefix, &listing).await;
+        // Not every store that lacks an order has a name that says so.
+        if listing.after.is_some()
+            && page.as_ref().is_err_and(|it| has_status(it, StatusCode::NOT_IMPLEMENTED))
+        {
+            self.has_order.store(false, Ordering::Relaxed);
+            page = self.page(&prefix, &listing).await;
+        }
+        let unknown = |why: &str| RequestError::Unknown(why.to_owned());
+        let page =
+            page.map_err(|error| self.classify(error))?.ok_or_else(|| unknown("it is no page"))?;
+        let next = page.next_continuation_token.filter(|_| page.is_truncated);
+        if next.is_some() && next == listing.token {
+            return Err(unknown("a page of the listing leads to itself"));
+        }
+        let listed = page.contents.iter().filter_map(|line| {
+            let key = self.own_key(&line.key).filter(|key| Some(*key) > listing.after)?;
+            Some(Listed { key: key.to_owned(), size: line.size })
+        });
+        Ok(Page { listed: listed.collect(), next })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
-        let deleted = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        deleted.map_ok(drop).try_collect().await.map_err(|error| self.classify(error))
+        let delete = || {
+            let deleted = self.client.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
+            deleted.map_ok(drop).try_collect()
+        };
+        self.signed(delete).await.map_err(|error| self.classify(error))
     }
 }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use futures::executor::block_on;
 use http::uri::Authority;
 use object_store::RetryConfig;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use reqsign_aws_core::SharedConfig;
 use reqwest::Certificate;
+use tarn_format::{Cipher, Encryption};
 
 use crate::credentials::{self, Credentials};
 use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
+use crate::route::{Route, Way};
 use crate::transport::Connector;
 
 // The variables that give each setting. The first that is set wins.
@@ -23,6 +25,14 @@ const CA_BUNDLE: &[&str] = &["AWS_CA_BUNDLE"];
 /// Between them, these say whose keys are used.
 const IDENTITY: &[&str] =
     &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"];
+const METHOD: &str = "AWS_SERVER_SIDE_ENCRYPTION";
+const KMS_KEY: &str = "AWS_SSE_KMS_KEY_ID";
+const BUCKET_KEY: &str = "AWS_SSE_BUCKET_KEY_ENABLED";
+const CUSTOMER_KEY: &str = "AWS_SSE_CUSTOMER_KEY_BASE64";
+/// Between them, these are a [`Cipher`].
+const CIPHER: &[&str] = &[METHOD, KMS_KEY, BUCKET_KEY];
+/// No chain of roles is longer, unless it is a circle.
+const PROFILES_MAX: usize = 16;
 /// How the variables that name files of keys end, after `AWS` or `TARN_LOG`.
 const FILES: &[&str] = &["_CONFIG_FILE", "_CREDENTIALS_FILE", "_TOKEN_FILE"];
 
@@ -43,6 +53,9 @@ pub enum ConfigError {
     /// `AWS_CA_BUNDLE` does not name a file of certificates.
     #[error("cannot use the CA bundle {0}: {1}")]
     Bundle(String, String),
+    /// The key in the first variable would be ignored, since the method is not the second.
+    #[error("{0} has no effect unless AWS_SERVER_SIDE_ENCRYPTION is {1}")]
+    UnusedKey(&'static str, &'static str),
     /// The client library rejected a setting.
     #[error("bad AWS settings: {0}")]
     Invalid(String),
@@ -89,6 +102,11 @@ impl S3Config {
                 variables.retain(|name, _| !setting.contains(&name.as_str()));
             }
         }
+        if overrides.get(METHOD).is_some_and(|method| Some(method) != variables.get(METHOD)) {
+            let is_inherited = |name: &str| name == CUSTOMER_KEY || name == KMS_KEY;
+            let is_kms = overrides[METHOD].starts_with("aws:kms");
+            variables.retain(|name, _| !is_inherited(name) || (is_kms && name == KMS_KEY));
+        }
         variables.extend(overrides);
         Self { variables, roots: None }
     }
@@ -112,7 +130,8 @@ impl S3Config {
             }
         }
         // A store that is reached by plain HTTP, with keys at hand, needs no bundle.
-        let is_needed = !(completed.has_keys() && completed.endpoint().starts_with("http://"));
+        let is_needed = !(completed.has_keys()
+            && completed.first_of(ENDPOINT).is_some_and(|it| it.starts_with("http://")));
         completed.roots = Some(if is_needed { completed.read_roots()? } else { None });
         let completed = completed.without_passwords();
         // `http://user:12/secret@host` is also a URL of the host `user`.
@@ -165,18 +184,62 @@ impl S3Config {
         let files = [("AWS_CONFIG_FILE", "config"), ("AWS_SHARED_CREDENTIALS_FILE", "credentials")];
         let tokens = ["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"];
         let tokens = tokens.into_iter().filter_map(|name| Some(self.first_of(&[name])?.into()));
-        files.into_iter().filter_map(file).chain(tokens).filter(|_| !self.has_keys()).collect()
+        match self.has_keys() {
+            true => Vec::new(),
+            false => files
+                .into_iter()
+                .filter_map(file)
+                .chain(tokens)
+                .chain(self.profiles_tokens())
+                .collect(),
+        }
+    }
+
+    /// The token files of the selected profile, and of those from which it takes its keys.
+    fn profiles_tokens(&self) -> Vec<PathBuf> {
+        let context = credentials::context(self.variables.clone(), None);
+        let load = |config: SharedConfig| block_on(config.load(&context)).ok();
+        let chain = std::iter::successors(load(SharedConfig::new()), |profile| {
+            load(SharedConfig::new().with_profile(profile.get("source_profile")?))
+        });
+        let chain = chain.take(PROFILES_MAX);
+        chain.filter_map(|it| Some(it.get("web_identity_token_file")?.into())).collect()
+    }
+
+    /// The server-side encryption that these settings choose for a volume and its fast log.
+    pub fn encryption(&self) -> Result<Encryption, ConfigError> {
+        let (objects, log) = (self.cipher()?, self.for_fast_log().cipher()?);
+        Ok(Encryption { log: log.filter(|log| Some(log) != objects.as_ref()), objects })
+    }
+
+    /// The library would ignore a key that comes without its method, and write without it.
+    pub(crate) fn cipher(&self) -> Result<Option<Box<Cipher>>, ConfigError> {
+        let kms_key = self.first_of(&[KMS_KEY]).map(str::to_owned);
+        let method = self.first_of(&[METHOD]).or(kms_key.as_ref().map(|_| "aws:kms"));
+        if kms_key.is_some() && !method.is_some_and(|it| it.starts_with("aws:kms")) {
+            return Err(ConfigError::UnusedKey(KMS_KEY, "aws:kms or aws:kms:dsse"));
+        }
+        if self.variables.contains_key(CUSTOMER_KEY) && method != Some("sse-c") {
+            return Err(ConfigError::UnusedKey(CUSTOMER_KEY, "sse-c"));
+        }
+        let uses_bucket_key = self.first_of(&[BUCKET_KEY]).map(is_yes);
+        Ok(method
+            .map(|method| Box::new(Cipher { method: method.into(), kms_key, uses_bucket_key })))
     }
 
     fn has_keys(&self) -> bool {
         self.variables.contains_key("AWS_ACCESS_KEY_ID")
     }
 
-    pub(crate) fn endpoint(&self) -> String {
-        match self.first_of(ENDPOINT) {
-            Some(endpoint) => endpoint.to_owned(),
-            None => format!("https://s3.{}.amazonaws.com", self.region()),
-        }
+    pub(crate) fn route(&self, bucket: &str) -> Route {
+        let is_on = |name| self.first_of(&[name]).is_some_and(is_yes);
+        let way = Way {
+            endpoint: self.first_of(ENDPOINT),
+            region: self.region(),
+            is_dual_stack: is_on("AWS_USE_DUALSTACK_ENDPOINT"),
+            is_virtual_hosted: is_on("AWS_VIRTUAL_HOSTED_STYLE_REQUEST"),
+        };
+        way.to(bucket)
     }
 
     fn region(&self) -> &str {
@@ -187,36 +250,34 @@ impl S3Config {
         names.iter().find_map(|name| self.variables.get(*name)).map(String::as_str)
     }
 
-    pub(crate) fn client(
+    /// All that makes a client, but for its cipher.
+    pub(crate) fn builder(
         &self,
         bucket: &str,
         credentials: Option<Arc<Credentials>>,
-    ) -> Result<AmazonS3, ConfigError> {
-        let mut builder = AmazonS3Builder::new();
-        for (name, value) in self.variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
-            if let Ok(setting) = name.to_ascii_lowercase().parse() {
-                builder = builder.with_config(setting, value);
-            }
-        }
-        // Amazon serves a directory bucket from its zone's own endpoint, and with session keys.
-        if bucket.ends_with("--x-s3") && self.first_of(ENDPOINT).is_none() {
+    ) -> Result<AmazonS3Builder, ConfigError> {
+        let is_passed_on = |name: &str| name.starts_with("AWS_") && !CIPHER.contains(&name);
+        let variables = self.variables.iter().filter(|(name, _)| is_passed_on(name));
+        let mut builder =
+            variables.fold(AmazonS3Builder::new(), |it, (name, value)| set(it, name, value));
+        let Route { endpoint, is_virtual_hosted, is_express } = self.route(bucket);
+        if is_express {
             builder = builder.with_s3_express(true);
         }
         if let Some(credentials) = credentials {
             builder = builder.with_credentials(credentials);
         }
-        builder
+        Ok(builder
+            .with_config(AmazonS3ConfigKey::S3Endpoint, &endpoint)
+            .with_virtual_hosted_style_request(is_virtual_hosted)
             .with_bucket_name(bucket)
             .with_region(self.region())
-            .with_http_connector(self.connector()?)
+            .with_http_connector(self.connector(endpoint)?)
             // A hidden retry would report our own write as somebody else's.
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .build()
-            .map_err(|error| ConfigError::Invalid(root_cause(&error)))
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }))
     }
 
-    fn connector(&self) -> Result<Connector, ConfigError> {
-        let endpoint = self.endpoint();
+    fn connector(&self, endpoint: String) -> Result<Connector, ConfigError> {
         let is_plain = match endpoint.split_once("://") {
             Some(("http", _)) => true,
             Some(("https", _)) => false,
@@ -229,7 +290,7 @@ impl S3Config {
             return Err(ConfigError::Unencrypted(endpoint));
         }
         // Loading the system's roots takes up to 36 ms.
-        Ok(Connector(if is_plain { Some(Vec::new()) } else { self.roots() }))
+        Ok(Connector::new(if is_plain { Some(Vec::new()) } else { self.roots() }))
     }
 
     fn roots(&self) -> Roots {
@@ -245,6 +306,28 @@ impl S3Config {
             return Err(unusable("it holds no certificate in PEM form".to_owned()));
         }
         Ok(Some(roots))
+    }
+}
+
+/// A client whose writes ask for `cipher`.
+pub(crate) fn client(
+    builder: &AmazonS3Builder,
+    cipher: Option<&Cipher>,
+) -> Result<AmazonS3, ConfigError> {
+    let mut builder = builder.clone();
+    if let Some(Cipher { method, kms_key, uses_bucket_key }) = cipher {
+        builder = set(builder, METHOD, method);
+        builder = kms_key.iter().fold(builder, |it, key| set(it, KMS_KEY, key));
+        builder = uses_bucket_key.iter().fold(builder, |it, is_on| it.with_bucket_key(*is_on));
+    }
+    builder.build().map_err(|error| ConfigError::Invalid(root_cause(&error)))
+}
+
+/// Passes the variable `name` on, if the library knows it.
+fn set(builder: AmazonS3Builder, name: &str, value: &str) -> AmazonS3Builder {
+    match name.to_ascii_lowercase().parse() {
+        Ok(setting) => builder.with_config(setting, value),
+        Err(_) => builder,
     }
 }
 
@@ -273,7 +356,7 @@ mod tests {
             ("https://host:9000/a@b", "https://host:9000/a@b"),
         ] {
             let config = S3Config::from_variables([("TARN_LOG_ENDPOINT_URL", given)]);
-            assert_eq!(config.for_fast_log().endpoint(), kept);
+            assert_eq!(config.for_fast_log().route("b").endpoint, kept);
         }
     }
 
@@ -294,6 +377,37 @@ mod tests {
     }
 
     #[test]
+    fn no_key_for_encryption_is_silently_ignored() {
+        let chosen = |variables: &[(&str, &str)]| {
+            let Encryption { objects, log } =
+                S3Config::from_variables(variables.iter().copied()).encryption()?;
+            Ok::<_, ConfigError>([objects, log].map(|it| it.map(|it| it.to_string())))
+        };
+        let kms = |key| Some(format!("aws:kms with the key {key}"));
+        assert_eq!(chosen(&[]).unwrap(), [None, None]);
+        assert_eq!(chosen(&[(KMS_KEY, "a")]).unwrap(), [kms("a"), None]);
+        let both = [(KMS_KEY, "a"), ("TARN_LOG_SSE_KMS_KEY_ID", "b")];
+        assert_eq!(chosen(&both).unwrap(), [kms("a"), kms("b")]);
+        let plainer_log = [(KMS_KEY, "a"), ("TARN_LOG_SERVER_SIDE_ENCRYPTION", "AES256")];
+        assert_eq!(chosen(&plainer_log).unwrap(), [kms("a"), Some("AES256".into())]);
+        assert!(chosen(&[(KMS_KEY, "a"), (METHOD, "AES256")]).is_err());
+        assert!(chosen(&[(CUSTOMER_KEY, "a")]).is_err());
+    }
+
+    #[test]
+    fn the_token_of_a_profile_behind_a_role_is_a_file_of_keys() {
+        let home = tempfile::tempdir().unwrap();
+        let path = home.path().join("config");
+        let profiles =
+            "[default]\nsource_profile = web\n[profile web]\nweb_identity_token_file = /token\n";
+        std::fs::write(&path, profiles).unwrap();
+        let variables = [("HOME", home.path()), ("AWS_CONFIG_FILE", &path)];
+        let config =
+            S3Config::from_variables(variables.map(|(name, it)| (name, it.to_str().unwrap())));
+        assert!(config.files_of_keys().contains(&"/token".into()));
+    }
+
+    #[test]
     fn a_fast_log_inherits_only_the_settings_that_it_does_not_give() {
         let main = [
             ("AWS_ACCESS_KEY_ID", "main"),
@@ -303,9 +417,12 @@ mod tests {
         ];
         let log = [("TARN_LOG_PROFILE", "fast"), ("TARN_LOG_ENDPOINT_URL", "https://fast")];
         let config = S3Config::from_variables(main.into_iter().chain(log));
-        assert_eq!((config.endpoint().as_str(), config.has_keys()), ("https://main", true));
+        assert_eq!(
+            (config.route("b").endpoint.as_str(), config.has_keys()),
+            ("https://main", true)
+        );
         let log = config.for_fast_log();
-        assert_eq!((log.endpoint().as_str(), log.region()), ("https://fast", "here"));
+        assert_eq!((log.route("b").endpoint.as_str(), log.region()), ("https://fast", "here"));
         assert_eq!(log.first_of(IDENTITY), Some("fast"));
     }
 }

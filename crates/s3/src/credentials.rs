@@ -68,6 +68,24 @@ impl Credentials {
         self.doubted.notify_one();
     }
 
+    /// The keys that a request would be signed with now, if any have come.
+    pub(crate) fn current(&self) -> Option<Arc<AwsCredential>> {
+        self.latest.get()?.borrow().clone()?.ok()
+    }
+
+    /// Whether there are other keys than the `disowned` ones, once their source has been asked again.
+    pub(crate) async fn have_outlived(&self, disowned: Option<Arc<AwsCredential>>) -> bool {
+        let Some(mut latest) = self.latest.get().cloned() else { return false };
+        latest.mark_unchanged();
+        // A first request is signed with the first keys to come.
+        let disowned = disowned.or_else(|| self.current());
+        if self.current() == disowned {
+            self.doubt();
+            let _ = latest.changed().await;
+        }
+        self.current() != disowned
+    }
+
     fn start(&self) -> watch::Receiver<Latest> {
         let (latest, receiver) = watch::channel(None);
         let (context, doubted) = (self.context.clone(), self.doubted.clone());
@@ -104,6 +122,8 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
             }
             Err(error) if matches!(*latest.borrow(), Some(Ok(_))) => {
                 tracing::warn!(%error, "cannot renew credentials; keeping the old ones");
+                // Requests that were refused are waiting for the outcome.
+                latest.send_modify(|_| {});
                 RENEWAL_INTERVAL_FAILING
             }
             Err(error) => {

@@ -6,6 +6,7 @@ mod config;
 mod credentials;
 mod http_client;
 mod rejection;
+mod route;
 mod transport;
 mod upload;
 mod url;

@@ -10,7 +10,26 @@ use tarn_store::RequestError;
 #[error("no AWS credentials: {0}")]
 pub(crate) struct NoCredentials(pub(crate) String);
 
-const CURABLE: [&str; 6] = [
+/// What Amazon's services call throttling, with whatever status. S3 passes on those of its key service.
+const THROTTLING: &[&str] = &[
+    "BandwidthLimitExceeded",
+    "LimitExceeded",
+    "PriorRequestNotComplete",
+    "ProvisionedThroughputExceeded",
+    "RequestLimitExceeded",
+    "RequestThrottled",
+    "SlowDown",
+    "Throttled",
+    "Throttling",
+    "TooManyRequests",
+];
+
+const CURABLE: &[&str] = &[
+    "DependencyTimeout",
+    "InternalError",
+    "KMSInternal",
+    "KeyUnavailable",
+    "ServiceUnavailable",
     "RequestExpired",
     "RequestTimeTooSkewed",
     "RequestTimeout",
@@ -53,7 +72,21 @@ impl Rejection {
 
     /// Whether other keys might do better.
     pub(crate) fn blames_keys(&self) -> bool {
-        self.blames_expiry() || matches!(self.status.as_u16(), 401 | 403)
+        self.blames_expiry() || self.disowns_keys() || self.status == StatusCode::FORBIDDEN
+    }
+
+    /// Whether it is the keys themselves that are wrong, and not what they were used for.
+    pub(crate) fn disowns_keys(&self) -> bool {
+        self.status == StatusCode::UNAUTHORIZED
+            || matches!(
+                self.kind(),
+                "InvalidAccessKeyId" | "SignatureDoesNotMatch" | "InvalidToken"
+            )
+    }
+
+    /// The code, as S3 itself would spell one that it has passed on.
+    fn kind(&self) -> &str {
+        self.code.trim_start_matches("KMS.").trim_end_matches("Exception")
     }
 
     fn meaning(&self, bucket: &str) -> RequestError {
@@ -62,9 +95,8 @@ impl Rejection {
             (412, _) => RequestError::ConditionFailed,
             (409, "ConditionalRequestConflict") => RequestError::Conflict,
             (404, "NoSuchKey") => RequestError::NotFound,
-            (429, _) | (_, "SlowDown" | "Throttling" | "RequestLimitExceeded") => {
-                RequestError::Throttled
-            }
+            (429, _) => RequestError::Throttled,
+            _ if THROTTLING.contains(&self.kind()) => RequestError::Throttled,
             (_, "NoSuchBucket") => refused(&format!("the bucket {bucket} does not exist")),
             (_, "InvalidAccessKeyId" | "NotSignedUp") => refused("the access key is not known"),
             (_, "SignatureDoesNotMatch") => refused("the secret key is wrong"),
@@ -72,7 +104,7 @@ impl Rejection {
                 refused(&format!("the bucket {bucket} is in another region than AWS_REGION"))
             }
             // A token is renewed, a clock is set, and a damaged upload is sent again.
-            _ if self.blames_expiry() || CURABLE.contains(&self.code.as_str()) => {
+            _ if self.blames_expiry() || CURABLE.contains(&self.kind()) => {
                 RequestError::Unknown(self.to_string())
             }
             (401 | 403, _) => refused("these keys are not allowed to do that"),
@@ -127,6 +159,7 @@ mod tests {
             (409, "OperationAborted"),
             (400, "ExpiredToken"),
             (400, "RequestTimeout"),
+            (400, "KMS.KMSInternalException"),
             (403, "RequestTimeTooSkewed"),
             (404, ""),
             (500, "InternalError"),
@@ -134,6 +167,14 @@ mod tests {
         ] {
             assert!(matches!(meaning(status, code), RequestError::Unknown(_)), "{status} {code}");
         }
+    }
+
+    #[test]
+    fn throttling_is_known_by_its_code_whatever_its_status() {
+        for code in ["ThrottlingException", "KMS.ThrottlingException", "TooManyRequestsException"] {
+            assert!(matches!(meaning(400, code), RequestError::Throttled), "{code}");
+        }
+        assert!(matches!(meaning(400, "KMS.DisabledException"), RequestError::Refused(_)));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,6 +14,7 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use tokio::time::timeout;
 
 use crate::answer::Question;
 use crate::http_client::{PlainClient, Roots};
@@ -22,18 +24,41 @@ use crate::rejection::Rejection;
 /// an internal error, this many requests do not keep their connection.
 const SPARING_REQUESTS: u32 = 8;
 
+/// The library holds a lock while it asks for a directory bucket's session keys, so every request waits
+/// for that one, and no spare copy can help. On a slow route each miss doubles this.
+const SESSION_DEADLINE: Duration = Duration::from_secs(1);
+const SESSION_DOUBLINGS_MAX: u32 = 4;
+/// What the library is shown in place of a page. It would refuse a whole page for one key that is no
+/// path to it, and read `key/` as `key`.
+const EMPTY_PAGE: &str = "<ListBucketResult></ListBucketResult>";
+
 /// How long before a response its object was written, by the store's clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Age(pub(crate) Duration);
 
-#[derive(Debug)]
-pub(crate) struct Connector(pub(crate) Roots);
+/// All the clients that are made with it and its clones share their connections.
+#[derive(Clone, Debug)]
+pub(crate) struct Connector {
+    roots: Roots,
+    made: Arc<OnceLock<HttpClient>>,
+}
+
+impl Connector {
+    pub(crate) fn new(roots: Roots) -> Self {
+        Self { roots, made: Arc::default() }
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = PlainClient::new(options, self.0.clone(), None)
+        if let Some(made) = self.made.get() {
+            return Ok(made.clone());
+        }
+        let client = PlainClient::new(options, self.roots.clone(), None)
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(Transport { client, sparing: AtomicU32::new(0) }))
+        let (sparing, missed_sessions) = Default::default();
+        let transport = Transport { client, sparing, missed_sessions };
+        Ok(self.made.get_or_init(|| HttpClient::new(transport)).clone())
     }
 }
 
@@ -42,15 +67,33 @@ struct Transport {
     client: PlainClient,
     /// How many more requests are to close their connection.
     sparing: AtomicU32,
+    /// How many requests for session keys have timed out in a row.
+    missed_sessions: AtomicU32,
 }
 
 #[async_trait]
 impl HttpService for Transport {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let question = Question::of(&request);
+        if !matches!(question, Question::Session) {
+            return self.ask(question, request).await;
+        }
+        let missed = self.missed_sessions.load(Relaxed).min(SESSION_DOUBLINGS_MAX);
+        let outcome = timeout(SESSION_DEADLINE * (1 << missed), self.ask(question, request)).await;
+        self.missed_sessions.store(if outcome.is_ok() { 0 } else { missed + 1 }, Relaxed);
+        outcome.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+    }
+}
+
+impl Transport {
+    async fn ask(
+        &self,
+        question: Question,
+        mut request: HttpRequest,
+    ) -> Result<HttpResponse, HttpError> {
         if self.sparing.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
             request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        let question = Question::of(&request);
         let response = self.client.call(request).await?;
         if response.status() == StatusCode::INTERNAL_SERVER_ERROR {
             self.sparing.store(SPARING_REQUESTS, Relaxed);
@@ -71,13 +114,17 @@ impl HttpService for Transport {
 }
 
 async fn checked(question: &Question, response: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (parts, body) = response.into_parts();
+    let (mut parts, body) = response.into_parts();
     let (read, body) = match question.needs_body() {
         true => body.bytes().await.map(|read| (read.clone(), read.into()))?,
         false => (Bytes::new(), body),
     };
     match question.check(parts.status, &parts.headers, &read) {
-        Ok(()) => Ok(HttpResponse::from_parts(parts, body)),
+        Ok(None) => Ok(HttpResponse::from_parts(parts, body)),
+        Ok(Some(page)) => {
+            parts.extensions.insert(page);
+            Ok(HttpResponse::from_parts(parts, Bytes::from(EMPTY_PAGE).into()))
+        }
         Err(why) => Err(HttpError::new(HttpErrorKind::Unknown, why)),
     }
 }
@@ -101,7 +148,21 @@ fn age(headers: &HeaderMap) -> Option<Age> {
 
 #[cfg(test)]
 mod tests {
+    use object_store::client::HttpRequestBody;
+    use tokio::net::TcpListener;
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_for_session_keys_that_is_lost_is_given_up() {
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/?session", silent.local_addr().unwrap());
+        let options = ClientOptions::new().with_allow_http(true);
+        let client = Connector::new(Some(Vec::new())).connect(&options).unwrap();
+        let request = http::Request::get(url).body(HttpRequestBody::empty()).unwrap();
+        let outcome = timeout(Duration::from_secs(60), client.execute(request)).await;
+        assert_eq!(outcome.expect("it never ended").unwrap_err().kind(), HttpErrorKind::Timeout);
+    }
 
     #[test]
     fn only_the_e_tags_of_ceph_lose_their_quotes() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tarn_format::Cipher;
 
 /// The store's name for one content of an object: its ETag.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +29,46 @@ pub struct Listed {
     pub key: String,
     /// The object's length in bytes.
     pub size: u64,
+}
+
+/// A request for one page of a listing.
+#[derive(Clone, Debug)]
+pub struct Listing<'a> {
+    /// The directory.
+    pub prefix: &'a str,
+    /// Only the keys that sort after this one are wanted.
+    pub after: Option<&'a str>,
+    /// The [`Page::next`] of the page before.
+    pub token: Option<String>,
+}
+
+/// Some of a listing, in any order. Even one that is not the last may be empty.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// Its lines.
+    pub listed: Vec<Listed>,
+    /// How to ask for the next page, if there is one.
+    pub next: Option<String>,
+}
+
+impl<'a> Listing<'a> {
+    /// Asks for each page in turn, and puts their lines in order.
+    pub(crate) async fn gather<E, F: Future<Output = Result<Page, E>>>(
+        prefix: &'a str,
+        after: Option<&'a str>,
+        ask: impl Fn(Self) -> F,
+    ) -> Result<Vec<Listed>, E> {
+        let (mut all, mut token) = (Vec::new(), None);
+        loop {
+            let Page { listed, next } = ask(Self { prefix, after, token }).await?;
+            all.extend(listed);
+            token = next;
+            if token.is_none() {
+                all.sort_by(|left: &Listed, right| left.key.cmp(&right.key));
+                return Ok(all);
+            }
+        }
+    }
 }
 
 /// What must be true for a write to take effect. Tarn makes no unconditional write.
@@ -102,8 +143,19 @@ pub trait Backend: Send + Sync + 'static {
         self.put(key, body, condition).await
     }
 
-    /// Lists, in order, the keys under the directory `prefix` that sort after `after`.
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError>;
+    /// Has every later write ask for `cipher`. By default the store has no encryption to ask for.
+    fn encrypt_with(&self, _cipher: &Cipher) -> Result<(), RequestError> {
+        Ok(())
+    }
+
+    /// Reads one page of a listing.
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError>;
+
+    /// Lists, in order, the keys under the directory `prefix` that sort after `after`, with one
+    /// attempt at each page.
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
+        Listing::gather(prefix, after, |listing| self.list_page(listing)).await
+    }
 
     /// Deletes up to 1,000 objects. Missing ones are no error.
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError>;

@@ -19,7 +19,8 @@ pub(crate) use self::probe::is_probe;
 use crate::meter::{Meter, size_of};
 use crate::turnstile::Turnstiles;
 use crate::{
-    Backend, Condition, Health, Listed, Object, Progress, RequestError, StoreError, Version,
+    Backend, Condition, Health, Listed, Listing, Object, Progress, RequestError, StoreError,
+    Version,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -199,12 +200,16 @@ impl Bucket {
         }
     }
 
-    pub(crate) async fn list(
-        &self,
-        prefix: &str,
-        after: Option<&str>,
+    /// Each page is a request of its own, with its own deadline and retries.
+    pub(crate) async fn list<'a>(
+        &'a self,
+        prefix: &'a str,
+        after: Option<&'a str>,
     ) -> Result<Vec<Listed>, StoreError> {
-        self.persist(Operation::unhedged(prefix), || self.meter.list(prefix, after)).await
+        let page = |listing: Listing<'a>| {
+            self.persist(Operation::unhedged(prefix), move || self.meter.list_page(listing.clone()))
+        };
+        Listing::gather(prefix, after, page).await
     }
 
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -9,18 +9,19 @@
 //! followed by a look at the log's anchor, and is an error if that has gone.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tarn_format::{FastLog, Head, ObjectId};
+use tarn_format::{FastLog, Head, HeadError, ObjectId};
 
 use crate::bucket::Bucket;
 use crate::{
-    Backend, Condition, Listed, Object, ProbeError, Progress, RequestError, StoreError, Urgency,
-    Version,
+    Backend, Condition, Listing, Object, Page, ProbeError, Progress, RequestError, StoreError,
+    Urgency, Version,
 };
 
 /// How long to wait for a log that has never answered, or that the caller can do without.
@@ -36,6 +37,7 @@ pub(crate) struct LogState {
     /// place would not meet its seal there.
     named: Arc<OnceLock<Option<FastLog>>>,
     last_head_sent: Arc<Mutex<Option<Bytes>>>,
+    is_superseded: Arc<AtomicBool>,
     connect: Option<Box<ConnectToLog>>,
     bucket: OnceLock<Result<Bucket, StoreError>>,
 }
@@ -44,13 +46,20 @@ impl LogState {
     /// Wraps the volume's own backend, so that its heads are noticed.
     pub(crate) fn watch(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
         let (named, last_head_sent) = (self.named.clone(), self.last_head_sent.clone());
-        Arc::new(HeadWatcher { backend, named, last_head_sent })
+        let is_superseded = self.is_superseded.clone();
+        Arc::new(HeadWatcher { backend, named, last_head_sent, is_superseded })
     }
 
     /// A state that learns from the same heads, and reaches the log through `connect`.
     pub(crate) fn connecting_with(&self, connect: Box<ConnectToLog>) -> Self {
         let (named, last_head_sent) = (self.named.clone(), self.last_head_sent.clone());
-        Self { named, last_head_sent, connect: Some(connect), ..Self::default() }
+        let is_superseded = self.is_superseded.clone();
+        Self { named, last_head_sent, is_superseded, connect: Some(connect), ..Self::default() }
+    }
+
+    /// Whether the head that was last read names another log, or is a destroyed volume's.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.is_superseded.load(Ordering::Relaxed)
     }
 
     pub(crate) fn last_head_sent(&self) -> Option<Bytes> {
@@ -147,6 +156,7 @@ struct HeadWatcher {
     backend: Arc<dyn Backend>,
     named: Arc<OnceLock<Option<FastLog>>>,
     last_head_sent: Arc<Mutex<Option<Bytes>>>,
+    is_superseded: Arc<AtomicBool>,
 }
 
 impl HeadWatcher {
@@ -172,12 +182,18 @@ impl Backend for HeadWatcher {
         progress: Progress<'_>,
     ) -> Result<Object, RequestError> {
         let object = self.backend.get_watched(key, range, progress).await?;
-        if key == Head::KEY
-            && let Ok(Head { log, .. }) = Head::decode(&object.bytes)
-            && *self.named.get_or_init(|| log.clone()) != log
-            && !self.has_named(log.as_ref())
-        {
-            let why = "the volume's log has been moved since this process first read its head";
+        if key != Head::KEY {
+            return Ok(object);
+        }
+        let head = Head::decode(&object.bytes);
+        let has_moved = head.as_ref().is_ok_and(|Head { log, .. }| {
+            self.named.get_or_init(|| log.clone()) != log && !self.has_named(log.as_ref())
+        });
+        let is_destroyed = matches!(head, Err(HeadError::StandIn(_) | HeadError::Retired));
+        self.is_superseded.store(has_moved || is_destroyed, Ordering::Relaxed);
+        if has_moved {
+            let why = "the volume's log has been moved since this process first read its head, \
+                       so it must be mounted again";
             return Err(RequestError::Refused(why.to_owned()));
         }
         Ok(object)
@@ -204,8 +220,8 @@ impl Backend for HeadWatcher {
         self.backend.put_watched(key, body, condition, progress).await
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.backend.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.backend.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -5,6 +5,7 @@ mod backend;
 mod bucket;
 mod congestion;
 mod copies;
+mod encryption;
 mod error;
 mod fast_log;
 mod latency;
@@ -15,7 +16,9 @@ mod relatives;
 mod store;
 mod turnstile;
 
-pub use backend::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+pub use backend::{
+    Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version,
+};
 pub use bucket::{Created, ProbeError, Urgency};
 pub use congestion::Health;
 pub use copies::Copies;

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+use crate::{Backend, Condition, Listed, Listing, Object, Page, Progress, RequestError, Version};
 
 /// A store in memory that answers at once and never fails, for tests and the simulator.
 ///
@@ -83,18 +83,22 @@ impl Backend for MemoryBackend {
         Ok(version)
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
+    async fn list_page(
+        &self,
+        Listing { prefix, after, .. }: Listing<'_>,
+    ) -> Result<Page, RequestError> {
         let directory = match prefix.trim_end_matches('/') {
             "" => String::new(),
             name => format!("{name}/"),
         };
         let objects = self.objects.lock();
-        Ok(objects
+        let listed = objects
             .range(directory.clone()..)
             .take_while(|(key, _)| key.starts_with(&directory))
             .filter(|(key, _)| Some(key.as_str()) > after)
             .map(|(key, (bytes, _))| Listed { key: key.clone(), size: bytes.len() as u64 })
-            .collect())
+            .collect();
+        Ok(Page { listed, next: None })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::congestion::{Congestion, Health, Limit, OVERDUE};
 use crate::latency::Latencies;
 use crate::races::Races;
-use crate::{Backend, Condition, Listed, Object, Progress, RequestError, Version};
+use crate::{Backend, Condition, Listing, Object, Page, Progress, RequestError, Version};
 
 /// Slowness that hedges cause must not cause more hedges. So each is paid off by this many
 /// successful requests, and only a few may be owed.
@@ -259,9 +259,9 @@ impl Backend for Meter {
         Ok(version)
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
         self.readings.lock().usage.lists += 1;
-        self.watch(Limit::Reads, 0, self.backend.list(prefix, after)).await
+        self.watch(Limit::Reads, 0, self.backend.list_page(listing)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -4,13 +4,16 @@
 //! there: whatever a fork writes, lists or deletes is under its own prefix.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tarn_format::{Head, Kinship, ObjectId, Phase, VolumeId};
 
-use crate::{Backend, Condition, Listed, Object, Progress, RequestError, StoreError, Version};
+use crate::{
+    Backend, Condition, Listing, Object, Page, Progress, RequestError, StoreError, Version,
+};
 
 /// Gives the way to the volume with this URL at the same endpoint, or says why there is none.
 pub type ConnectToVolume = dyn Fn(&str) -> Result<Arc<dyn Backend>, String> + Send + Sync;
@@ -23,6 +26,8 @@ pub(crate) struct Relatives {
     lineage: OnceLock<Lineage>,
     /// Set if the first head is to be given for every later one.
     fixed_head: OnceLock<OnceLock<Object>>,
+    /// Whether the head that was last read is another volume's.
+    is_replaced: AtomicBool,
 }
 
 struct Lineage {
@@ -62,6 +67,10 @@ impl Relatives {
         self.fixed_head.get().is_some()
     }
 
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
     fn connect(&self, url: &str) -> Result<Arc<dyn Backend>, String> {
         let (_, connect) = self.reach.get().ok_or(format!("this program has no way to {url}"))?;
         connect(url)
@@ -86,6 +95,7 @@ impl Relatives {
             let backends = kinship.ancestors.iter().map(|_| OnceLock::new()).collect();
             Lineage { kinship, backends }
         });
+        self.is_replaced.store(lineage.kinship.id != id, Ordering::Relaxed);
         if lineage.kinship.id != id {
             let why = "the volume has been replaced since this process first read its head";
             return Err(RequestError::Refused(why.to_owned()));
@@ -145,8 +155,8 @@ impl Backend for Router {
         self.own.put_watched(key, body, condition, progress).await
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.own.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.own.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_format::{FastLog, ObjectId, VolumeId};
+use tarn_format::{Encryption, FastLog, ObjectId, VolumeId};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
+use crate::encryption::{Ciphers, Holder};
 use crate::fast_log::LogState;
 use crate::relatives::Relatives;
 use crate::{
@@ -27,13 +28,16 @@ pub struct Store {
     main: Bucket,
     log: Arc<LogState>,
     relatives: Arc<Relatives>,
+    ciphers: Arc<Ciphers>,
 }
 
 impl Store {
     /// Wraps `backend`.
     pub fn new(host: HostRef, backend: Arc<dyn Backend>) -> Self {
         let (log, relatives) = (Arc::<LogState>::default(), Arc::<Relatives>::default());
-        Self { main: Bucket::new(host, log.watch(relatives.route(backend))), log, relatives }
+        let ciphers = Arc::<Ciphers>::default();
+        let backend = log.watch(relatives.route(ciphers.apply(Holder::Main, backend)));
+        Self { main: Bucket::new(host, backend), log, relatives, ciphers }
     }
 
     /// The same store, giving up after `patience`: for commands that a person is waiting on.
@@ -193,6 +197,12 @@ impl Store {
         Ok(main? && log.inspect_err(|error| tracing::warn!("{error}")).unwrap_or(false))
     }
 
+    /// Whether the head that was last read shows that this process can never use the volume again:
+    /// it has been destroyed or replaced, or its log has been moved. Waiting does not help then.
+    pub fn is_superseded(&self) -> bool {
+        self.log.is_superseded() || self.relatives.is_replaced()
+    }
+
     /// Whether `key` is one that an interrupted check could have left behind.
     pub fn is_probe(key: &str) -> bool {
         bucket::is_probe(key)
@@ -205,12 +215,39 @@ impl Store {
     }
 }
 
+/// Server-side encryption.
+impl Store {
+    /// The same store, with what this process's settings choose for a volume that names none.
+    #[must_use]
+    pub fn choosing(self, encryption: Encryption) -> Self {
+        *self.ciphers.chosen.lock() = encryption;
+        self
+    }
+
+    /// What was given to [`Self::choosing`].
+    pub fn chosen_encryption(&self) -> Encryption {
+        self.ciphers.chosen.lock().clone()
+    }
+
+    /// What writes ask for, and so what a new head is to name.
+    pub fn encryption(&self) -> Encryption {
+        self.ciphers.in_force()
+    }
+
+    /// Has writes ask for what a head that is yet to be written will name.
+    pub fn anticipate_encryption(&self, encryption: Encryption) {
+        *self.ciphers.named.lock() = encryption;
+    }
+}
+
 /// The fast log.
 impl Store {
     /// The same store, able to reach a fast log. Without this, using the lanes of one is an error.
     #[must_use]
     pub fn reaching_logs(self, connect: Box<ConnectToLog>) -> Self {
-        Self { log: Arc::new(self.log.connecting_with(connect)), ..self }
+        let ciphers = self.ciphers.clone();
+        let connect = move |log: &FastLog| Ok(ciphers.apply(Holder::Log, connect(log)?));
+        Self { log: Arc::new(self.log.connecting_with(Box::new(connect))), ..self }
     }
 
     /// The volume's fast log, if a head has been read and names one.
@@ -266,7 +303,12 @@ impl Store {
     /// The directory of this volume's `log`, with no routing and no checks: for destroying it.
     pub fn log_bucket(&self, log: &FastLog) -> Result<Self, StoreError> {
         let main = self.log.connect(&self.main, log)?;
-        Ok(Self { main, log: Arc::default(), relatives: Arc::default() })
+        Ok(Self {
+            main,
+            log: Arc::default(),
+            relatives: Arc::default(),
+            ciphers: self.ciphers.clone(),
+        })
     }
 
     /// The volume's own bucket, with no routing: for destroying it.
@@ -292,7 +334,8 @@ impl Store {
     /// Another volume at the same endpoint. It has no way to a fast log.
     pub fn relative(&self, url: &str) -> Result<Self, StoreError> {
         let (_, connect) = self.relatives.reach()?;
-        Self::among_relatives(self.main.host.clone(), url, connect.clone())
+        let relative = Self::among_relatives(self.main.host.clone(), url, connect.clone())?;
+        Ok(relative.choosing(self.chosen_encryption()))
     }
 
     /// The volume's URL.

@@ -13,6 +13,7 @@ mod mount;
 mod move_log;
 mod quota;
 mod rebuildable;
+mod rekey;
 mod snapshot;
 mod status;
 mod store;
@@ -58,6 +59,8 @@ pub(crate) enum Command {
     Export(export::Args),
     /// Give a paused volume another fast log, or none
     MoveLog(move_log::Args),
+    /// Give a paused volume another server-side encryption for what it writes from now on
+    Rekey(rekey::Args),
     /// Delete a volume and all its files, for good
     Destroy(destroy::Args),
     /// Run a local S3 service with a cloud's latency, limits and faults
@@ -86,6 +89,7 @@ impl Command {
             Self::Fsck(args) => fsck::run(args),
             Self::Export(args) => export::run(args),
             Self::MoveLog(args) => move_log::run(args),
+            Self::Rekey(args) => rekey::run(args),
             Self::Destroy(args) => destroy::run(args),
             Self::Store(args) => store::run(args),
             Self::Completions(args) => completions::run(args),

@@ -16,6 +16,8 @@ const CHECK_ENDPOINT: &str = "Check AWS_ENDPOINT_URL, and that this machine can 
 const CHECK_LOG: &str = "Check TARN_LOG_ENDPOINT_URL and the other TARN_LOG_* variables.";
 const REPLACE_LOG: &str =
     "If the log is gone for good, or this volume is a copy, `tarn move-log` gives it another.";
+const CHECK_ANCESTOR: &str = "A fork finds its ancestors by the URLs that they had when it was made, and its keys must \
+     be able to read their objects. To move a fork, use `tarn export` and `tarn create --from`.";
 
 /// Shown as an `Error:` line and any number of `Hint:` lines.
 #[derive(Debug)]
@@ -102,6 +104,7 @@ impl From<MountError> for Failure {
         Self::new(&error).hint(match error {
             MountError::Head(error) => return error.into(),
             MountError::Log(error) => return error.into(),
+            MountError::Ancestor(_) => CHECK_ANCESTOR,
             MountError::NoVolume => CHECK_URL,
             MountError::StoreRefused(_) => CHECK_KEYS,
             MountError::HeadUnwritable(_) => "With keys that may only read, add --read-only.",
@@ -135,6 +138,10 @@ impl From<VolumeError> for Failure {
             }
             VolumeError::Overtaken => "See what is there now, with `tarn status`.",
             VolumeError::NoSnapshot(_) => "`tarn snapshot URL --list` shows those that there are.",
+            VolumeError::Ancestor(_) => CHECK_ANCESTOR,
+            VolumeError::DamagedName(_) => {
+                "The snapshot itself is one of the volumes under URL/snapshot/. `tarn snapshot URL NAME --delete` frees the name."
+            }
             VolumeError::NameInUse(_) => "Choose another name, or delete that snapshot first.",
             VolumeError::HasSnapshots(_) => {
                 "Delete them first, with `tarn snapshot URL NAME --delete`. Their forks will live on."

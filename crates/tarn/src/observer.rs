@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tarn_fs::{Filesystem, PathChange, PathEvent, Vitals, VolumeStatus};
 use tarn_fuse::Timings;
+use tarn_store::Store;
+use tarn_volume::{Sizes, count_sizes};
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::time::timeout;
 
@@ -14,6 +16,7 @@ use crate::failure::Failure;
 
 /// The rest of a status is most needed when the store is not answering.
 const MARKS_DEADLINE: Duration = Duration::from_secs(5);
+const SIZES_DEADLINE: Duration = Duration::from_secs(10);
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// What can be asked. Every answer is a line of JSON.
@@ -26,6 +29,10 @@ pub(crate) enum Question {
     Sample,
     /// The paths that are marked as rebuildable, or null if they cannot be read just now.
     Rebuildable,
+    /// The same for the marks that have no effect, since their directories have changed owner.
+    InertMarks,
+    /// The volume's [`Sizes`], or why they are not known.
+    Sizes,
     /// One [`Notice`] after another.
     Watch,
 }
@@ -60,9 +67,18 @@ pub(crate) struct Subject {
     pub(crate) directory: bool,
 }
 
+/// The volume's sizes, or why they could not be counted.
+pub(crate) async fn sizes(store: &Store) -> Result<Sizes, String> {
+    match timeout(SIZES_DEADLINE, count_sizes(store)).await {
+        Ok(counted) => counted.map_err(|error| error.to_string()),
+        Err(_) => Err("it takes too long, so use `tarn fsck`".to_owned()),
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Observer {
     filesystem: Arc<Filesystem>,
+    store: Store,
     timings: Arc<dyn Fn() -> Vec<Timings> + Send + Sync>,
     started: Instant,
 }
@@ -70,9 +86,10 @@ pub(crate) struct Observer {
 impl Observer {
     pub(crate) fn new(
         filesystem: Arc<Filesystem>,
+        store: Store,
         timings: impl Fn() -> Vec<Timings> + Send + Sync + 'static,
     ) -> Self {
-        Self { filesystem, timings: Arc::new(timings), started: Instant::now() }
+        Self { filesystem, store, timings: Arc::new(timings), started: Instant::now() }
     }
 
     pub(crate) fn sample(&self) -> Sample {
@@ -93,15 +110,18 @@ impl Observer {
                 send(&mut client, [status]).await
             }
             Question::Sample => send(&mut client, [self.sample()]).await,
-            Question::Rebuildable => send(&mut client, [self.rebuildable_paths().await]).await,
+            Question::Rebuildable => send(&mut client, [self.marks(true).await]).await,
+            Question::InertMarks => send(&mut client, [self.marks(false).await]).await,
+            Question::Sizes => send(&mut client, [sizes(&self.store).await]).await,
             Question::Watch => self.watch(&mut client).await,
         }
     }
 
-    async fn rebuildable_paths(&self) -> Option<Vec<String>> {
+    async fn marks(&self, in_force: bool) -> Option<Vec<String>> {
         let paths =
             timeout(MARKS_DEADLINE, self.filesystem.rebuildable.paths()).await.ok()?.ok()?;
-        Some(paths.iter().map(|path| String::from_utf8_lossy(path).into()).collect())
+        let wanted = paths.iter().filter(|(_, is_in_force)| *is_in_force == in_force);
+        Some(wanted.map(|(path, _)| String::from_utf8_lossy(path).into()).collect())
     }
 
     /// A client that stops reading holds up nothing but this: its feed overflows, and ends.

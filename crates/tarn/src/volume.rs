@@ -56,7 +56,8 @@ pub(crate) struct Volume {
 impl Volume {
     /// Makes no request. Must be called inside the runtime.
     pub(crate) fn at(url: &VolumeUrl) -> Result<Self, Failure> {
-        let backend = S3Backend::from_env(url)?;
+        let config = S3Config::from_env();
+        let backend = S3Backend::new(url, &config)?;
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
         let connect = move |url: &str| {
@@ -65,9 +66,10 @@ impl Volume {
             Ok(Arc::new(relative) as Arc<dyn Backend>)
         };
         // The log is first reached when the volume is mounted, perhaps over these settings' files.
-        let for_log = S3Config::from_env().for_fast_log().with_files_read();
+        let for_log = config.for_fast_log().with_files_read();
         let for_log = for_log.map_err(|error| error.to_string());
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
+            .choosing(config.encryption()?)
             .reaching_logs(Box::new(move |log| {
                 connect_to_log(&log.directory(&volume_url), for_log.as_ref()?)
             }));

@@ -7,6 +7,7 @@
 //! changed to pay for that. It starts with a *survey*, so that the steward can ask the mounts about
 //! orphans. Those who cannot checkpoint read the *tails* of the lanes instead.
 
+mod ancestors;
 mod checkpoint;
 mod chunk;
 mod compaction;
@@ -29,6 +30,7 @@ use tarn_format::{Damaged, Epoch, Head, Key, Manifest, ObjectId};
 use tarn_host::HostRef;
 use tarn_store::{Store, StoreError};
 
+pub use ancestors::{LostAncestor, check_ancestors};
 pub use compaction::Compacted;
 pub use leaks::find_leaks;
 pub use output::{Destination, Output};

@@ -60,7 +60,8 @@ pub async fn create(
     let claim = claim(&store, found, next_writer).await?;
     let destination = Destination::new(host, store.clone(), volume, Epoch(0), None);
     let manifest = import(&source, quota, volume, &destination, progress).await?;
-    let head = Head { next_writer, log, ..Head::new(volume, secret, manifest) };
+    let encryption = store.encryption();
+    let head = Head { next_writer, log, encryption, ..Head::new(volume, secret, manifest) };
     match store.replace(Head::KEY, &claim, head.encode()).await?.as_ref().map(Head::decode) {
         // If our reply was lost, a mount may have swapped our head before we looked again.
         Some(Ok(found)) if found.volume == volume => Ok(head),

@@ -15,6 +15,8 @@ pub struct Destroyed {
     pub dependants: u64,
     /// Whether its pin is still on its parent, which these keys may not change.
     pub has_left_pin: bool,
+    /// Whether only a damaged name was freed, which does not say whose it was.
+    pub has_left_snapshot: bool,
 }
 
 impl Destroyed {

@@ -6,6 +6,7 @@ use tarn_store::{Object, Store};
 use crate::abandonment::check_gone;
 use crate::deletion::{Destroyed, after, list_doomed};
 use crate::head::{read_head, swap_head, writer_of};
+use crate::snapshots::free_damaged_name;
 use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 
 /// Deletes a volume that is not mounted, or what an interrupted `create` or `destroy` left.
@@ -37,7 +38,12 @@ pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
 
 /// Frees a snapshot's name, and deletes whatever none of its forks needs.
 pub async fn delete_snapshot(store: Store, name: &SnapshotName) -> Result<Destroyed, VolumeError> {
-    destroy(open_snapshot(&store, name).await?).await
+    match open_snapshot(&store, name).await {
+        Err(VolumeError::DamagedName(_)) if free_damaged_name(&store, name).await? => {
+            Ok(Destroyed { has_left_snapshot: true, ..Destroyed::default() })
+        }
+        snapshot => destroy(snapshot?).await,
+    }
 }
 
 /// Destroys a volume whose head says what a marker could not: who its relatives are, or where its

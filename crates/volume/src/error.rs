@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tarn_chunks::ReadError;
 use tarn_format::{HeadError, ObjectId};
 use tarn_store::{ProbeError, StoreError};
-use tarn_upkeep::UpkeepError;
+use tarn_upkeep::{LostAncestor, UpkeepError};
 
 use crate::{Problem, SnapshotName};
 
@@ -38,6 +38,12 @@ pub enum VolumeError {
     /// It has no snapshot of this name.
     #[error("there is no snapshot named {0}")]
     NoSnapshot(SnapshotName),
+    /// The object that holds this name leads to no snapshot.
+    #[error("the name of the snapshot {0} is damaged")]
+    DamagedName(SnapshotName),
+    /// It is a fork, and what it has inherited is out of reach.
+    #[error(transparent)]
+    Ancestor(#[from] LostAncestor),
     /// It has one already.
     #[error("there is already a snapshot named {0}")]
     NameInUse(SnapshotName),

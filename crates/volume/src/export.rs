@@ -18,6 +18,7 @@ use tarn_format::Ino;
 use tarn_host::HostRef;
 use tarn_index::{Gap, Gaps};
 use tarn_store::Store;
+use tarn_upkeep::check_ancestors;
 
 use self::staging::Staging;
 use self::tree::{Node, Tree};
@@ -65,10 +66,13 @@ pub async fn export(
         return Err(VolumeError::NotEmpty(target.to_owned()));
     }
     let mut view = StoredView::take(&host, &store).await?;
+    // A fork's own files can still be rescued without its ancestors, if its index can.
+    let lost = check_ancestors(&store, &view.reader, &view.head).await.err();
     let mut staging = Staging::create(target, host.random()).at(target)?;
     let mut attempts = Attempts::default();
     loop {
         let mut exported = Exported { problems: view.problems(), ..Exported::default() };
+        exported.problems.extend(lost.clone().map(Problem::Ancestor));
         match linked_inodes(&view, &mut exported.problems).await {
             Ok((inodes, gaps)) => {
                 for gap in &gaps {
@@ -76,6 +80,7 @@ pub async fn export(
                 }
                 let tree = Tree::of(&inodes, &gaps, target, &mut exported);
                 staging.check_privacy(&tree).at(target)?;
+                staging.make_directories(&tree);
                 bytes::fill(&view, &tree, &mut staging, &mut exported, on_progress).await?;
                 if !attempts.should_repeat(&store, &view, &exported.problems).await? {
                     staging.publish(&tree, &mut exported).at(target)?;
@@ -85,7 +90,7 @@ pub async fn export(
             Err(error) => {
                 let problem = [Problem::of(error.clone())?];
                 if !attempts.should_repeat(&store, &view, &problem).await? {
-                    return Err(error.into());
+                    return Err(lost.map_or(error.into(), VolumeError::from));
                 }
             }
         }

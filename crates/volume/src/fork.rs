@@ -5,7 +5,7 @@
 //! 1. Claim the new URL, with a head that says which volume is about to be pinned. Meanwhile have
 //!    the parent's steward checkpoint its lanes, or failing that read them.
 //! 2. Mark the parent's head, once in its life, so that whoever deletes from it looks for pins.
-//!    If its steward's swap comes first, ask that steward to.
+//!    A volume that has been mounted has the mark already.
 //! 3. Write a pin, and check that the parent's head still uses all that the pin names. If it does
 //!    not, take the pin back and repeat this step with the newer head. If the parent is a fork,
 //!    check that it is pinned in its turn.
@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use futures::future::{join, try_join};
 use tarn_chunks::{CacheConfig, Reader};
-use tarn_coordination::{request_checkpoint, request_mark};
+use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Epoch, ForkId, Head, Kinship, Manifest, ObjectId, Part,
     Phase, Pin, PinKey, Place, Value, WriterId,
@@ -48,15 +48,17 @@ pub async fn fork(
 ) -> Result<Head, VolumeError> {
     let (mut source, (found, next_writer)) =
         try_join(Source::read(parent), check_vacant(&target)).await?;
+    let encryption = target.chosen_encryption().or(source.store.encryption());
+    target.anticipate_encryption(encryption.clone());
     if bucket(source.store.url()?) != bucket(target.url()?) {
         target.check_conditional_writes().await?;
     }
-    let mut draft = source.draft(new_id(&target), next_writer)?;
+    let mut draft = Head { encryption, ..source.draft(new_id(&target), next_writer)? };
     if let Some(url) = log_url {
         draft.log = Some(target.start_log(url).await?);
     }
     let (claim, tails) = join(Claim::stake(target, found, draft), source.read_tails(network)).await;
-    claim?.complete(source, tails, network).await
+    claim?.complete(source, tails).await
 }
 
 pub(crate) fn new_id(store: &Store) -> ForkId {
@@ -94,7 +96,8 @@ impl Source {
         let ancestors = ancestors(self.store.url()?, &self.head);
         let kinship = Kinship { id, phase: Phase::Forking, ancestors, ..Kinship::default() };
         let empty = Head::new(self.head.volume, secret, Manifest::default());
-        Ok(Head { next_writer, kinship: Some(Box::new(kinship)), ..empty })
+        let encryption = self.store.encryption();
+        Ok(Head { next_writer, encryption, kinship: Some(Box::new(kinship)), ..empty })
     }
 
     /// Reads the head again, and returns the one before.
@@ -104,9 +107,8 @@ impl Source {
         Ok(std::mem::replace(self, later).head)
     }
 
-    /// The mark leaves the revision and the nonce as they are. That is how a steward whose swap it
-    /// has spoilt knows that it is still in office.
-    async fn mark(&mut self, network: Option<&dyn Network>) -> Result<(), VolumeError> {
+    /// Every steward's head has the mark, so this can race only with a first mount, which then sets it.
+    async fn mark(&mut self) -> Result<(), VolumeError> {
         for _ in 0..ATTEMPTS_MAX {
             if self.head.has_pins() {
                 return Ok(());
@@ -117,23 +119,14 @@ impl Source {
             if self.store.replace(Head::KEY, &self.version, body.clone()).await? == Some(body) {
                 self.head = marked;
             } else {
-                if let Some(network) = network {
-                    request_mark(network, &self.head).await;
-                }
                 self.refresh().await?;
             }
         }
         Err(VolumeError::Busy)
     }
 
-    async fn pin(
-        &mut self,
-        tails: Tails,
-        fork: ForkId,
-        url: &str,
-        network: Option<&dyn Network>,
-    ) -> Result<Moment, VolumeError> {
-        self.mark(network).await?;
+    async fn pin(&mut self, tails: Tails, fork: ForkId, url: &str) -> Result<Moment, VolumeError> {
+        self.mark().await?;
         for _ in 0..ATTEMPTS_MAX {
             let pin = Pin { fork: url.to_owned(), base: base(&self.head, &tails) };
             let key = PinKey { digest: pin.base.digest(), fork };
@@ -253,9 +246,8 @@ impl Claim {
         self,
         source: Source,
         tails: Result<Tails, VolumeError>,
-        network: Option<&dyn Network>,
     ) -> Result<Head, VolumeError> {
-        let outcome = async { self.build(source, tails?, network).await }.await;
+        let outcome = async { self.build(source, tails?).await }.await;
         if outcome.is_err() {
             self.withdraw().await;
         }
@@ -274,15 +266,10 @@ impl Claim {
         Ok(stored.ok_or(VolumeError::Destroyed)?.version)
     }
 
-    async fn build(
-        &self,
-        mut source: Source,
-        tails: Tails,
-        network: Option<&dyn Network>,
-    ) -> Result<Head, VolumeError> {
+    async fn build(&self, mut source: Source, tails: Tails) -> Result<Head, VolumeError> {
         let id = self.draft.fork_id();
         let (moment, version) =
-            try_join(source.pin(tails, id, self.store.url()?, network), self.version()).await?;
+            try_join(source.pin(tails, id, self.store.url()?), self.version()).await?;
         // Only now, since a parent that is pinned keeps its own pin even if it is destroyed.
         if let Some(ancestor) = lacks_pin(&source.store, &moment.head).await? {
             return Err(VolumeError::Unpinned(ancestor));

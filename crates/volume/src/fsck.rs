@@ -9,6 +9,7 @@ use tarn_chunks::ReadError;
 use tarn_format::{Accounts, Ino, Key, Kind, ObjectId, Part, Usage};
 use tarn_host::HostRef;
 use tarn_store::Store;
+use tarn_upkeep::check_ancestors;
 
 use self::objects::References;
 use self::tree::Tree;
@@ -70,6 +71,8 @@ pub async fn fsck(host: HostRef, store: Store, depth: Depth) -> Result<Report, V
             uncheckpointed_batches: view.tails.batches().count() as u64,
             ..Report::default()
         };
+        let lost = check_ancestors(&store, &view.reader, &view.head).await.err();
+        report.problems.extend(lost.map(Problem::Ancestor));
         match check_index(&view, &mut report).await {
             Ok(references) => {
                 let unused = references.check(&store, &view.head, depth, &mut report).await?;

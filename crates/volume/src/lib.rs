@@ -19,7 +19,9 @@ mod inode;
 mod move_log;
 mod pins;
 mod problem;
+mod rekey;
 mod retire;
+mod sizes;
 mod snapshot_name;
 mod snapshots;
 mod source;
@@ -36,9 +38,11 @@ pub use fsck::{Depth, Report, fsck};
 pub use hold::Hold;
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
+pub use rekey::rekey;
 pub use retire::release_stale_pins;
+pub use sizes::{Sizes, count_sizes};
 pub use snapshot_name::SnapshotName;
-pub use snapshots::{ListedSnapshot, list_snapshots, open_snapshot, take_snapshot};
+pub use snapshots::{ListedSnapshot, SnapshotState, list_snapshots, open_snapshot, take_snapshot};
 pub use source::Owner;
 
 /// How far a copy into or out of a volume has got.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tarn_format::{FastLog, Head, HeadError};
+use tarn_format::{Encryption, FastLog, Head, HeadError};
 use tarn_host::HostRef;
 use tarn_store::Store;
 
@@ -52,6 +52,9 @@ pub async fn move_log(
     if uncheckpointed == Uncheckpointed::Refuse {
         check_none_stranded(&old)?;
     }
+    let (chosen, kept) = (store.chosen_encryption(), store.encryption());
+    let encryption = Encryption { log: chosen.log.or(kept.log), objects: kept.objects };
+    store.anticipate_encryption(encryption.clone());
     let log = match url {
         Some(url) => Some(store.start_log(url).await?),
         None => None,
@@ -64,6 +67,7 @@ pub async fn move_log(
         stray_read_lease: false,
         long_read_lease_ms: 0,
         log,
+        encryption,
         stranded: BTreeSet::new(),
         ..old.clone()
     };

@@ -3,7 +3,9 @@
 use tarn_chunks::ReadError;
 use tarn_format::{BatchId, Damaged, Ino, Key, ObjectId};
 use tarn_store::StoreError;
-use tarn_upkeep::Flaw;
+use tarn_upkeep::{Flaw, LostAncestor};
+
+use crate::SnapshotName;
 
 /// Something that is wrong with a volume.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +25,12 @@ pub enum Problem {
     /// One of a fork's ancestors has no pin for it, as happens to a copy of a fork and to its forks.
     #[error("it has no pin on {0}, which may therefore delete objects that it needs")]
     Unpinned(String),
+    /// One of a fork's ancestors is gone, or closed to these keys.
+    #[error(transparent)]
+    Ancestor(LostAncestor),
+    /// The object that holds this name leads to no snapshot.
+    #[error("the name of the snapshot {0} is damaged")]
+    DamagedName(SnapshotName),
     /// A key is of no known kind, or its value is not of its type.
     #[error("the index entry {0:?} does not decode")]
     Undecodable(Key),

@@ -160,14 +160,21 @@ async fn retired_head(store: &Store) -> Result<Option<(Head, Object)>, StoreErro
 /// Takes a fork's pins off its parent, and gives the parent.
 async fn release(store: &Store, kinship: &Kinship) -> Result<Option<Store>, StoreError> {
     let Some(parent) = kinship.ancestors.last() else { return Ok(None) };
-    let parent = store.relative(&parent.url)?;
+    // A snapshot that was copied with its volume still has the original's URLs, in its head and in its
+    // pin. But the pin that keeps objects for it is the one that was copied too.
+    let suffix = format!("/snapshot/{:016x}", kinship.id.0);
+    let (parent, holder) = match store.url()?.strip_suffix(&suffix) {
+        Some(container) => (container, format!("{}{suffix}", parent.url)),
+        None => (parent.url.as_str(), store.url()?.to_owned()),
+    };
+    let parent = store.relative(parent)?;
     let keys = match kinship.pin {
         Some(digest) => vec![PinKey { digest, fork: kinship.id }],
         None => list_pins(&parent).await?,
     };
     for key in keys.into_iter().filter(|key| key.fork == kinship.id) {
         // A copy of a fork has the same head, and so can anybody who may write one.
-        if holder_of(&parent, key).await?.as_deref() == Some(store.url()?) {
+        if holder_of(&parent, key).await?.as_ref() == Some(&holder) {
             parent.delete(&[key.to_string()]).await?;
         }
     }

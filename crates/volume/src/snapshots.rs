@@ -20,6 +20,8 @@ use crate::snapshot_name::NAMES;
 use crate::{SnapshotName, VolumeError};
 
 const READS_MAX: usize = 16;
+/// What a damaged name is replaced with, to free it. No fork has this id.
+const NOBODY: &str = "0000000000000000";
 
 /// One line of a volume's list of snapshots.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,8 +30,19 @@ pub struct ListedSnapshot {
     pub name: SnapshotName,
     /// How long ago it was taken, if the store says.
     pub age: Option<Duration>,
-    /// If it is not, it is still being taken, or the command that took it died.
-    pub is_complete: bool,
+    /// Whether it can be used.
+    pub state: SnapshotState,
+}
+
+/// What a snapshot's name leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotState {
+    /// A snapshot that can be used.
+    Complete,
+    /// One that is still being taken, or whose command died.
+    Unfinished,
+    /// Nothing. A name is written after its snapshot's head, and even a deleted snapshot leaves one.
+    Damaged,
 }
 
 /// Takes a snapshot of all that was durable when this was called. It uses the `network` as
@@ -58,15 +71,28 @@ pub async fn take_snapshot(
         Ok(claim)
     };
     let (claim, tails) = join(claim, source.read_tails(network)).await;
-    claim?.complete(source, tails, network).await.map(drop)
+    claim?.complete(source, tails).await.map(drop)
 }
 
 /// The way to a snapshot, which can be read or forked like any paused volume.
 pub async fn open_snapshot(store: &Store, name: &SnapshotName) -> Result<Store, VolumeError> {
     match Named::read(store, name).await? {
+        Some(named) if named.is_damaged => Err(VolumeError::DamagedName(name.clone())),
         Some(named) if named.is_in_use() => Ok(named.store),
         _ => Err(VolumeError::NoSnapshot(name.clone())),
     }
+}
+
+/// Frees a name that is damaged, and returns whether it was.
+pub(crate) async fn free_damaged_name(
+    store: &Store,
+    name: &SnapshotName,
+) -> Result<bool, VolumeError> {
+    let Some(named) = Named::read(store, name).await?.filter(|it| it.is_damaged) else {
+        return Ok(false);
+    };
+    let found = store.replace(&name.key(), &named.version, NOBODY.into()).await?;
+    if found.is_some_and(|it| it == NOBODY) { Ok(true) } else { Err(VolumeError::Overtaken) }
 }
 
 /// A volume's snapshots, in order of name.
@@ -78,10 +104,13 @@ pub async fn list_snapshots(store: &Store) -> Result<Vec<ListedSnapshot>, Volume
     }
     let describe = |name| async move {
         let named = Named::read(store, &name).await?.filter(Named::is_in_use);
-        Ok::<_, VolumeError>(named.and_then(|named| named.head).map(|head| ListedSnapshot {
-            name,
-            age: head.age,
-            is_complete: Head::decode(&head.bytes).is_ok(),
+        Ok::<_, VolumeError>(named.map(|Named { head, .. }| {
+            let state = match &head {
+                None => SnapshotState::Damaged,
+                Some(head) if Head::decode(&head.bytes).is_ok() => SnapshotState::Complete,
+                Some(_) => SnapshotState::Unfinished,
+            };
+            ListedSnapshot { name, age: head.and_then(|head| head.age), state }
         }))
     };
     let found: Vec<_> = stream::iter(names).map(describe).buffered(READS_MAX).try_collect().await?;
@@ -97,6 +126,7 @@ struct Named {
     version: Version,
     store: Store,
     head: Option<Object>,
+    is_damaged: bool,
 }
 
 impl Named {
@@ -118,13 +148,16 @@ impl Named {
                 return Err(StoreError::Unavailable(why).into());
             }
         }
-        Ok(Some(Self { version: stored.version, head, store: snapshot }))
+        let is_damaged = head.is_none() && stored.bytes != NOBODY;
+        Ok(Some(Self { version: stored.version, is_damaged, head, store: snapshot }))
     }
 
     fn is_in_use(&self) -> bool {
-        self.head.as_ref().is_some_and(|head| match Head::decode_in_any_phase(&head.bytes) {
-            Ok(head) => head.phase() != Phase::Retired,
-            Err(error) => !matches!(error, HeadError::StandIn(_)),
+        self.head.as_ref().map_or(self.is_damaged, |head| {
+            match Head::decode_in_any_phase(&head.bytes) {
+                Ok(head) => head.phase() != Phase::Retired,
+                Err(error) => !matches!(error, HeadError::StandIn(_)),
+            }
         })
     }
 }

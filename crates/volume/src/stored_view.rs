@@ -125,6 +125,6 @@ impl Attempts {
     }
 }
 
-async fn current_head(store: &Store) -> Result<Head, VolumeError> {
+pub(crate) async fn current_head(store: &Store) -> Result<Head, VolumeError> {
     Ok(Head::decode(&read_head(store).await?.ok_or(VolumeError::Missing)?.bytes)?)
 }

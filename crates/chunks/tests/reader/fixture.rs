@@ -12,7 +12,8 @@ use tarn_format::{
 };
 use tarn_host::{HostRef, Network, TokioHost};
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+    Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
+    Version,
 };
 use tokio::time::{Instant, sleep};
 
@@ -123,8 +124,8 @@ impl Backend for Slow {
         self.0.put(key, body, when).await
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.0.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.0.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

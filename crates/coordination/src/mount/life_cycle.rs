@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures::TryFutureExt;
+use futures::future::try_join;
 use parking_lot::RwLock;
 use tarn_chunks::Reader;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
+use tarn_upkeep::check_ancestors;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +29,7 @@ impl Mount {
     /// Joins the volume's steward, or becomes it, and returns once operations can run.
     pub async fn start(setup: Setup) -> Result<Self, MountError> {
         let sighting = head::read_patiently(&setup).await?;
-        let head = &sighting.0.head;
+        let head = &sighting.0.head.clone();
         if setup.may_store || !head.is_all_checkpointed() {
             // Check this before registering: once a mount is listed in the head, its lane must be
             // sealed to get rid of it, which needs the log.
@@ -74,10 +77,21 @@ impl Mount {
             Some(error) => Some(Err(error.clone())),
             None => (!state.is_mounting()).then_some(Ok(())),
         });
-        tokio::select! {
-            biased;
-            joined = joined => joined?,
-            error = give_up_mounting(&mount.shared) => return Err(error),
+        let joined = async {
+            tokio::select! {
+                biased;
+                joined = joined => joined,
+                error = give_up_mounting(&mount.shared) => Err(error),
+            }
+        };
+        // Beside the join, so that a fork mounts no later. A store that is slow to say refuses nothing.
+        let Shared { setup, reader, .. } = &*mount.shared;
+        let checked = timeout(READ_LEASE, check_ancestors(&setup.store, reader, head));
+        if let ((), Some(lost)) =
+            try_join(joined, checked.map_ok_or_else(|_| Ok(None), |it| Ok(it.err()))).await?
+        {
+            let _ = mount.leave().await;
+            return Err(lost.into());
         }
         Ok(mount)
     }

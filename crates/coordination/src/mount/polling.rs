@@ -94,6 +94,8 @@ async fn keep_polling(shared: Arc<Shared>, head: Head, link_number: u64) {
                     tracing::error!("cannot read the volume, and will keep trying: {why}");
                 }
                 complaint = why;
+                // The calls that wait for this look end now if the volume has been superseded.
+                shared.progress.notify_waiters();
                 sleep(shared.setup.backed_off(EXCHANGE)).await;
                 continue;
             }

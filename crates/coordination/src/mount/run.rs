@@ -352,9 +352,13 @@ impl Shared {
         &self,
         mut check: impl FnMut(&mut State) -> Option<T>,
     ) -> Result<T, Unavailable> {
+        let mut outcome = |state: &mut State| {
+            let is_hopeless = || self.setup.store.is_superseded();
+            check(state).map(Ok).or_else(|| is_hopeless().then_some(Err(Unavailable::Unreachable)))
+        };
         let value = async {
             loop {
-                if let Ok(value) = timeout(COMPLAINT, self.until(&mut check)).await {
+                if let Ok(value) = timeout(COMPLAINT, self.until(&mut outcome)).await {
                     return value;
                 }
                 tracing::warn!(
@@ -362,7 +366,7 @@ impl Shared {
                 );
             }
         };
-        self.await_patiently(pin!(value)).await
+        self.await_patiently(pin!(value)).await?
     }
 
     pub(super) fn unpin(self: &Arc<Self>, request: u64) {

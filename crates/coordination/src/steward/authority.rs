@@ -46,9 +46,6 @@ impl Steward {
         if let Some(steward) = &mut head.steward {
             steward.writer = self.peers.host.unwrap_or_default();
         }
-        if self.must_mark {
-            head.kinship.get_or_insert_default().has_pins = true;
-        }
         head
     }
 

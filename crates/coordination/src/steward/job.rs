@@ -20,8 +20,6 @@ pub(crate) enum Event {
     Status(Sender),
     /// Somebody wants to be told when the index holds these segments.
     Checkpoint(Vec<ObjectId>, Sender),
-    /// Somebody wants the head marked as having pins.
-    Mark(Sender),
     /// A message on a peer's link, or its end. Links are numbered so that old ones can be ignored.
     Heard {
         writer: WriterId,

@@ -139,8 +139,6 @@ struct Steward {
     /// Until this time there may be *strays*: mounts that were sealed without ever joining this
     /// steward, and that may still answer from cache.
     strays_until: Moment,
-    /// A fork has found no gap between this steward's swaps in which to mark the head as having pins.
-    must_mark: bool,
     /// Whether the roster that was last sent said that there may be strays.
     has_strays: bool,
     unknown_readers: UnknownReaders,
@@ -182,7 +180,6 @@ impl Steward {
             recovery: Some(Recovery::new(now, claim)),
             inherited_read_lease: claim.inherited_read_lease,
             replaced_revision: current.head.revision.saturating_sub(1),
-            must_mark: false,
             strays_until: match has_inherited_strays {
                 true => claim.inherited_read_lease,
                 false => Moment::default(),
@@ -251,10 +248,6 @@ impl Steward {
             Event::Status(caller) => caller.send(&self.status()),
             Event::Checkpoint(segments, caller) => {
                 self.chores.requests.add(self.now, segments, caller)
-            }
-            Event::Mark(caller) => {
-                self.must_mark = true;
-                caller.send(&true);
             }
             Event::Heard { writer, link, message } => {
                 if self.peers.get(writer).is_some_and(|peer| peer.is_on_link(link)) {

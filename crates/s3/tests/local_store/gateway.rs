@@ -112,6 +112,21 @@ async fn every_page_of_a_listing_must_be_whole() {
 }
 
 #[tokio::test]
+async fn a_stray_key_neither_spoils_a_listing_nor_passes_for_another() {
+    let line = |key| {
+        format!(
+            "<Contents><Key>v/{key}</Key><Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified></Contents>"
+        )
+    };
+    let lines =
+        ["", "a//b", "a/../b", "a/./b", "bell&#7;", "head", "pack/1/", "space "].map(line).concat();
+    let page =
+        format!("<ListBucketResult><IsTruncated>false</IsTruncated>{lines}</ListBucketResult>");
+    let listing = answered(&[reply(200, "", &page)]).await.list("", None).await.unwrap();
+    assert_eq!(Vec::from_iter(listing.iter().map(|it| it.key.as_str())), ["head", "space "]);
+}
+
+#[tokio::test]
 async fn a_deletion_must_report_on_its_own_keys() {
     let delete = async |report: &str| {
         let replies = [reply(200, "", &format!("<DeleteResult>{report}</DeleteResult>"))];

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tarn_host::TokioHost;
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, ProbeError, Progress, RequestError, Store,
-    Version,
+    Backend, Condition, Listing, MemoryBackend, Object, Page, ProbeError, Progress, RequestError,
+    Store, Version,
 };
 
 use crate::script::{Fate, scripted};
@@ -50,8 +50,8 @@ impl Backend for Racy {
         Ok(self.get(key, None).await?.version)
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.objects.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.objects.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

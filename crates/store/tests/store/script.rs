@@ -10,7 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_host::TokioHost;
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+    Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
+    Version,
 };
 use tokio::time::sleep;
 
@@ -104,8 +105,8 @@ impl Backend for Scripted {
         self.play(progress, self.objects.put(key, body, condition)).await
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.objects.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.objects.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

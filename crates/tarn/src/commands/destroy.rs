@@ -46,7 +46,7 @@ fn confirm(url: &VolumeUrl) -> Result<(), Failure> {
 }
 
 async fn destroy(url: &VolumeUrl) -> Result<(), Failure> {
-    let Destroyed { objects, bytes, dependants, has_left_pin } =
+    let Destroyed { objects, bytes, dependants, has_left_pin, .. } =
         tarn_volume::destroy(Volume::at(url)?.store).await?;
     eprintln!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes));
     if dependants > 0 {

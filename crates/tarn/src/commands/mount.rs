@@ -127,7 +127,7 @@ async fn serve(args: &Args, parent: &mut Parent) -> Result<(), Failure> {
     let directory = mount.entry().directory.clone();
     let served = async {
         let serving = mount.serve(filesystem.clone())?;
-        let observer = Observer::new(filesystem.clone(), serving.timings());
+        let observer = Observer::new(filesystem.clone(), store.clone(), serving.timings());
         control.open_to(observer.clone());
         tokio::spawn(idle::give_back_memory(
             filesystem.clone(),
@@ -260,8 +260,10 @@ async fn start(args: &Args) -> Result<Started, Failure> {
 /// Whether a read-only mount could serve as steward. If not, it needs no more than it reads.
 async fn may_store(store: Store) -> Result<bool, StoreError> {
     let (may_write, _) = tokio::try_join!(store.may_write(), store.read_if_present(Head::KEY))?;
-    // Only the head could say that there is a second bucket to ask.
-    if may_write && store.fast_log().is_some() { store.may_write().await } else { Ok(may_write) }
+    // Only the head could say that there is a second bucket to ask, or an encryption that a policy demands.
+    let has_learnt = (may_write && store.fast_log().is_some())
+        || store.encryption() != store.chosen_encryption();
+    if has_learnt { store.may_write().await } else { Ok(may_write) }
 }
 
 /// Listens from now on, so that a signal during start-up still ends in an orderly unmount.

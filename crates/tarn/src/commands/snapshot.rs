@@ -2,7 +2,7 @@
 
 use indicatif::HumanDuration;
 use tarn_s3::VolumeUrl;
-use tarn_volume::{ListedSnapshot, SnapshotName};
+use tarn_volume::{Destroyed, ListedSnapshot, SnapshotName, SnapshotState};
 
 use crate::failure::Failure;
 use crate::volume::Volume;
@@ -48,7 +48,14 @@ async fn take(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
 }
 
 async fn delete(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
-    let forks = tarn_volume::delete_snapshot(Volume::at(url)?.store, name).await?.dependants;
+    let Destroyed { dependants: forks, has_left_snapshot, .. } =
+        tarn_volume::delete_snapshot(Volume::at(url)?.store, name).await?;
+    if has_left_snapshot {
+        eprintln!(
+            "Freed the damaged name {name}. Its snapshot stays, as one of the volumes under {url}/snapshot/."
+        );
+        return Ok(());
+    }
     eprintln!("Deleted {url}@{name}.");
     if forks > 0 {
         eprintln!("What its forks and mounts need stays until they have gone. It has {forks}.");
@@ -57,8 +64,9 @@ async fn delete(url: &VolumeUrl, name: &SnapshotName) -> Result<(), Failure> {
 }
 
 async fn list(url: &VolumeUrl) -> Result<(), Failure> {
-    let line = |ListedSnapshot { name, age, is_complete }| match age {
-        _ if !is_complete => format!("{name}\tunfinished"),
+    let line = |ListedSnapshot { name, age, state }| match age {
+        _ if state == SnapshotState::Damaged => format!("{name}\tdamaged"),
+        _ if state == SnapshotState::Unfinished => format!("{name}\tunfinished"),
         Some(age) => format!("{name}\t{} ago", HumanDuration(age)),
         None => name.to_string(),
     };

@@ -5,12 +5,14 @@ use std::path::Path;
 
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::json;
+use tarn_format::Encryption;
 use tarn_fs::{Leases, MountState, Mounted, Suspension, Vitals, VolumeStatus};
 use tarn_s3::VolumeUrl;
+use tarn_volume::Sizes;
 
 use crate::control::Daemon;
 use crate::failure::Failure;
-use crate::observer::{Question, Sample};
+use crate::observer::{Question, Sample, sizes};
 use crate::volume::{NetworkArgs, Volume};
 use crate::{mount_point, output, runtime};
 
@@ -34,8 +36,10 @@ struct Status {
     url: String,
     volume: VolumeStatus,
     this_mount: Option<Vitals>,
+    sizes: Result<Sizes, String>,
     /// Only a mount knows these.
     rebuildable: Option<Vec<String>>,
+    inert_marks: Option<Vec<String>>,
 }
 
 pub(crate) fn run(Args { target, json }: Args) -> Result<(), Failure> {
@@ -55,8 +59,10 @@ async fn ask_store(url: &str) -> Result<Status, Failure> {
     Ok(Status {
         url: url.to_string(),
         volume: VolumeStatus::take(&setup).await?,
+        sizes: sizes(&setup.store).await,
         this_mount: None,
         rebuildable: None,
+        inert_marks: None,
     })
 }
 
@@ -68,13 +74,25 @@ fn ask_daemon(directory: &Path) -> Result<Status, Failure> {
         Failure::relayed(&failure).hint(format!("This mount is {}.", describe_mount(&vitals)))
     })?;
     let rebuildable = Daemon::connect(&entry)?.ask(Question::Rebuildable)?;
-    Ok(Status { url: entry.source, volume, this_mount: Some(vitals), rebuildable })
+    // The daemon may be of another build, which does not know these questions.
+    let inert_marks = Daemon::connect(&entry)?.ask(Question::InertMarks).unwrap_or_default();
+    let sizes = Daemon::connect(&entry)?.ask(Question::Sizes);
+    let sizes =
+        sizes.unwrap_or_else(|_| Err("the daemon does not say, so give the URL".to_owned()));
+    Ok(Status {
+        url: entry.source,
+        volume,
+        sizes,
+        this_mount: Some(vitals),
+        rebuildable,
+        inert_marks,
+    })
 }
 
 impl Status {
     fn json(&self) -> String {
-        let Self { url, volume, this_mount, rebuildable } = self;
-        let totals = volume.totals;
+        let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
+        let counted = sizes.as_ref().ok();
         let status = json!({
             "url": url,
             "fast_log": volume.fast_log,
@@ -84,38 +102,57 @@ impl Status {
             "head_age_seconds": volume.head_age_seconds,
             "mounts": volume.mounts,
             "suspended": volume.suspended,
-            "at_last_compaction": { "inodes": totals.inodes, "live_bytes": totals.live_bytes },
-            "at_last_checkpoint": { "stored_bytes": totals.stored_bytes },
+            "at_last_compaction": counted.map(|it| json!({ "inodes": it.inodes, "live_bytes": it.live_bytes })),
+            "at_last_checkpoint": counted,
+            "not_counted_because": sizes.as_ref().err(),
+            "encryption": volume.encryption,
             "this_mount": this_mount,
             "rebuildable": rebuildable,
+            "inert_marks": inert_marks,
         });
         status.to_string()
     }
 
     fn text(&self) -> String {
-        let Self { url, volume, this_mount, rebuildable } = self;
+        let Self { url, volume, sizes, this_mount, rebuildable, inert_marks } = self;
         let mut lines = vec![("Volume", url.clone())];
         lines.extend(volume.fast_log.iter().map(|log| ("Log", log.clone())));
+        let Encryption { objects, log } = &volume.encryption;
+        lines.extend(objects.iter().map(|cipher| ("Encrypted", cipher.to_string())));
+        lines.extend(log.iter().map(|cipher| ("Encrypted", format!("{cipher}, in the log"))));
         lines.extend(this_mount.iter().map(|vitals| ("Here", describe_mount(vitals))));
         lines.push(("Steward", describe_steward(volume)));
         lines.extend(volume.mounts.iter().map(|mounted| ("Mount", describe_member(mounted))));
         lines.extend(
             volume.suspended.iter().map(|suspended| ("Suspended", describe_suspended(suspended))),
         );
-        let (inodes, live) =
-            (HumanCount(volume.totals.inodes), HumanBytes(volume.totals.live_bytes));
-        lines.push((
-            "Files",
-            format!("{inodes} with directories, {live} live, at the last compaction"),
-        ));
-        let stored = HumanBytes(volume.totals.stored_bytes);
-        lines.push(("Stored", format!("{stored} in packs, at the last checkpoint")));
+        match sizes {
+            Ok(sizes) => lines.extend(describe_sizes(sizes)),
+            Err(why) => lines.push(("Files", format!("NOT COUNTED: {why}"))),
+        }
         let marked = |path: &String| ("Marked", format!("{path:?} is rebuildable"));
         lines.extend(rebuildable.iter().flatten().map(marked));
+        let inert =
+            |path| ("Inert", format!("{path:?} has changed owner, so it must be marked again"));
+        lines.extend(inert_marks.iter().flatten().map(inert));
         let lines: Vec<_> =
             lines.iter().map(|(label, line)| format!("{label:<10}{line}")).collect();
         lines.join("\n")
     }
+}
+
+fn describe_sizes(sizes: &Sizes) -> [(&'static str, String); 2] {
+    let [in_files, live, inherited, stored] =
+        [sizes.file_bytes, sizes.live_bytes, sizes.inherited_bytes, sizes.stored_bytes]
+            .map(HumanBytes);
+    let inodes = HumanCount(sizes.inodes);
+    let files =
+        format!("{inodes} with directories, {in_files} ({live} as stored), at the last checkpoint");
+    let stored = match sizes.inherited_bytes {
+        0 => format!("{stored} under its prefix"),
+        _ => format!("{stored} under its prefix; it also uses {inherited} of its ancestors'"),
+    };
+    [("Files", files), ("Stored", stored)]
 }
 
 pub(super) fn describe_mount(vitals: &Vitals) -> String {

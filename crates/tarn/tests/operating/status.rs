@@ -16,11 +16,13 @@ fn a_paused_volume_stays_paused() {
     fs::write(testbed.scratch().join("tree/file"), "").unwrap();
     // S3 itself would want a longer name.
     succeed(testbed.tarn().args(["create", "s3://b/v", "--from", "tree"]));
-    assert_snapshot!(succeed(testbed.tarn().args(["status", "s3://b/v"])), @"
+    let stored = &testbed.status("s3://b/v")["at_last_checkpoint"]["stored_bytes"];
+    let text = succeed(testbed.tarn().args(["status", "s3://b/v"]));
+    assert_snapshot!(text.replace(&format!("Stored    {stored} B"), "Stored    [the index]"), @"
     Volume    s3://b/v
     Steward   none: the volume is paused
-    Files     2 with directories, 0 B live, at the last compaction
-    Stored    0 B in packs, at the last checkpoint
+    Files     2 with directories, 0 B (0 B as stored), at the last checkpoint
+    Stored    [the index] under its prefix
     ");
     let status = testbed.status("s3://b/v");
     assert_eq!(json!([status["steward"], status["mounts"], status["epoch"]]), json!([null, [], 0]));

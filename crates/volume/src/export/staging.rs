@@ -11,7 +11,7 @@
 //! Finished files stay here from one attempt to the next. A large volume takes longer to copy than a
 //! busy one is not compacted, so if each attempt started from nothing, none would ever end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -40,6 +40,7 @@ pub(super) struct Staging {
     directory: File,
     /// The files whose bytes are all here.
     filled: BTreeMap<Ino, Content>,
+    directories: BTreeSet<Ino>,
 }
 
 impl Staging {
@@ -70,6 +71,7 @@ impl Staging {
             name,
             directory,
             filled: BTreeMap::new(),
+            directories: BTreeSet::new(),
         })
     }
 
@@ -91,6 +93,16 @@ impl Staging {
             }
         }
         earlier.into_keys().for_each(|ino| self.discard(ino));
+    }
+
+    /// Comes before any file is made. On a target that runs out of room, files that had taken it all would
+    /// have nowhere to go. A directory that is refused is tried again, and reported, when it is published.
+    pub(super) fn make_directories(&mut self, tree: &Tree<'_>) {
+        for node in tree.nodes.iter().skip(1).filter(|it| it.attributes.kind == Kind::Directory) {
+            if local::make(self.directory.as_fd(), node).is_ok() {
+                self.directories.insert(node.inode.ino);
+            }
+        }
     }
 
     pub(super) fn is_filled(&self, node: &Node<'_>) -> bool {
@@ -126,6 +138,7 @@ impl Staging {
         for node in others {
             let outcome = match node.attributes.kind {
                 Kind::File => Ok(self.is_filled(node)),
+                Kind::Directory if self.directories.contains(&node.inode.ino) => Ok(true),
                 _ => local::make(self.directory.as_fd(), node).map(|()| true),
             };
             match outcome {

@@ -9,7 +9,7 @@ use tarn_upkeep::Pins;
 use super::Report;
 use crate::pins::unpinned_ancestor;
 use crate::stored_view::StoredView;
-use crate::{Problem, VolumeError};
+use crate::{Problem, SnapshotState, VolumeError, list_snapshots};
 
 pub(super) async fn check(
     store: &Store,
@@ -18,6 +18,11 @@ pub(super) async fn check(
     report: &mut Report,
 ) -> Result<(), VolumeError> {
     let Some(kinship) = &head.kinship else { return Ok(()) };
+    if head.has_pins() {
+        let snapshots = list_snapshots(store).await?.into_iter();
+        let damaged = snapshots.filter(|snapshot| snapshot.state == SnapshotState::Damaged);
+        report.problems.extend(damaged.map(|snapshot| Problem::DamagedName(snapshot.name)));
+    }
     let pins = Pins::new(store.clone(), reader.clone());
     let unpinned = pins.unpinned(head, unused.iter().map(|(object, _)| *object).collect()).await?;
     let unpinned = BTreeSet::from_iter(unpinned);

@@ -15,7 +15,8 @@ use tarn_format::*;
 use tarn_host::{HostRef, TokioHost};
 use tarn_index::Merge;
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Store, Version,
+    Backend, Condition, Listing, MemoryBackend, Object, Page, Progress, RequestError, Store,
+    Version,
 };
 use tarn_volume::{Depth, Exported, Owner, Problem, VolumeError};
 use tempfile::TempDir;
@@ -251,9 +252,9 @@ impl Backend for Meddler {
         self.memory.put(key, body, condition).await
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
-        self.spring(prefix).await;
-        self.memory.list(prefix, after).await
+    async fn list_page(&self, listing: Listing<'_>) -> Result<Page, RequestError> {
+        self.spring(listing.prefix).await;
+        self.memory.list_page(listing).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

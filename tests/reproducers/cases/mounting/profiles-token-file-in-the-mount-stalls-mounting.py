@@ -1,6 +1,6 @@
-"""A profile's `web_identity_token_file` is inside the mount point. `tarn mount` waits for over 20 s, and then blames the store.
+"""If a profile's `web_identity_token_file` is inside the mount point, `tarn mount` does not wait for its own mount and then blame the store.
 
-The daemon waits for its own mount. `files_of_keys` names only the tokens that variables give. A token beside the mount point is the control.
+A token beside the mount point is the control.
 """
 
 

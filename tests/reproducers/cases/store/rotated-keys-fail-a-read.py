@@ -1,7 +1,6 @@
-"""If keys are rotated in their file, and the store refuses the old ones before the daemon has read it again, calls fail at once with EIO.
+"""If keys are rotated in their file, and the store refuses the old ones before the daemon has read it again, a request is sent again with the new ones.
 
-The refusal makes the daemon fetch the new keys, but it is final for its own request, and for all others until those have come. They should be sent again.
-A store that calls the old keys expired is the control, since that is taken for a passing trouble.
+A store that calls the old keys expired is the control.
 """
 import os
 import time

@@ -1,8 +1,4 @@
-"""One bit of the object that holds a snapshot's name goes bad. The snapshot is gone from the list, and `tarn fsck --data` calls the volume sound.
-
-That object has no checksum, and one that leads to no head is taken for a name that is free. Even a deleted snapshot leaves a head, so
-the list and `tarn fsck` could report such a name as damaged.
-"""
+"""One bit of the object that holds a snapshot's name goes bad. The list and `tarn fsck` both say so, and the name is not given away until it has been deleted."""
 
 
 def run(rig):
@@ -14,5 +10,8 @@ def run(rig):
     name.write_bytes(stored)
 
     listing, check = rig.tarn("snapshot", rig.url, "--list"), rig.tarn("fsck", rig.url, "--data")
-    is_noticed = "kept" in listing.stdout + listing.stderr or check.returncode != 0
-    rig.expect(is_noticed, "the snapshot is not listed, and the volume is called sound")
+    rig.expect("kept\tdamaged" in listing.stdout, "the snapshot is not listed as damaged")
+    rig.expect(check.returncode != 0 and "kept" in check.stdout, "fsck does not report the name")
+    if rig.expect(rig.tarn("snapshot", rig.url, "kept").returncode != 0, "the name was given to another snapshot"):
+        for command in ["snapshot", rig.url, "kept", "--delete"], ["fsck", rig.url], ["snapshot", rig.url, "kept"]:
+            rig.tarn(*command, check=True)

@@ -1,7 +1,4 @@
-"""An export to a filesystem with too few inodes keeps no file that is in a directory, and still says "The rest is there".
-
-It makes all files before any directory, so they take every inode and then have nowhere to go (`Staging::publish`). It could make the directories first.
-"""
+"""An export to a filesystem with too few inodes keeps as many files as fit, since it makes their directories first."""
 from rig import sh
 
 FILES = 60

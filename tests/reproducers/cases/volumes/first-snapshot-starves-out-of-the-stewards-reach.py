@@ -1,7 +1,4 @@
-"""The first snapshot of a volume in use fails, if its steward swaps the head sooner than the command can, and the command cannot reach that steward.
-
-Cause: only the steward's port can ask it to mark the head (journal/bugs/first-snapshot-starves-on-a-slow-store.md).
-"""
+"""The first snapshot of a volume in use succeeds, even if its steward swaps the head sooner than the command can, and the command cannot reach that steward."""
 import subprocess
 import time
 

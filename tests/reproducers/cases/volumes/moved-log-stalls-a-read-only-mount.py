@@ -1,7 +1,6 @@
-"""After `tarn move-log`, each call on a mount with read-only keys that was already running waits for 40 s, and then gives EIO.
+"""After `tarn move-log`, a call on a mount with read-only keys that was already running does not wait as in an outage.
 
-The command cannot know of such a mount. The mount refuses a head that names another log (`store/src/fast_log.rs`), and goes on trying as in an outage.
-It could fail at once, or follow the log. The control is a mount that starts afterwards.
+The command cannot know of such a mount. The control is a mount that starts afterwards.
 """
 import subprocess
 

@@ -1,8 +1,5 @@
-"""A volume that has a snapshot is backed up by copying its prefix, is lost, and is restored under another name. With its snapshot deleted, the
-restored volume still keeps all that the snapshot held, and `tarn destroy` leaves those bytes and the name for good.
-
-Its pin names the original's snapshot, whose head is missing, and a missing head proves nothing. Deleting the copy's own snapshot, which has
-that pin's fork id, could take the pin off the volume that it lies under.
+"""A volume that has a snapshot is backed up by copying its prefix, is lost, and is restored under another name. With its snapshot deleted,
+`tarn destroy` frees the restored volume's bytes and its name, though its pin names the original's snapshot.
 """
 import os
 import shutil

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::{Head, ObjectId};
 use tarn_store::{
-    Backend, Condition, Listed, MemoryBackend, Object, Progress, RequestError, Version,
+    Backend, Condition, Listed, Listing, MemoryBackend, Object, Page, Progress, RequestError,
+    Version,
 };
 use tokio::time::{Instant, sleep};
 
@@ -337,7 +338,10 @@ impl Backend for Wire {
         Ok(version.expect("a put has a version"))
     }
 
-    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, RequestError> {
+    async fn list_page(
+        &self,
+        Listing { prefix, after, .. }: Listing<'_>,
+    ) -> Result<Page, RequestError> {
         let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
         // A listing is no snapshot: its second page is read later than its first.
         let serve = async move |bucket: Arc<Bucket>| {
@@ -353,7 +357,7 @@ impl Backend for Wire {
             listing.extend(bucket.objects.list(&prefix, reached.as_deref()).await?);
             Ok(listing)
         };
-        self.exchange(Request::default(), serve).await
+        Ok(Page { listed: self.exchange(Request::default(), serve).await?, next: None })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, join4};
+use futures::future::{BoxFuture, join, join3};
 use parking_lot::Mutex;
 use tarn_format::ObjectId;
 use tarn_fs::Timing;
@@ -206,7 +206,7 @@ fn no_relative_loses_an_object_and_all_space_returns() {
     assert!(forks >= seeds, "only {forks} forks were made");
 }
 
-/// A fork marks the head at about the moment at which the steward does, since somebody has asked it to.
+/// A volume is forked for the first time, which needs its head to be marked as having pins.
 /// Meanwhile the steward stays, leaves, dies, or stalls until it has been replaced.
 #[test]
 fn rival_marks_neither_get_lost_nor_depose_the_steward() {
@@ -224,7 +224,6 @@ fn rival_marks_neither_get_lost_nor_depose_the_steward() {
             let process = world.tool().0;
             let network = world.switch.plug(process.clone(), "command".to_owned());
             // Each begins around the next renewal.
-            let ask = tarn_coordination::request_mark(&*network, &head);
             let fork = async {
                 sleep(dice.millis(0, 400)).await;
                 let url = "s3://bucket/fork";
@@ -248,15 +247,12 @@ fn rival_marks_neither_get_lost_nor_depose_the_steward() {
                 }
             };
             let watch = async {
-                let mut was_marked = false;
                 for _ in 0..4000 {
-                    let is_marked = world.head().await.has_pins();
-                    assert!(is_marked || !was_marked, "seed {seed}: the mark has gone");
-                    was_marked = is_marked;
+                    assert!(world.head().await.has_pins(), "seed {seed}: the mark has gone");
                     sleep(Duration::from_millis(2)).await;
                 }
             };
-            join4(ask, fork, mishap, watch).await;
+            join3(fork, mishap, watch).await;
             if seed % 8 == 0 {
                 assert_eq!(world.head().await.epoch, head.epoch, "seed {seed}");
             }
