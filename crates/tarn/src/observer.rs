@@ -33,6 +33,8 @@ pub(crate) enum Question {
     InertMarks,
     /// The volume's [`Sizes`], or why they are not known.
     Sizes,
+    /// Whether no program has a file open, in any mount namespace.
+    IsIdle,
     /// One [`Notice`] after another.
     Watch,
 }
@@ -97,6 +99,11 @@ impl Observer {
         Sample { uptime: self.started.elapsed(), vitals, timings }
     }
 
+    /// See [`tarn_fs::Handles::close_if_idle`].
+    pub(crate) fn close_if_idle(&self) -> bool {
+        self.filesystem.handles.close_if_idle()
+    }
+
     pub(crate) async fn answer(
         &self,
         question: Question,
@@ -113,6 +120,7 @@ impl Observer {
             Question::Rebuildable => send(&mut client, [self.marks(true).await]).await,
             Question::InertMarks => send(&mut client, [self.marks(false).await]).await,
             Question::Sizes => send(&mut client, [sizes(&self.store).await]).await,
+            Question::IsIdle => send(&mut client, [self.filesystem.handles.is_idle()]).await,
             Question::Watch => self.watch(&mut client).await,
         }
     }
