@@ -29,7 +29,6 @@ pub(super) async fn answer_callers(shared: Arc<Shared>) {
                 Greeting::Checkpoint(segments) => {
                     shared.tell_steward(steward::Event::Checkpoint(segments, sender))
                 }
-                Greeting::Mark => sender.send(&true),
                 Greeting::Summons { writer, steward } => {
                     let is_here = shared.with_state(|state| {
                         if state.writer.is_none() {
