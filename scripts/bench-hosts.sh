@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs `tarn-bench busy` or `resume` as if on several hosts: each is a network namespace of this
+# Runs `tarn-bench busy`, `resume` or `bulk` as if on several hosts: each is a network namespace of this
 # machine, and the store has another. It leaves nothing behind.
 #
 #     cargo build --release -p tarn -p tarn-bench
@@ -7,6 +7,7 @@
 #     scripts/bench-hosts.sh --cut peers busy --event cut --steward
 #     scripts/bench-hosts.sh --round-trip 4 resume --mounts 25 --resumes 10
 #     scripts/bench-hosts.sh --hosts 3 --stall cut resume --mounts 3 --resumes 16 --cold-only
+#     target/release/tarn-bench bulk --prepare && scripts/bench-hosts.sh --hosts 3 --round-trip 0.3 bulk
 #
 # Its own options come before the benchmark's name:
 #
@@ -39,7 +40,7 @@ while [[ ${1-} == --* ]]; do
     esac
     shift 2
 done
-if [[ ! ${1-} =~ ^(busy|resume)$ || ! $cut =~ ^(all|peers)$ || ! $stall =~ ^(pause|cut|)$ ]]; then
+if [[ ! ${1-} =~ ^(busy|resume|bulk)$ || ! $cut =~ ^(all|peers)$ || ! $stall =~ ^(pause|cut|)$ ]]; then
     sed -n '2,/^set /s/^# \?//p' "$0" >&2
     exit 2
 fi
@@ -47,7 +48,7 @@ fi
 if [[ ! -v TARN_BENCH_ISOLATED ]]; then
     source "$scripts/isolate.sh"
     source "$scripts/require.sh"
-    require ip:iproute2 nft:nftables
+    require ip:iproute2 nft:nftables ping:iputils-ping
     isolate "$limit" env TARN_BENCH_ISOLATED=1 unshare --net "$0" "${given[@]}"
     exit
 fi
@@ -56,6 +57,7 @@ fi
 network=10.0.0.0/24 peers=10.0.0.0/25 store=10.0.0.254
 # Few packets, since every one of them is delayed in user space.
 mtu=60000
+delay_us=$(awk -v ms="$round_trip" 'BEGIN { printf "%.0f", ms * 500 }')
 
 # add_host INDEX: makes the namespace hostINDEX, and plugs it into the switch.
 add_host() {
@@ -67,7 +69,7 @@ add_host() {
 		address add $address/24 dev wire
 		link set wire up
 	END
-    ((round_trip)) || return 0
+    ((delay_us)) || return 0
     # What the host sends goes into the device `slow`, comes out later, and is then forwarded.
     ip -netns "$host" -batch - <<-END
 		tuntap add dev slow mode tun multi_queue
@@ -77,7 +79,7 @@ add_host() {
 	END
     ip netns exec "$host" sysctl --quiet net.ipv4.ip_forward=1 \
         net.ipv4.conf.{all,slow}.{accept_local=1,rp_filter=0}
-    on_host "$1" "$binaries/tarn-bench" delay slow $((round_trip * 500)) &
+    on_host "$1" "$binaries/tarn-bench" delay slow "$delay_us" &
 }
 
 # on_host INDEX COMMAND...
@@ -103,6 +105,9 @@ ip link set lo up
 ip link add name switch mtu $mtu up type bridge
 ip address add $store/24 dev switch
 for ((index = 0; index < hosts; index++)); do add_host $index; done
+
+# Timers and the relay's own work add to the delay, which matters below a millisecond.
+[[ $1 != bulk ]] || ((hosts < 2)) || on_host 0 ping -q -c 500 -i 0.002 10.0.0.2 | tail -1
 
 "$binaries/tarn" store --dir "$TMPDIR/store" --listen $store:9000 "${store_flags[@]}" >/dev/null &
 until (: <>/dev/tcp/$store/9000) 2>/dev/null; do kill -0 $! && sleep 0.05; done

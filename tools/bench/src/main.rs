@@ -1,6 +1,7 @@
 //! Benchmarks that know a filesystem only through its command line and POSIX calls, so that the
 //! same job runs on Tarn, on a local disk and on JuiceFS. The method is in `docs/benchmarks.md`.
 
+mod bulk;
 mod busy;
 mod crew;
 mod delay;
@@ -47,6 +48,8 @@ enum Benchmark {
     Micro(micro::Options),
     /// Real tools on real projects: git, rg, eslint, pytest, cargo and the installers.
     Tools(tools::Options),
+    /// A clone, an unpacking, an install and a removal, each in a batch, beside other mounts.
+    Bulk(bulk::Options),
     /// One workspace under a steady load from many writers, with a failure in the middle if asked.
     Busy(busy::Options),
     /// Many paused volumes in one bucket, resumed at a steady rate.
@@ -84,6 +87,7 @@ fn run(Cli { benchmark, testbed }: Cli) -> Result<()> {
         Benchmark::Resume(options) => Testbed::measure(testbed, |bed| resume::run(bed, &options)),
         Benchmark::Micro(options) => Testbed::measure(testbed, |bed| micro::run(bed, &options)),
         Benchmark::Tools(options) => Testbed::measure(testbed, |bed| tools::run(bed, &options)),
+        Benchmark::Bulk(options) => Testbed::measure(testbed, |bed| bulk::run(bed, &options)),
         Benchmark::Busy(options) => Testbed::measure(testbed, |bed| busy::run(bed, &options)),
         Benchmark::Fleet(options) => Testbed::measure(testbed, |bed| fleet::run(bed, &options)),
         Benchmark::Peak(options) => Testbed::measure(testbed, |bed| peak::run(bed, &options)),

@@ -235,6 +235,14 @@ impl Testbed {
         Ok(batch)
     }
 
+    /// The words that run a further command as a batch, by the build of `target`.
+    pub(crate) fn batch_words(&self, target: Target, root: &Path) -> Result<Vec<String>> {
+        let binary = self.options.binary(target)?.canonicalize()?;
+        Ok([&binary.to_string_lossy(), "batch", &root.to_string_lossy(), "--"]
+            .map(String::from)
+            .into())
+    }
+
     /// The target's own program, with the store's address and keys in its environment.
     fn command(&self, target: Target) -> Result<Command> {
         let mut command = Command::new(self.options.binary(target)?);

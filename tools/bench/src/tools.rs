@@ -8,8 +8,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 
-use self::project::Projects;
-use self::row::{Answer, Plan, Row, Usage};
+pub(crate) use self::project::{Project, Projects};
+pub(crate) use self::row::Answer;
+use self::row::{Plan, Row, Usage};
 use crate::testbed::{Mount, Target, Testbed, Volume};
 
 #[derive(clap::Args)]
@@ -164,9 +165,7 @@ impl Trial<'_> {
 
     fn wrapper(&self, target: Target, root: &Path) -> Result<Vec<String>> {
         if target == Target::Batch {
-            let batch = self.testbed.batch(root)?;
-            let words = [batch.get_program()].into_iter().chain(batch.get_args());
-            return Ok(words.map(|word| word.to_string_lossy().into()).collect());
+            return self.testbed.batch_words(target, root);
         }
         let words = self.options.wrap.iter().filter(|_| target == Target::Tarn);
         Ok(words.map(|word| word.replace("{root}", &root.to_string_lossy())).collect())
@@ -178,7 +177,7 @@ impl Trial<'_> {
     }
 }
 
-fn check(volume: &Volume, answer: &Answer, expected: &Answer) -> Result<()> {
+pub(crate) fn check(volume: &Volume, answer: &Answer, expected: &Answer) -> Result<()> {
     match answer.first_difference(expected) {
         Some(difference) => bail!("{} gave a wrong answer: {difference}", volume.target.name()),
         None => Ok(()),

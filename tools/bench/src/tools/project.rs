@@ -15,7 +15,7 @@ pub(super) const LARGE_FILE: &str = "large";
 pub(super) const DEEP_FILE: &str = "one/two/three/four/five/six";
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Project {
+pub(crate) enum Project {
     Empty,
     /// Django's source distribution, as a git repository with a few uncommitted changes.
     Django,
@@ -36,16 +36,16 @@ pub(super) enum Project {
 }
 
 /// A directory of prepared projects and their downloads, which several benchmarks may share.
-pub(super) struct Projects(PathBuf);
+pub(crate) struct Projects(PathBuf);
 
 impl Projects {
-    pub(super) fn open(directory: &Path) -> Result<Self> {
+    pub(crate) fn open(directory: &Path) -> Result<Self> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
         Ok(Self(directory.canonicalize()?))
     }
 
     /// The project's tree, which is prepared on first use.
-    pub(super) fn tree(&self, project: Project) -> Result<PathBuf> {
+    pub(crate) fn tree(&self, project: Project) -> Result<PathBuf> {
         let tree = self.0.join(format!("{project:?}").to_lowercase());
         let lock = File::create(tree.with_extension("lock"))?;
         lock.lock()?;
@@ -60,7 +60,7 @@ impl Projects {
     }
 
     /// Runs `script` in `directory`, with the downloads at hand and without the user's settings.
-    pub(super) fn shell(&self, script: &str, directory: &Path, wrapper: &[String]) -> Command {
+    pub(crate) fn shell(&self, script: &str, directory: &Path, wrapper: &[String]) -> Command {
         let mut words = wrapper.iter().map(String::as_str).chain(["sh", "-ec", script]);
         let mut command = Command::new(words.next().expect("there is a shell"));
         command.args(words).current_dir(directory).env("PROJECTS", &self.0);

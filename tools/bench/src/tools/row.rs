@@ -164,11 +164,11 @@ impl Plan {
 }
 
 /// Lines that must be the same on every filesystem, apart from their order and any timings.
-pub(super) struct Answer(String);
+pub(crate) struct Answer(String);
 
 impl Answer {
     /// The name, mode and contents of every file that an installer wrote.
-    pub(super) fn of_tree(root: &Path) -> Result<Self> {
+    pub(crate) fn of_tree(root: &Path) -> Result<Self> {
         let describe = |(path, metadata): &(std::path::PathBuf, fs::Metadata)| {
             let (name, path) = (path.to_string_lossy(), root.join(path));
             let contents = match metadata.is_symlink() {
