@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,8 @@ pub(crate) struct Options {
 /// Hands every packet that is routed to the device back to the kernel, later and in its flow's order.
 pub(crate) fn run(options: &Options) -> Result<()> {
     let delay = Duration::from_micros(options.microseconds);
+    // The usual slack of 50 µs is a large part of a short delay. The threads inherit this.
+    rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))?;
     let queue = |_| attach(&options.device).with_context(|| format!("no {}", options.device));
     let queues: Vec<_> = (0..QUEUES).map(queue).collect::<Result<_>>()?;
     parallel::all(&queues, |queue| carry(queue, delay)).map(drop)
