@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tarn_format::Ino;
 use tarn_fs::Author;
 
+use super::growth::Growth;
 use super::staleness::Staleness;
 use super::{Nodes, Twins};
 use crate::bypass::Bypass;
@@ -37,6 +38,7 @@ pub(super) struct Open {
     write_calls: Arc<WriteCalls>,
     bypass: Arc<Bypass>,
     pub(super) staleness: Staleness,
+    pub(super) growth: Option<Growth>,
     /// Shared by the notifications that are raising the size.
     pub(super) raising: Arc<()>,
 }
@@ -124,7 +126,7 @@ impl Nodes {
     pub(crate) fn author_of_time(&self, ino: Ino, thread: Thread) -> Author {
         let has_only_stores = self
             .with(ino, |node| node.open.as_ref().is_some_and(|open| open.is_rewritten_by_stores));
-        if thread.is_anonymous() && has_only_stores {
+        if thread.is_unseen() && has_only_stores {
             Author::Bystander
         } else {
             self.author(ino, thread)
