@@ -134,7 +134,7 @@ async fn a_newer_format() {
     newer[position] = 99;
     store.put(Head::KEY, newer.into(), Condition::Unchanged(head.version)).await.unwrap();
     assert_snapshot!(refusal(&testbed, &mut mount_command(&testbed, VOLUME, "tree")), @"
-    Error: cannot mount s3://bucket/volume: it has format 99, and this build knows formats up to 8
+    Error: cannot mount s3://bucket/volume: it has format 99, and this build knows formats up to 9
     Hint: Upgrade Tarn on this machine.
     ");
 }
