@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, try_join};
 use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Head, Ino, Kinship, ObjectId, Part};
 use tarn_index::Merge;
@@ -43,8 +43,7 @@ pub async fn check_ancestors(
         packs.retain(|holder, _| !runs.contains_key(holder));
         sample(store, kinship, &packs).await
     };
-    let (of_runs, of_packs) = join(sample(store, kinship, &runs), of_packs).await;
-    of_runs.and(of_packs)
+    try_join(sample(store, kinship, &runs), of_packs).await.map(drop)
 }
 
 type Samples = BTreeMap<usize, Vec<ObjectId>>;
