@@ -72,7 +72,7 @@ impl Mount {
         &self,
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.shared.run(operation, |value| value).await
+        self.shared.run(State::has_read_lease, operation, |value| value).await
     }
 
     /// Like [`Self::transact`], for an operation that also changes something outside the transaction. It does so in
@@ -83,7 +83,7 @@ impl Mount {
         operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
         finish: impl FnMut(T) -> U,
     ) -> Result<U, E> {
-        self.shared.run(operation, finish).await
+        self.shared.run(State::has_read_lease, operation, finish).await
     }
 
     /// Whether the read lease has run out, so that nothing may stay cached.
@@ -103,8 +103,10 @@ impl Mount {
 }
 
 impl Shared {
-    async fn run<T, U, E: From<Unavailable>>(
+    /// Runs a transaction, at a moment when the state `is_ready` for it.
+    pub(super) async fn run<T, U, E: From<Unavailable>>(
         self: &Arc<Self>,
+        is_ready: impl Fn(&State) -> bool + Copy,
         mut operation: impl FnMut(&mut Transaction<'_>) -> Result<T, E>,
         mut finish: impl FnMut(T) -> U,
     ) -> Result<U, E> {
@@ -115,7 +117,14 @@ impl Shared {
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
-                let outcome = shared.attempt(state, may_be_slowed, look, &pins, &mut operation);
+                let outcome = shared.attempt(
+                    state,
+                    is_ready(state),
+                    may_be_slowed,
+                    look,
+                    &pins,
+                    &mut operation,
+                );
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
@@ -153,7 +162,7 @@ impl Shared {
                 pins.clear();
             }
             match lack {
-                Lack::ReadLease => shared.wait_for_steward(look, State::has_read_lease).await?,
+                Lack::ReadLease => shared.wait_for_steward(look, is_ready).await?,
                 Lack::Quiet => {
                     shared.wait_for_steward(look, |state| !state.roster.has_strays).await?
                 }
@@ -237,6 +246,7 @@ impl Shared {
     fn attempt<T, E: From<Unavailable>>(
         self: &Arc<Self>,
         state: &mut State,
+        is_ready: bool,
         may_be_slowed: bool,
         look: Look,
         pins: &[Pin<'_>],
