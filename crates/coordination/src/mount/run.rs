@@ -259,9 +259,7 @@ impl Shared {
             return fail(Unavailable::Unreachable);
         }
         let (writer, holdings) = match (&state.writer, &state.session, state.polling_since(look)) {
-            (Some(writer), Some(session), _) if state.has_read_lease() => {
-                (writer, &session.holdings)
-            }
+            (Some(writer), Some(session), _) if is_ready => (writer, &session.holdings),
             (_, _, Some(polling)) => (&polling.nobody, &polling.holdings),
             _ => return Err(Lack::ReadLease),
         };
