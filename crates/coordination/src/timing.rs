@@ -74,8 +74,7 @@ pub(crate) const ABSTENTION: Duration = READ_LEASE_MAX.saturating_add(GRACE);
 /// Like [`ABSTENTION`], if some of the mounts are idle and so take longer to notice.
 pub(crate) const IDLE_ABSTENTION: Duration =
     ABSTENTION.saturating_add(IDLE_HEARTBEAT).saturating_add(HICCUP);
-/// How long a listed mount with read-only keys must have wanted a renewal before it polls. Its steward
-/// can count that only from their last heartbeat, so this allows for one.
+/// How long a listed mount with read-only keys must have wanted a renewal before it polls.
 pub(crate) const POLLING_PATIENCE: Duration =
     READ_LEASE.saturating_add(FLUSH).saturating_add(IDLE_HEARTBEAT);
 /// A steward's own mount gets more grace than another, since replacing it stalls everybody.

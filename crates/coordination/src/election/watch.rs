@@ -195,8 +195,8 @@ impl Watch {
     /// for so long that every writer's read lease has run out, and every writer has stored the
     /// changes that it made under that lease.
     ///
-    /// A listed mount does not count the time for which it had no need of a renewal. So its steward knows that
-    /// a short pause has hidden no polling, however old the head was (`steward/reports.rs`).
+    /// A listed mount does not count the time for which it had no need of a renewal. So a short pause of an idle
+    /// steward does not set it polling, however old the head was.
     pub(super) fn nobody_took_over(&self, facts: &Facts) -> bool {
         let now = facts.now;
         let stood = |seen: &Sighting| (now - seen.first_seen).max(seen.age(now));
