@@ -26,3 +26,25 @@ as the kernel adapter sees it.
 **A wrong turn.** With that fixed, the test still failed. It ran `tarn status` between the write and
 the pause, the child closed its copy of the descriptor, and that close committed the write, as it
 should. Once the test really lost its write, it failed without the fix and passed with it.
+
+## Rejoining on request, and descriptors that have lost nothing
+
+**The problem.** A platform had to choose `--rejoin` at mount time or stop every program. And after a rejoin every old descriptor failed, so a
+dev server died at its next line of log, though all that it had written was stored (`rejoin-kills-a-logging-server`).
+
+`tarn rejoin` allows one revival, over the daemon's socket, which hears only root and the owner. Any mount may now rejoin, so every mount
+counts its changes in flight, and looks at a caller's descriptors while a lock is lost.
+
+**Options for the descriptors.** Only the last was built.
+- *Resume them all as the mount revives.* A write that arrives just then races with that, and a program that has lost a lock on another file could write through its old descriptors.
+- *Resume none while any lock is lost.* One idle language server would still kill the dev server.
+- *Resume a file's descriptors at their next use, and vet each write through them while a lock is lost.* A write that finds the mount about to rejoin waits for that, since a
+  busy server's next line is usually the one that the pause held up.
+
+A file is resumed only if it has no staged writes from before, lost no commit, and has no lost lock. The record of lost commits used to be
+dropped by the first fsync that reported it, after which a descriptor that had lost one would have looked clean. It is now kept
+(`rejoin-resumes-a-descriptor-that-lost-a-commit`). Stores to a mapping name no caller and cannot be vetted, so a descriptor that may have made any
+is never resumed, and one that could be mapped waits until no lock is lost. A directory is never resumed: its fsync vouches for all of its mount's changes.
+
+A daemon that may not read a caller's descriptors cannot tell it from a lost lock's holder, and refuses it. That was listed as a bug, and is now the rule
+(`untraced-callers-wait-for-a-lost-lock`): the only other answer loses data.

@@ -43,7 +43,7 @@ pub enum MountError {
 /// Why an operation could not be carried out. The cause has been logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
-    /// This mount has lost its right to write, until it is mounted again.
+    /// This mount has lost its right to write, until it rejoins or is mounted again.
     #[error("this mount's lease has lapsed")]
     Lapsed,
     /// A read-only mount tried to change a key.

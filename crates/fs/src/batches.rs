@@ -105,7 +105,7 @@ impl Batches {
 
     /// Waits until all that an ended batch wrote is durable. EIO if any of it may have been lost.
     pub async fn confirm(&self, directory: Handle) -> Result<()> {
-        let life = self.context.open.handle(directory)?.life;
+        let life = self.context.open.handle(directory)?.opened_in;
         self.context.mount.flush().await?;
         self.context.mount.confirm_lease().await?;
         // Committed changes are lost only by a lapse, which lasts until the mount begins a new life.

@@ -22,7 +22,7 @@ pub struct Options {
     pub read_only: bool,
     /// Let close start its commit and not wait for it, giving up its durability.
     pub async_close: bool,
-    /// After a lapse, write again as a new writer, though never through a handle from before.
+    /// After a lapse, write again as a new writer.
     pub rejoin: bool,
 }
 

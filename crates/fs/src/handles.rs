@@ -203,7 +203,7 @@ impl Handles {
         self.unless_deferred(ino, saving).await?;
         open.losses.lock().check_close()?;
         // Last, since a revival at any moment before now may have hidden a loss.
-        Ok(self.context.mount.check_life(open.life)?)
+        Ok(self.context.mount.check_life(open.life())?)
     }
 
     /// Waits for the last change to `ino`, as a close would.
@@ -259,7 +259,7 @@ impl Handles {
         let open = self.context.open.handle(handle)?;
         self.context.mount.announce_early(open.file.ino);
         open.losses.lock().check_close()?;
-        Ok(self.context.mount.check_life(open.life)?)
+        Ok(self.context.mount.check_life(open.life())?)
     }
 
     /// fsync, of a file or a directory: commits, whoever wrote, and waits for every mount's changes.
@@ -283,7 +283,7 @@ impl Handles {
         self.await_saved(&open).await?;
         self.context.mount.confirm_lease().await?;
         let mount = &self.context.mount;
-        mount.check_life(open.life)?;
+        mount.check_life(open.life())?;
         let lapse = mount.report_loss(open.file.ino);
         self.context.open.report_loss(&open).and(lapse.map_err(Errno::from))
     }

@@ -42,6 +42,7 @@ mod quota;
 mod read;
 mod rebuildable;
 mod references;
+mod rejoining;
 mod spill;
 mod spilled;
 mod staged;
@@ -58,8 +59,8 @@ use std::time::Duration;
 
 use tarn_coordination::Mount;
 pub use tarn_coordination::{
-    Alert, Alerts, Began, Feed, Leases, MountError, MountState, Mounted, Setup, Suspension, Tenure,
-    Timing, Vitals, VolumeStatus,
+    Alert, Alerts, Began, Call, Feed, Leases, MountError, MountState, Mounted, Setup, Suspension,
+    Tenure, Timing, Vitals, VolumeStatus,
 };
 use tarn_format::Totals;
 
@@ -82,6 +83,7 @@ pub use quota::{Quotas, Space};
 pub use read::{Excerpt, Layout, Reads};
 pub use rebuildable::Rebuildable;
 pub use references::References;
+pub use rejoining::Rejoining;
 pub use staged::{Author, Position};
 pub use watch::entries::{EntryChange, EntryEvent, EntryTable, Link};
 pub use watch::{Changes, PathChange, PathEvent, Watcher};
@@ -107,6 +109,7 @@ pub struct Filesystem {
     pub inodes: Arc<Inodes>,
     pub xattrs: Arc<Xattrs>,
     pub changes: Arc<Changes>,
+    pub rejoining: Rejoining,
 }
 
 impl Filesystem {
@@ -158,6 +161,7 @@ impl Filesystem {
         ));
         let xattrs = Arc::new(Xattrs::new(context.clone(), commits.clone()));
         let changes = Arc::new(Changes::new(context.clone()));
+        let rejoining = Rejoining::new(context.clone(), locks.clone());
         Ok(Arc::new(Self {
             context,
             quotas,
@@ -172,6 +176,7 @@ impl Filesystem {
             inodes,
             xattrs,
             changes,
+            rejoining,
         }))
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tarn_coordination::{Began, Call, FinishReleases, Life, Stake, Transaction};
+use tarn_coordination::{Began, FinishReleases, Life, Stake, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
@@ -164,15 +164,10 @@ impl FileLocks {
         self.held.lock().contains_key(&(ino, owner))
     }
 
-    /// The files on which somebody here believes that they hold a lock which a lapse has ended, if
-    /// this mount may rejoin. Whoever does must be kept from changing anything.
+    /// The files on which somebody here believes that they hold a lock which a lapse has ended. Whoever
+    /// does must be kept from changing anything.
     pub fn lost(&self) -> BTreeSet<Ino> {
-        if self.context.options.rejoin { self.context.mount.lost_locks() } else { BTreeSet::new() }
-    }
-
-    /// To be kept throughout a call that [`Self::lost`] has let pass, in case a lock is lost meanwhile.
-    pub fn begin_call(&self) -> Option<Call> {
-        self.context.options.rejoin.then(|| self.context.mount.begin_call())
+        self.context.mount.lost_locks()
     }
 
     /// Whether somebody here believes that they hold a lock on `ino` which a lapse has ended.

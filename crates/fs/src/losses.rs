@@ -113,6 +113,10 @@ impl HandleLosses {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.unreported.is_none() && !self.has_lost_writes
+    }
+
     pub(crate) fn has_lost_writes(&self) -> bool {
         self.has_lost_writes
     }

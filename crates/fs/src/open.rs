@@ -57,8 +57,10 @@ pub(crate) struct OpenFile {
 pub(crate) struct OpenHandle {
     pub(crate) handle: Handle,
     pub(crate) file: Arc<OpenFile>,
-    /// The mount's life when it was opened. In any later one it can at most be read.
-    pub(crate) life: Life,
+    /// The mount's life when it was opened.
+    pub(crate) opened_in: Life,
+    /// The life in which it was last resumed, and its file's stake in that (`rejoining.rs`).
+    resumed: Mutex<Option<(Life, Option<Arc<Stake>>)>>,
     pub(crate) is_directory: bool,
     /// Whether it was opened with `O_TRUNC`.
     pub(crate) is_rewriter: AtomicBool,
@@ -107,6 +109,20 @@ struct Tables {
 }
 
 impl OpenFile {
+    /// The life to which its staged writes belong.
+    pub(crate) fn life(&self) -> Life {
+        self.staged.lock().life
+    }
+
+    /// Has later writes belong to `life`. Returns false if it has some from another.
+    pub(crate) fn carry_into(&self, life: Life) -> bool {
+        let mut staged = self.staged.lock();
+        if staged.life < life && staged.is_empty() {
+            *staged = Staged::new(life);
+        }
+        staged.life == life
+    }
+
     pub(crate) fn note_write_back(&self) {
         let round = self.round.load(Ordering::Relaxed);
         *self.written_back.lock() = Some((round, self.page_fills.load(Ordering::Relaxed)));
@@ -120,6 +136,15 @@ impl OpenFile {
 }
 
 impl OpenHandle {
+    /// The mount's life in which it works. In any later one it can at most be read.
+    pub(crate) fn life(&self) -> Life {
+        self.resumed.lock().as_ref().map_or(self.opened_in, |(life, _)| *life)
+    }
+
+    pub(crate) fn resume(&self, life: Life, stake: Option<Arc<Stake>>) {
+        *self.resumed.lock() = Some((life, stake.filter(|_| self.is_writable())));
+    }
+
     pub(crate) fn note_write(&self) {
         let oldest = self.file.oldest_writer().unwrap_or(self.opening()).min(self.opening());
         let round = self.file.round.load(Ordering::Relaxed);
@@ -149,7 +174,7 @@ impl OpenHandle {
         self.wrote_in.load(Ordering::Relaxed) != 0 || self.may_have_stored()
     }
 
-    fn may_have_stored(&self) -> bool {
+    pub(crate) fn may_have_stored(&self) -> bool {
         self.may_have_stored_by(self.file.page_fills.load(Ordering::Relaxed))
     }
 
@@ -248,7 +273,8 @@ impl OpenFiles {
             is_directory: stat.attributes.kind == Kind::Directory,
             is_rewriter: AtomicBool::new(false),
             is_finished: AtomicBool::new(false),
-            life,
+            opened_in: life,
+            resumed: Mutex::default(),
             wrote_in: AtomicU64::new(0),
             mappable_after: OnceLock::new(),
             read_unsaved: Mutex::default(),

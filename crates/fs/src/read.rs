@@ -264,7 +264,7 @@ impl Reads {
         // Whoever has lost writes here, or a lock, would not be reading what they think. The holder of a lock
         // can use any descriptor, and the pages that another program has read.
         let has_written = open.wrote_in.load(Ordering::Relaxed) != 0;
-        require(!(has_written && transaction.has_lapsed_since(open.life)), libc::EIO)?;
+        require(!(has_written && transaction.has_lapsed_since(open.life())), libc::EIO)?;
         require(!self.locks.any_lost(transaction, ino), libc::EIO)?;
         // Nor would whoever carried on from bytes that have been taken back.
         let (mut read_unsaved, lapses) = (open.read_unsaved.lock(), transaction.lapses());

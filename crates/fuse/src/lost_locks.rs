@@ -2,8 +2,8 @@
 //!
 //! A lock may guard any other file, and its holder may leave the work to a child. The kernel does not say
 //! which processes share a locked descriptor. So a process is refused if it, or an ancestor, has the
-//! locked file open at all. So is one that cannot be seen: a child may have any user id, so no request shows that
-//! its caller is a stranger.
+//! locked file open at all. So is one whose descriptors the daemon may not read, since nothing else shows that
+//! it is a stranger.
 
 use std::collections::BTreeSet;
 use std::iter::successors;

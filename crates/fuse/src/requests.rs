@@ -4,6 +4,7 @@ mod arguments;
 mod dispatcher;
 mod intake;
 mod queues;
+mod rejoined;
 mod replayed;
 mod replies;
 mod request;

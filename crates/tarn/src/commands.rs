@@ -13,6 +13,7 @@ mod mount;
 mod move_log;
 mod quota;
 mod rebuildable;
+mod rejoin;
 mod snapshot;
 mod status;
 mod store;
@@ -38,6 +39,8 @@ pub(crate) enum Command {
     Mount(mount::Args),
     /// Save everything, unmount, and wait for the daemon to exit
     Umount(umount::Args),
+    /// Have a mount that has lapsed write again, without unmounting it
+    Rejoin(rejoin::Args),
     /// Run a command whose closes do not wait for the store, and then wait for all that it wrote
     Batch(batch::Args),
     /// Mark directories such as node_modules, so that closes below them do not wait for the store
@@ -76,6 +79,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Mount(args) => mount::run(args),
             Self::Umount(args) => umount::run(args),
+            Self::Rejoin(args) => rejoin::run(args),
             Self::Batch(args) => batch::run(args),
             Self::Rebuildable(args) => rebuildable::run(args),
             Self::Status(args) => status::run(args),

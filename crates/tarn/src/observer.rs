@@ -14,6 +14,8 @@ use crate::failure::Failure;
 
 /// The rest of a status is most needed when the store is not answering.
 const MARKS_DEADLINE: Duration = Duration::from_secs(5);
+/// Within the ten seconds for which a command waits.
+const REJOIN_DEADLINE: Duration = Duration::from_secs(8);
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// What can be asked. Every answer is a line of JSON.
@@ -30,6 +32,8 @@ pub(crate) enum Question {
     IsIdle,
     /// One [`Notice`] after another.
     Watch,
+    /// Has a lapsed mount write again. Whether it had lapsed, or null if it has not reached its volume in time.
+    Rejoin,
 }
 
 /// Every counter of a mount, at one moment.
@@ -103,6 +107,10 @@ impl Observer {
             Question::Rebuildable => send(&mut client, [self.rebuildable_paths().await]).await,
             Question::IsIdle => send(&mut client, [self.filesystem.handles.is_idle()]).await,
             Question::Watch => self.watch(&mut client).await,
+            Question::Rejoin => {
+                let rejoined = timeout(REJOIN_DEADLINE, self.filesystem.rejoining.rejoin()).await;
+                send(&mut client, [rejoined.ok().and_then(Result::ok)]).await
+            }
         }
     }
 

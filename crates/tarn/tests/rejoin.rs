@@ -1,9 +1,11 @@
-//! `tarn mount --rejoin`
+//! `tarn mount --rejoin` and `tarn rejoin`
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -93,6 +95,39 @@ fn without_the_flag_a_lapse_is_for_good() {
     assert_eio(fs::write(zombie.join("new"), "new"));
 }
 
+#[test]
+fn the_command_ends_one_lapse_and_only_for_root_or_the_owner() {
+    let _alone = alone();
+    let testbed = Testbed::with_volume(TARN);
+    let (steward, zombie) = (testbed.mount(), testbed.mount());
+    let rejoin = || succeed(testbed.tarn().arg("rejoin").arg(zombie.path()));
+    let shows_lapse = || succeed(testbed.tarn().args(["status", VOLUME])).contains("lapsed");
+    // The binary may be where no other user can run it.
+    let copy = testbed.scratch().join("tarn");
+    fs::copy(TARN, &copy).unwrap();
+    for round in ["first", "second"] {
+        assert!(rejoin().contains("has not lapsed"));
+        let mut log = File::options().append(true).create(true).open(zombie.join(round)).unwrap();
+        log.write_all(b"before ").and_then(|()| log.sync_all()).unwrap();
+        lapse(&testbed, &steward, &zombie, || Ok(()));
+        wait_until("the status shows the lapse", shows_lapse);
+
+        let mut stranger = Command::new(&copy);
+        let refusal = stranger.uid(1000).arg("rejoin").arg(zombie.path()).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("the user who mounted"));
+        assert!(!refusal.status.success());
+        assert_eio(log.write_all(b"refused "));
+        assert_eio(fs::create_dir(zombie.join("refused")));
+
+        assert!(rejoin().contains("writes again"));
+        log.write_all(b"after").and_then(|()| close(log)).unwrap();
+        assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), "before after");
+        wait_until("the status shows no lapse", || !shows_lapse());
+    }
+    zombie.unmount();
+    succeed(testbed.tarn().args(["fsck", VOLUME, "--data"]));
+}
+
 /// A new open of a file that has a writer reads around the page cache, so it proves nothing of it.
 #[test]
 fn the_page_cache_keeps_no_lost_write() {
@@ -118,7 +153,7 @@ fn the_page_cache_keeps_no_lost_write() {
 }
 
 #[test]
-fn new_descriptors_work_and_old_ones_never_do() {
+fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
     let _alone = alone();
     let testbed = Testbed::with_volume(TARN);
     let (steward, zombie) = (testbed.mount(), testbed.mount_with(|it| it.arg("--rejoin")));
@@ -134,15 +169,16 @@ fn new_descriptors_work_and_old_ones_never_do() {
         fs::write(zombie.join(round), round).unwrap();
         assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), round);
         assert!(fs::read(zombie.join("dirty")).unwrap() == saved, "the lost write shows");
-        for old in [&dirty, &clean, &reader, &directory] {
+        for old in [&dirty, &reader, &directory] {
             assert_eio(old.sync_all());
             assert_eio(old.sync_all());
         }
-        assert_eio(clean.write_all_at(b"late", 0));
+        clean.sync_all().unwrap();
+        clean.write_all_at(b"late", 8192).unwrap();
         assert_eio(open_to_write(&zombie, "dirty"));
         assert_eio(fs::rename(zombie.join("dirty"), zombie.join("published")));
         assert_eio(close(dirty));
-        assert_eio(close(clean));
+        close(clean).unwrap();
 
         // The kernel releases a file some time after it is closed. The reader keeps it known.
         wait_until("it has rejoined", || open_to_write(&zombie, "dirty").is_ok());
@@ -150,7 +186,7 @@ fn new_descriptors_work_and_old_ones_never_do() {
         new.write_all_at(b"new", 8192).unwrap();
         close(new).unwrap();
         assert!(fs::read(steward.join("dirty")).unwrap() == [&saved[..], b"new"].concat());
-        assert!(fs::read(steward.join("clean")).unwrap() == saved);
+        assert!(fs::read(steward.join("clean")).unwrap() == [&saved[..], b"late"].concat());
     }
     zombie.unmount();
     succeed(testbed.tarn().args(["fsck", VOLUME, "--data"]));

@@ -216,7 +216,17 @@ impl Client {
     fn probe(&self, path: &str, recorder: &Recorder, running: &AtomicBool) {
         let mut caller = Caller::new(Path::new("."), recorder);
         let mut failing_since = None;
+        // After a rejoin a file that has lost nothing works again, but a directory from before never does.
+        let mut root =
+            (self.rejoins && !path.is_empty()).then(|| Caller::new(Path::new("."), recorder));
+        let (mut last_round, mut has_stalled) = (None::<Instant>, false);
         while running.load(Ordering::Relaxed) {
+            let previous = last_round.replace(Instant::now());
+            has_stalled |= previous.is_some_and(|it| it.elapsed() > FAILING_UNTIL_LOST);
+            // Its fsync stores everything, so it must not run before a stall has had something to lose.
+            if let Some(root) = root.as_mut().filter(|_| previous.is_none() || has_stalled) {
+                root.call("", Action::Probe);
+            }
             if caller.call(path, Action::Probe) == Outcome::Done {
                 failing_since = None;
             } else if failing_since.get_or_insert_with(Instant::now).elapsed() > FAILING_UNTIL_LOST

@@ -87,7 +87,7 @@ impl Shared {
             progress: state.progress().filter(|_| self.setup.may_store && suspended.is_none()),
             leases,
             offers,
-            lapse: state.lapse.clone().filter(|_| !state.may_revive),
+            lapse: state.lapse.clone().filter(|_| !state.may_revive()),
             may_store: self.setup.may_store,
             heartbeat,
             resumed_after: state.writer.as_ref().and_then(|it| it.outbox.redo.resumed_after()),

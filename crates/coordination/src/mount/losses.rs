@@ -95,7 +95,8 @@ impl Shared {
     }
 
     pub(super) fn lapse(&self, state: &mut State, reason: &str) {
-        let until = if state.may_revive { "has rejoined" } else { "is mounted again" };
+        let until =
+            if state.may_revive() { "has rejoined" } else { "is mounted again or told to rejoin" };
         tracing::error!("this mount has lapsed, and refuses writes until it {until}: {reason}");
         state.lapse = Some(reason.into());
         self.in_use.forfeit_stakes();

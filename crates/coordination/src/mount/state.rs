@@ -1,6 +1,6 @@
 //! What a mount knows. Transactions, and the steward's messages, each hold the lock on all of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use super::holdings::Holdings;
 use super::listeners::{Alert, Tap};
 use super::liveness::Liveness;
 use super::losses::Loss;
+use super::revival::{EarlierLoss, Revivals};
 use super::session::Session;
 use super::shown::Reporting;
 use super::uses::Uses;
@@ -53,10 +54,10 @@ pub(super) struct State {
     pub(super) lapse: Option<String>,
     /// The inodes whose changes were lost to the lapse, each with the gravest.
     pub(super) lost: BTreeMap<Ino, Loss>,
-    pub(super) may_revive: bool,
+    pub(super) revivals: Revivals,
     pub(super) life: Life,
-    /// The inodes whose changes were lost in earlier lives, each until an fsync has reported that.
-    pub(super) lost_earlier: BTreeSet<Ino>,
+    /// The inodes whose changes were lost in earlier lives.
+    pub(super) lost_earlier: BTreeMap<Ino, EarlierLoss>,
     pub(super) reporting: Reporting,
     pub(super) mount_failure: Option<MountError>,
     /// Whether this mount last became the steward while every seat was taken.
@@ -117,9 +118,9 @@ impl State {
             changed_at: None,
             lapse: None,
             lost: BTreeMap::new(),
-            may_revive: false,
+            revivals: Revivals::Never,
             life: Life::default(),
-            lost_earlier: BTreeSet::new(),
+            lost_earlier: BTreeMap::new(),
             reporting: Reporting::default(),
             mount_failure: None,
             took_office_unseated: false,

@@ -24,7 +24,7 @@ impl Commits {
             let bytes = self.reads.read_range(&open, range.clone(), None).await?.bytes;
             reached = range.end;
             // After a lapse, a read shows nothing that is staged.
-            self.context.require_writer(open.life)?;
+            self.context.require_writer(open.life())?;
             if bytes.len() as u64 == range.end - range.start {
                 let mut staged = file.staged.lock();
                 staged.positioned.insert(range.start, Piece::Memory(bytes.into()));

@@ -13,7 +13,7 @@ use fuse_abi::linux::fuse_out_header;
 use futures::{FutureExt, TryFutureExt};
 use rustix::event::{EventfdFlags, eventfd};
 use tarn_format::Ino;
-use tarn_fs::{Errno, Result, Timing};
+use tarn_fs::{Call, Errno, Result, Timing};
 use tokio::runtime::{EnterGuard, Handle};
 use tokio::time::timeout;
 use zerocopy::IntoBytes;
@@ -26,15 +26,15 @@ use super::request::Heading;
 use crate::adapter::Adapter;
 use crate::dentry::NodeId;
 use crate::kernel_cache::KernelCache;
-use crate::lost_locks;
 use crate::meter::{Meter, Operation};
 use crate::mount_table::MountEntry;
 use crate::references::FORGETTING_PATIENCE;
+use crate::sharded::{Sharded, sharded};
 
 pub(crate) struct Dispatcher {
     pub(crate) adapter: Adapter,
     pub(crate) meter: Meter,
-    mount: MountEntry,
+    pub(super) mount: MountEntry,
     /// The connection to the kernel.
     pub(crate) device: File,
     pub(crate) intake: Intake,
@@ -45,11 +45,13 @@ pub(crate) struct Dispatcher {
     /// An event descriptor that counts those answers.
     pub(crate) late_count: OwnedFd,
     queues: Queues,
-    runtime: Handle,
+    /// The changes that are under way, by the ids of their requests. None may outlast both a lost lock and a rejoin.
+    calls: Sharded<u64, Call>,
+    pub(super) runtime: Handle,
 }
 
 /// A reply that is ready to be sent, with the id of its request.
-pub(crate) struct Answer(u64, Result<Reply>);
+pub(crate) struct Answer(pub(super) u64, pub(super) Result<Reply>);
 
 impl Dispatcher {
     /// Requests that must wait become tasks of the current runtime.
@@ -66,6 +68,7 @@ impl Dispatcher {
             late_answers,
             late_count,
             queues,
+            calls: sharded(),
             runtime,
         })
     }
@@ -81,14 +84,25 @@ impl Dispatcher {
         if let Err(refusal) = self.admit(&request) {
             return Some(Answer(id, Err(refusal)));
         }
-        if request.begins_change() && self.start_after_vetting(&request) {
-            return None;
+        let is_change = request.is_change();
+        if is_change || request.is_close() || request.kind() == Ok(fuse_opcode::FUSE_FSYNC) {
+            let call = self.adapter.cache.filesystem.rejoining.begin_call();
+            let follows_lapse = call.follows_lapse;
+            if is_change {
+                self.calls.insert(id, call);
+            }
+            if follows_lapse && self.start_after_lapse(&request) {
+                return None;
+            }
         }
-        let outcome = self.decode_and_start(request);
+        let outcome = self.decode_and_start(request).transpose();
         if is_release {
             self.intake.note_release_begun();
         }
-        outcome.transpose().map(|outcome| Answer(id, outcome))
+        if is_change && outcome.is_some() {
+            self.calls.remove(&id);
+        }
+        outcome.map(|outcome| Answer(id, outcome))
     }
 
     /// Waits until the locks on `ino` whose files have been closed so far have been given up, and their
@@ -130,30 +144,8 @@ impl Dispatcher {
         work().await.and(released)
     }
 
-    /// If locks have been lost, leaves `request` to a task that first looks at its caller, and returns true.
-    fn start_after_vetting(&'static self, request: &Request<'_>) -> bool {
-        let KernelCache { filesystem, own_calls, .. } = self.adapter.cache;
-        let (lost, caller) = (filesystem.locks.lost(), request.caller());
-        if lost.is_empty()
-            || own_calls.node_of(caller.thread).is_some()
-            || self.adapter.replay.is_made_by(caller.thread)
-        {
-            return false;
-        }
-        let (id, bytes, call) = (request.id(), request.to_bytes(), filesystem.locks.begin_call());
-        self.runtime.spawn(async move {
-            let vetted = lost_locks::require_none_held(caller, lost, &self.mount).await;
-            let request = Request::parse(&bytes).expect("it has been parsed before");
-            if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
-            {
-                self.answer_late(Answer(id, outcome));
-            }
-            drop(call);
-        });
-        true
-    }
-
-    fn answer_late(&self, answer: Answer) {
+    pub(super) fn answer_late(&self, answer: Answer) {
+        self.calls.remove(&answer.0);
         self.late_answers.push(answer);
         rustix::io::write(&self.late_count, &1_u64.to_ne_bytes())
             .expect("the count is far from full");
@@ -204,12 +196,10 @@ impl Dispatcher {
         {
             return outcome.map(|value| Some(value.into()));
         }
-        let call = matches!(operation, Open | Create | Remove | Rename | SetAttr | Xattr)
-            .then(|| filesystem.locks.begin_call());
         self.runtime.spawn(async move {
             give_way_to(waiters).await;
             let outcome = work.await.map(T::into);
-            drop((stopwatch, call));
+            drop(stopwatch);
             // SQLite's reads time out with ENOLCK.
             let has_failed = matches!(outcome, Err(Errno(libc::EIO | libc::ENOLCK)));
             // A change of a name that waits to be stored succeeds even if its time runs out.

@@ -6,6 +6,7 @@ use fuse_abi::linux::{
     FUSE_READ_LOCKOWNER, FUSE_WRITE_CACHE, fuse_copy_file_range_in, fuse_getxattr_in,
     fuse_in_header, fuse_opcode, fuse_read_in, fuse_write_in,
 };
+use tarn_format::Ino;
 use tarn_fs::{CAPABILITIES, Errno, Result};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -103,6 +104,20 @@ impl<'a> Request<'a> {
             Ok(FUSE_SETATTR | FUSE_SETXATTR | FUSE_REMOVEXATTR) => true,
             _ => false,
         }
+    }
+
+    /// The file whose bytes it changes through a descriptor, unless it is a write-back.
+    pub(super) fn written_file(&self) -> Option<Ino> {
+        use fuse_opcode::*;
+        match self.kind() {
+            Ok(FUSE_WRITE | FUSE_FALLOCATE) if self.is_part_of_call() => Some(Ino(self.node().0)),
+            _ => Some(Ino(self.peek::<fuse_copy_file_range_in>(FUSE_COPY_FILE_RANGE)?.nodeid_out)),
+        }
+    }
+
+    /// Whether it changes anything for its caller, or opens a file in order to.
+    pub(super) fn is_change(&self) -> bool {
+        self.begins_change() || self.written_file().is_some()
     }
 
     /// What [`Self::parse`] would make this of again.

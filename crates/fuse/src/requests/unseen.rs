@@ -45,14 +45,12 @@ impl Dispatcher {
 /// some of those with the id 0 whoever began them.
 fn changes_or_locks(request: &Request<'_>) -> bool {
     match request.kind() {
-        Ok(FUSE_WRITE) => request.is_part_of_call(),
-        Ok(FUSE_FALLOCATE | FUSE_COPY_FILE_RANGE) => true,
         Ok(kind @ (FUSE_SETLK | FUSE_SETLKW)) => {
             request.peek::<fuse_lk_in>(kind).is_some_and(|it| it.lk.type_ != libc::F_UNLCK as u32)
         }
         Ok(FUSE_IOCTL) => request.peek::<fuse_ioctl_in>(FUSE_IOCTL).is_some_and(|it| {
             matches!(it.cmd, BEGIN_BATCH | MARK_REBUILDABLE | UNMARK_REBUILDABLE)
         }),
-        _ => request.begins_change(),
+        _ => request.is_change(),
     }
 }

@@ -91,7 +91,7 @@ pub(crate) struct Args {
     // process that writes under another program's lock can then go on writing, though the lock has
     // gone. Turn it on for unattended workers whose programs take their own locks. See
     // `journal/rejoining.md`.
-    /// After a lapse, write again as a new writer; files opened before it go on failing
+    /// After a lapse, write again as a new writer; open files that have lost changes go on failing
     #[arg(long, conflicts_with = "read_only")]
     rejoin: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has

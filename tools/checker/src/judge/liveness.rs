@@ -48,7 +48,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
 
 const NEVER: Time = Time::MAX;
 
-/// With `--rejoin`, only descriptors from before the pause must fail: the probe's is one. A mount
+/// With `--rejoin`, only a directory that was open before the pause must fail, as the root's probe was. A mount
 /// that had not tried to change anything before the pause has no write lease to lose, and must
 /// carry on.
 fn check_zombies(case: &Case, verdict: &mut Verdict) {
@@ -71,7 +71,7 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
         .filter(|it| it.action.is_fsync() || it.action == Action::Batch)
     {
         let (mode, session) = (case.history.mode(fsync), fsync.id.session());
-        let is_probe = fsync.action == Action::Probe;
+        let is_probe = fsync.action == Action::Probe && fsync.path.is_empty();
         if is_probe && fsync.succeeded() {
             probe_opened.entry(session).or_insert(fsync.end);
         }

@@ -60,16 +60,16 @@ fn a_mount_that_rejoins_answers_only_for_what_it_did_since() {
 }
 
 #[test]
-fn after_rejoining_new_descriptors_work_and_old_ones_fail() {
+fn after_rejoining_new_descriptors_work_and_an_old_directory_fails() {
     assert_breaks_in(
         |_| REJOIN,
         &[Fenced],
         |story, wrong| {
-            story.done(0, "probe", Action::Probe);
+            story.done(0, "", Action::Probe);
             story.fault(FaultKind::Pause, 0, 40);
             story.done(0, "f", SYNCED);
             let outcome = if wrong { Outcome::Done } else { Outcome::Failed("EIO".into()) };
-            story.add(0, "probe", Action::Probe, outcome);
+            story.add(0, "", Action::Probe, outcome);
         },
     );
     assert_breaks_in(

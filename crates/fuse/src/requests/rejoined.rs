@@ -1,0 +1,62 @@
+//! What a request must wait for on a mount that has lapsed.
+//!
+//! Its caller may have lost a lock (`lost_locks.rs`), and its file may have been open since before the lapse.
+
+use std::collections::BTreeSet;
+
+use fuse_abi::linux::fuse_opcode::*;
+use tarn_format::Ino;
+
+use super::dispatcher::Answer;
+use super::{Dispatcher, Request};
+use crate::kernel_cache::KernelCache;
+use crate::lost_locks;
+
+impl Dispatcher {
+    /// Returns true if it has left `request` to a task, which first sees to those two things.
+    pub(super) fn start_after_lapse(&'static self, request: &Request<'_>) -> bool {
+        let KernelCache { filesystem, own_calls, .. } = self.adapter.cache;
+        let (rejoining, caller) = (&filesystem.rejoining, request.caller());
+        if own_calls.node_of(caller.thread).is_some()
+            || self.adapter.replay.is_made_by(caller.thread)
+        {
+            return false;
+        }
+        let file = file_used_by(request).filter(|ino| rejoining.has_lapsed_handle(*ino));
+        // The open of a newer descriptor has been vetted, and its writes need not be.
+        let is_vetted = request.begins_change()
+            || request.written_file().is_some_and(|ino| rejoining.was_open_at_lapse(ino));
+        let lost = if is_vetted { filesystem.locks.lost() } else { BTreeSet::new() };
+        if lost.is_empty() && file.is_none() {
+            return false;
+        }
+        let awaits_rejoin = request.written_file().is_some() || request.kind() == Ok(FUSE_FSYNC);
+        let (id, bytes) = (request.id(), request.to_bytes());
+        self.runtime.spawn(async move {
+            let vetted = match lost.is_empty() {
+                true => Ok(()),
+                false => lost_locks::require_none_held(caller, lost, &self.mount).await,
+            };
+            if let Some(ino) = file.filter(|_| vetted.is_ok()) {
+                if awaits_rejoin {
+                    rejoining.await_rejoin(ino).await;
+                }
+                // If the file has lost anything, the request fails as it would have.
+                let _ = rejoining.resume(ino).await;
+            }
+            let request = Request::parse(&bytes).expect("it has been parsed before");
+            if let Some(outcome) = vetted.and_then(|()| self.decode_and_start(request)).transpose()
+            {
+                self.answer_late(Answer(id, outcome));
+            }
+        });
+        true
+    }
+}
+
+/// The file whose handles from before a lapse could fail `request`.
+fn file_used_by(request: &Request<'_>) -> Option<Ino> {
+    let kind = request.kind();
+    let names_file = matches!(kind, Ok(FUSE_OPEN | FUSE_SETATTR | FUSE_FLUSH | FUSE_FSYNC));
+    request.written_file().or(names_file.then_some(Ino(request.node().0)))
+}
