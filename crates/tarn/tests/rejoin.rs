@@ -101,7 +101,7 @@ fn the_command_ends_one_lapse_and_only_for_root_or_the_owner() {
     let testbed = Testbed::with_volume(TARN);
     let (steward, zombie) = (testbed.mount(), testbed.mount());
     let rejoin = || succeed(testbed.tarn().arg("rejoin").arg(zombie.path()));
-    let shows_lapse = || succeed(testbed.tarn().args(["status", VOLUME])).contains("lapsed");
+    let shows_lapse = || succeed(testbed.tarn().args(["status", VOLUME])).contains("LAPSED");
     // The binary may be where no other user can run it.
     let copy = testbed.scratch().join("tarn");
     fs::copy(TARN, &copy).unwrap();
