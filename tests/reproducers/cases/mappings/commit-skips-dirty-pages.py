@@ -1,6 +1,7 @@
 """Every call that commits a file commits the stores that are still in the kernel's dirty pages too.
 
-A rename fails if the quota refuses those, and leaves the old file. Another process's change of attributes commits no half of a rewrite.
+A rename fails if the quota refuses those, and leaves the old file. Another process's change of attributes commits no half of a rewrite,
+unless it grants something.
 """
 import errno
 import fcntl
@@ -19,7 +20,7 @@ CALLS = {
     "chmod": lambda fd, path: os.fchmod(fd, 0o755),
     "setxattr": lambda fd, path: os.setxattr(fd, "user.sum", b"new"),
 }
-BYSTANDER = "import os, sys; input(); [(os.utime(sys.argv[1], (n, n)), os.chmod(sys.argv[1], 0o770 + n)) for n in (1, 3)]"
+BYSTANDER = "import os, sys; input(); [(os.utime(sys.argv[1], (n, n)), os.chmod(sys.argv[1], mode)) for n, mode in ((1, 0o640), (3, 0o600))]"
 
 
 def run(rig):
@@ -44,6 +45,13 @@ def run(rig):
             pages[:] = NEW
             os.utime(file.fileno(), (7, 7))
     rig.expect((b / "rewritten").stat().st_mtime == 7, "a rewrite lost its chosen time")
+
+    with open(a / "rewritten", "w+b", 0) as file:
+        file.truncate(SIZE)
+        with mmap.mmap(file.fileno(), 0) as pages:
+            pages[:] = NEW
+            os.fchmod(file.fileno(), 0o644)
+            rig.expect((b / "rewritten").read_bytes() == NEW, "a mode that grants something committed a rewrite without its stores")
 
     rig.tarn("quota", rig.url, "3MB", check=True)
     with open(a / "refused", "w+b", 0) as file:
