@@ -7,6 +7,7 @@ import json
 import math
 import os
 import random
+import signal
 import struct
 import time
 
@@ -112,7 +113,7 @@ def start_program(rig, mount, number, seed):
 
 
 def strike(rig, chance, struck):
-    fault = chance.choice(["pause", "pause", "pause", "cut", "cut from peers", "cut from store", "kill", "outage"])
+    fault = chance.choice(["pause", "pause", "pause", "cut", "cut from peers", "cut from store", "kill", "term", "outage"])
     victims, seconds, began = chance.sample(MOUNTS, chance.choice([1, 1, 2])), chance.choice([0.5, 2, 3, 4, 8]), time.monotonic()
     print(f"{began:.3f} {fault} {victims} for {seconds} s", flush=True)
     if fault == "outage":
@@ -120,10 +121,16 @@ def strike(rig, chance, struck):
         return
     victims = victims[:1] if "cut" in fault else victims
     for name in victims:
-        {"pause": rig.pause, "kill": rig.kill}.get(fault, lambda name: rig.cut(name, peers="store" not in fault, store="peers" not in fault))(name)
+        if "cut" in fault:
+            rig.cut(name, peers="store" not in fault, store="peers" not in fault)
+        else:
+            os.kill(rig.pids[name], {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "term": signal.SIGTERM}[fault])
     time.sleep(seconds)
     for name in victims:
-        {"pause": rig.resume, "kill": lambda name: rig.mount(name, "--rejoin")}.get(fault, rig.heal)(name)
+        if fault in ("kill", "term"):
+            rig.kill(name), rig.mount(name, "--rejoin")
+        else:
+            rig.resume(name), rig.heal(name)
         struck[name].append((began, time.monotonic()))
 
 
