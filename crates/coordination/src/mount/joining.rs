@@ -97,8 +97,8 @@ impl Shared {
             progress: state.progress().filter(|_| self.setup.may_store && resumption.is_none()),
             leases,
             offers,
+            lapse: state.lapse.clone().filter(|_| !state.may_revive()),
             kept,
-            lapse: state.lapse.clone().filter(|_| !state.may_revive),
             may_store: self.setup.may_store,
             heartbeat,
             resumption,
@@ -122,7 +122,7 @@ impl Shared {
         // A steward that is still in office has had its offers stored. Otherwise no fsync may say that they were.
         let dropped = std::mem::take(&mut state.dropped);
         if state.read_lease_max.is_none_or(|(epoch, _)| epoch != welcome.epoch) {
-            state.lost_earlier.extend(dropped);
+            state.note_earlier_losses(dropped);
         }
         state.read_lease_max = welcome.read_lease_max.map(|longest| (welcome.epoch, longest));
         // What became durable since the last link broke will never be published to this mount.

@@ -55,7 +55,11 @@ impl Xattrs {
     ) -> Result<()> {
         let (ino, name) = (self.nodes.ino(node), settable(&name)?);
         self.cache.end_write_call(ino).await;
-        self.cache.write_back_unless_emptied(ino).await?;
+        match name == CAPABILITIES {
+            // They commit even a rewrite.
+            true => self.cache.write_back(ino).await?,
+            false => self.cache.write_back_unless_emptied(ino).await?,
+        }
         let _holding = self.notifier.holding(node);
         let author = self.nodes.author(ino, check.caller.thread);
         self.filesystem.xattrs.set(check, author, ino, name, &value, mode).await
