@@ -4,8 +4,10 @@
 //! survive, and others say when staged edits are committed or dropped. That only saves it a search:
 //! a wrong hint makes a run fail, never pass.
 
+mod flights;
+
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::sync::Once;
 use std::time::Duration;
@@ -17,6 +19,8 @@ use tokio::time::Instant;
 use tracing::field::{Field, Visit};
 use tracing::span;
 
+pub(crate) use self::flights::watch;
+use self::flights::Flights;
 use crate::history::{Answer, Call, Event, Fact, Glimpse, ProcessId, Returned, Staged};
 
 /// The process that the simulator's own events belong to.
@@ -41,12 +45,9 @@ pub(crate) struct Chronicle {
     began: Option<Instant>,
     running: ProcessId,
     polls: u64,
-    /// The batch that took the latest change in this poll.
-    last_batch: Option<BatchId>,
+    flights: Flights,
     /// The part of a glimpse that has been logged so far.
     listed: BTreeMap<WriterId, u64>,
-    /// The calls whose changes each process has yet to make again.
-    to_redo: BTreeMap<ProcessId, VecDeque<Returned>>,
     staged: BTreeMap<(ProcessId, Ino), Vec<Staged>>,
     awaited: Vec<(&'static str, oneshot::Sender<ProcessId>)>,
 }
@@ -92,7 +93,7 @@ pub(crate) fn last_call(
     CURRENT.with_borrow(|chronicle| {
         let is_it = |event: &Event| {
             matches!(&event.fact, Fact::Returned(it)
-                if event.process == process && it.repeats.is_none() && is_wanted(&it.call))
+                if event.process == process && it.ended.is_some() && is_wanted(&it.call))
         };
         Some(earliest + chronicle.history[earliest..].iter().rposition(is_it)?)
     })
@@ -137,15 +138,21 @@ pub(crate) fn may_poll() -> bool {
 
 /// Attributes to `process` whatever `action` logs.
 pub(crate) fn within<T>(process: ProcessId, action: impl FnOnce() -> T) -> T {
-    CURRENT
-        .with_borrow_mut(|chronicle| (chronicle.running, chronicle.last_batch) = (process, None));
+    CURRENT.with_borrow_mut(|chronicle| chronicle.running = process);
     let outcome = action();
     CURRENT.with_borrow_mut(|chronicle| chronicle.running = NOBODY);
     outcome
 }
 
-pub(crate) fn take_batch() -> Option<BatchId> {
-    CURRENT.with_borrow_mut(|chronicle| chronicle.last_batch.take())
+/// Records a call that returns now, and has made no change.
+pub(crate) fn record_answer(
+    process: ProcessId,
+    call: Call,
+    answer: tarn_fs::Result<Answer>,
+    began: (usize, Duration),
+) {
+    let returned = Returned { call, answer, began, batch: None, ended: Some(position()) };
+    record(process, Fact::Returned(returned));
 }
 
 /// Waits until a process logs a line that contains `words`.
@@ -180,61 +187,23 @@ impl Chronicle {
     /// Records the end of what is staged of `ino`, unless a test has staged that behind the history's back.
     fn end_staging(&mut self, process: ProcessId, ino: Ino, is_committed: bool) {
         let Some(edits) = self.staged.remove(&(process, ino)) else { return };
-        let (call, batch) = match is_committed {
-            true => (Call::Commit(ino, edits), self.last_batch.take()),
-            false => (Call::Refuse(ino, edits), None),
-        };
-        let (answer, began) = (Ok(Answer::Done), (self.history.len(), self.now()));
-        self.record(
-            process,
-            Fact::Returned(Returned { call, answer, began, batch, repeats: None }),
-        );
-    }
-
-    /// A writer has resumed after its batch `survived`. It will use the later names again, so the
-    /// batches that were lost are put down to a writer that does not exist.
-    fn resume(&mut self, process: ProcessId, survived: BatchId) {
-        let nobody = WriterId(u32::MAX - self.history.len() as u32);
-        let rename_if_lost = |batch: &mut BatchId| {
-            let is_lost = batch.writer == survived.writer && batch.sequence > survived.sequence;
-            batch.writer = if is_lost { nobody } else { batch.writer };
-            is_lost
-        };
-        let mut lost = VecDeque::new();
-        for (position, event) in self.history.iter_mut().enumerate() {
-            match &mut event.fact {
-                Fact::Carried(batch) => _ = rename_if_lost(batch),
-                Fact::Returned(call) => {
-                    let is_lost = call.batch.as_mut().is_some_and(rename_if_lost);
-                    if is_lost && !call.call.is_locking() {
-                        let repeats = call.repeats.or(Some(position));
-                        lost.push_back(Returned { repeats, ..call.clone() });
-                    }
-                }
-                _ => {}
-            }
+        if is_committed {
+            return self.land_commit(process, ino);
         }
-        lost.extend(self.to_redo.remove(&process).unwrap_or_default());
-        self.to_redo.insert(process, lost);
-        self.record(process, Fact::Resumed);
-    }
-
-    fn redo(&mut self, process: ProcessId) {
-        let Some(call) = self.to_redo.entry(process).or_default().pop_front() else {
-            return self.violations.push(format!("redo: process {process} made up a change"));
-        };
-        let (began, batch) = ((self.history.len(), self.now()), self.last_batch.take());
-        self.record(process, Fact::Returned(Returned { began, batch, ..call }));
+        let (call, now) = (Call::Refuse(ino, edits), (self.history.len(), self.now()));
+        let refusal = Returned { call, answer: Ok(Answer::Done), began: now, batch: None, ended: Some(now) };
+        self.record(process, Fact::Returned(refusal));
     }
 
     fn hear(&mut self, Fields { text, writer, sequence, ino }: Fields) {
         let process = self.running;
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
-            "made a change" => return self.last_batch = Some(batch),
+            "made a change" => return self.take_off(process, batch),
+            text if text.starts_with("making an inode") => return self.flights.new_inode = Some(Ino(ino)),
+            text if text.starts_with("committing what is staged") => return self.flights.committing = Some(Ino(ino)),
             text if text.starts_with(COMMITTED) => self.end_staging(process, Ino(ino), true),
             text if text.starts_with(DROPPED) => self.end_staging(process, Ino(ino), false),
-            "made a lost change again" => return self.redo(process),
             "resuming after the batches that survived" => self.resume(process, batch),
             "carrying a batch" => return self.record(process, Fact::Carried(batch)),
             "giving up its id" => return self.record(process, Fact::Dismissed(batch.writer)),
@@ -254,7 +223,6 @@ impl Chronicle {
                 self.record(process, Fact::Unattended)
             }
             text if text.starts_with("this mount has lapsed") => {
-                self.to_redo.remove(&process);
                 self.record(process, Fact::Lapsed)
             }
             text if text.starts_with("this mount writes again") => {

@@ -7,13 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tarn_format::{Ino, Kind, LockFamily};
 use tarn_fs::{
-    AttributeChanges, Author, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position,
+    AttributeChanges, Author, CallerId, Errno, Filesystem, Handle, LockRequest, NewNode, OpenMode, Position,
     Result, Stat, Timing, Trusted,
 };
 
 use crate::chronicle;
-use crate::history::{Answer, Call, Cover, Data, Edit, Fact, Name, Returned};
+use crate::history::{Answer, Call, Cover, Data, Edit, Fact, Name};
 use crate::machine::process::Process;
+use crate::plan::Plan;
 use crate::reference::MODE;
 
 /// What the kernel says once the daemon is gone.
@@ -24,6 +25,8 @@ pub(crate) struct Client {
     pub(crate) process: Arc<Process>,
     pub(crate) filesystem: Arc<Filesystem>,
     async_close: bool,
+    /// Whether its calls count as one thread's, so that they can be a burst. Otherwise each waits for its second copy.
+    pub(crate) has_bursts: bool,
     /// The files that are being edited or read. One program at a time does either, so that the
     /// history can say which edits a read should show.
     claimed: Arc<Mutex<BTreeSet<Ino>>>,
@@ -60,10 +63,10 @@ impl Client {
     pub(crate) fn new(
         process: Arc<Process>,
         filesystem: Arc<Filesystem>,
-        async_close: bool,
+        &Plan { async_close, has_bursts, .. }: &Plan,
     ) -> Self {
         let (claimed, directories, staging) = Default::default();
-        Self { process, filesystem, async_close, claimed, directories, staging }
+        Self { process, filesystem, async_close, has_bursts, claimed, directories, staging }
     }
 
     /// Whether an inode that has been looked up is a directory.
@@ -222,7 +225,7 @@ impl Client {
             }
             (answer, is_refused)
         };
-        let (answer, is_refused) = self.process.run(work).await.unwrap_or((Err(DEAD), false));
+        let (answer, is_refused) = self.run(work).await.unwrap_or((Err(DEAD), false));
         if !is_refused {
             return answer.map(drop).inspect_err(|error| self.give_up(file, *error));
         }
@@ -257,24 +260,19 @@ impl Client {
         work: impl FnOnce(Self) -> F + Send + 'static,
     ) -> Result<Answer> {
         let (client, began) = (self.clone(), chronicle::position());
-        let work = async move {
-            let answer = work(client.clone()).await;
-            client.record(call, answer.clone(), began);
-            answer
-        };
-        self.process.run(work).await.unwrap_or(Err(DEAD))
+        let work = async move { chronicle::watch(client.process.id, call, began, work(client)).await };
+        self.run(work).await.unwrap_or(Err(DEAD))
+    }
+
+    async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Option<T> {
+        match self.has_bursts {
+            true => self.process.run(CallerId(1).run(work)).await,
+            false => self.process.run(work).await,
+        }
     }
 
     fn record(&self, call: Call, answer: Result<Answer>, began: (usize, Duration)) {
-        let batch = chronicle::take_batch();
-        let returned = Returned { call, answer, began, batch, repeats: None };
-        chronicle::record(self.process.id, Fact::Returned(returned));
-    }
-
-    /// Records an answer that came along with another.
-    fn note(&self, call: Call, answer: Answer, began: (usize, Duration)) {
-        let returned = Returned { call, answer: Ok(answer), began, batch: None, repeats: None };
-        chronicle::record(self.process.id, Fact::Returned(returned));
+        chronicle::record_answer(self.process.id, call, answer, began);
     }
 
     async fn stage(&self, File { handle, .. }: File, edit: Edit) -> Result<Answer> {
@@ -327,7 +325,7 @@ impl Client {
             Call::Lookup((parent, name)) => {
                 let began = chronicle::position();
                 let stat = filesystem.names.lookup(*parent, name.as_bytes()).await?;
-                self.note(Call::Stat(stat.ino), self.show(&stat), began);
+                self.record(Call::Stat(stat.ino), Ok(self.show(&stat)), began);
                 if stat.attributes.kind == Kind::Directory {
                     self.directories.lock().insert(stat.ino);
                 }

@@ -1,7 +1,8 @@
 //! What programs asked and were told, in the order in which it took effect.
 //!
-//! A transaction takes effect in the same poll in which its call returns. So on one thread the
-//! order of returns is the only serial order that needs checking, and nothing is searched for.
+//! A change takes effect when it is made, though its call may then wait for a second copy. So it is
+//! recorded there, and any other call in the poll in which it returns. On one thread that is the only
+//! serial order that needs checking, and nothing is searched for.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -102,7 +103,7 @@ pub(crate) enum Answer {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Data(pub(crate) Bytes);
 
-/// A call that has returned.
+/// A call that has taken effect.
 #[derive(Clone, Debug)]
 pub(crate) struct Returned {
     pub(crate) call: Call,
@@ -111,8 +112,9 @@ pub(crate) struct Returned {
     pub(crate) began: (usize, Duration),
     /// The batch that took its change, if it made one.
     pub(crate) batch: Option<BatchId>,
-    /// If this is no call, but a lost change being made again: where the call itself returned.
-    pub(crate) repeats: Option<usize>,
+    /// The same as `began`, for when it returned. There is none if its change was voided, or its program was
+    /// never told of that. `answer` is then what it would have been.
+    pub(crate) ended: Option<(usize, Duration)>,
 }
 
 /// The batches that a read-only mount has found in the store.
@@ -129,6 +131,8 @@ pub(crate) enum Fact {
     Returned(Returned),
     /// The mount has been shown another's batch that is not yet durable.
     Carried(BatchId),
+    /// The mount has made a change that answers no call.
+    Housekept,
     /// A program has opened this file for writing, by a call that began at this position.
     OpenedForWriting(Ino, usize),
     /// The mount's keys may not write to the store.
@@ -141,7 +145,7 @@ pub(crate) enum Fact {
     Glimpsed(Glimpse),
     /// The mount has been welcomed. Under a new id, it starts from what is durable.
     Joined(WriterId),
-    /// The mount has been welcomed back after a suspension, and starts from what is durable.
+    /// The mount has been welcomed back after a suspension.
     Resumed,
     /// A seal has been sent to this writer's lane.
     Sealing(WriterId),
@@ -173,6 +177,11 @@ impl Call {
     /// Whether it changes nothing but locks.
     pub(crate) fn is_locking(&self) -> bool {
         matches!(self, Self::Lock(..) | Self::Unlock(..))
+    }
+
+    /// Whether its success is a change of its own.
+    pub(crate) fn is_change(&self) -> bool {
+        self.is_locking() || matches!(self, Self::SetMode(..)) || !self.changed_directories().is_empty()
     }
 
     /// The inodes that it names.
@@ -231,6 +240,13 @@ impl Edit {
     }
 }
 
+impl Returned {
+    /// Whether its program had been answered before `position`.
+    pub(crate) fn has_ended_by(&self, position: usize) -> bool {
+        self.ended.is_some_and(|(ended, _)| ended <= position)
+    }
+}
+
 impl fmt::Debug for Data {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (length, shown) = (self.0.len(), self.0.len().min(3));
@@ -241,11 +257,15 @@ impl fmt::Debug for Data {
 
 impl fmt::Display for Fact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self::Returned(Returned { call, answer, began, batch, repeats }) = self else {
+        let Self::Returned(Returned { call, answer, began, batch, ended }) = self else {
             return write!(formatter, "{self:?}");
         };
         write!(formatter, "{call:x?} since {:.3} gave {answer:x?}", began.1.as_secs_f64())?;
-        repeats.map_or(Ok(()), |position| write!(formatter, " again, after #{position},"))?;
+        match ended {
+            Some((_, at)) if batch.is_some() => write!(formatter, " at {:.3}", at.as_secs_f64())?,
+            Some(_) => {}
+            None => write!(formatter, ", or would have,")?,
+        }
         batch.map_or(Ok(()), |id| write!(formatter, " in batch {}.{}", id.writer, id.sequence))
     }
 }

@@ -66,11 +66,9 @@ impl Chronicle {
     fn acknowledgements(&self) -> Vec<(usize, usize, &Returned)> {
         let (mut pending, mut acknowledged) = (Vec::new(), Vec::new());
         for (position, life, returned) in self.calls() {
-            let made = returned.repeats.unwrap_or(position);
-            pending.retain(|(_, earlier, _)| *earlier != made);
-            pending.extend(returned.batch.map(|_| (life, made, returned)));
-            if let Some(before) = returned.acknowledges() {
-                let covered = pending.extract_if(.., |it| it.0 == life && it.1 < before);
+            pending.extend(returned.batch.map(|_| (life, position, returned)));
+            if returned.acknowledges().is_some() {
+                let covered = pending.extract_if(.., |it| it.0 == life && returned.covers(it.1, it.2));
                 acknowledged.extend(covered.map(|(_, made, change)| (position, made, change)));
             }
         }
@@ -101,6 +99,11 @@ impl Chronicle {
 }
 
 impl Returned {
+    /// Whether it answers for its own mount's `change`, which is at `made`.
+    fn covers(&self, made: usize, change: &Self) -> bool {
+        self.acknowledges().is_some_and(|before| made < before) && change.has_ended_by(self.began.0)
+    }
+
     /// If it promised that its mount's changes are durable and shown: the position they precede.
     fn acknowledges(&self) -> Option<usize> {
         match (&self.call, &self.answer) {

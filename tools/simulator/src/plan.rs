@@ -69,6 +69,8 @@ pub struct Plan {
     pub rejoins: bool,
     /// Whether a close returns without waiting for the store.
     pub async_close: bool,
+    /// Whether calls that follow each other closely return before their second copies are answered.
+    pub has_bursts: bool,
     /// The size of each mount's cache of objects.
     pub cache_bytes: u64,
     /// If the volume has a fast log, which bucket its outages strike.
@@ -113,6 +115,7 @@ impl Plan {
             network_delay_max_ms: 2,
             rejoins: false,
             async_close: false,
+            has_bursts: false,
             cache_bytes: 96 << 20,
             fast_log: None,
             quota: None,
@@ -161,6 +164,7 @@ impl Plan {
             rejoins: dice.chance(0.3),
             cache_bytes: dice.pick(&[1 << 10, 96 << 20, 96 << 20]),
             async_close: dice.chance(0.1),
+            has_bursts: !seed.is_multiple_of(4),
             fast_log: None,
             quota: None,
         };

@@ -9,7 +9,7 @@ use tarn_format::{Ino, Kind};
 use tarn_fs::{Errno, RenameMode, Result};
 
 use self::file::File;
-use crate::history::{Answer, Call, Name, ProcessId, Returned};
+use crate::history::{Answer, Call, Name, ProcessId};
 
 /// The mode of everything that is made, the root included.
 pub(crate) const MODE: u16 = 0o755;
@@ -32,13 +32,11 @@ struct Inode {
 pub(crate) struct Occasion {
     process: ProcessId,
     position: usize,
-    /// Earlier than `position` if the change was lost, and is being made again.
-    first_position: usize,
 }
 
 impl Occasion {
-    pub(crate) fn of(returned: &Returned, process: ProcessId, position: usize) -> Self {
-        Self { process, position, first_position: returned.repeats.unwrap_or(position) }
+    pub(crate) fn of(process: ProcessId, position: usize) -> Self {
+        Self { process, position }
     }
 }
 

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::chronicle::{self, NOBODY};
 use crate::client::Client;
 use crate::dice::Dice;
-use crate::history::{Answer, Call, Fact, Returned};
+use crate::history::{Answer, Call, Fact};
 use crate::machine::network::Switch;
 use crate::machine::process::Process;
 use crate::machine::store::{Bucket, Wire};
@@ -133,12 +133,10 @@ impl World {
             Err(MountError::StoreUnreachable(_) | MountError::Log(StoreError::Log { .. }))
         ) {
             let answer = mounted.as_ref().map(|_| Answer::Done).map_err(|_| Errno(libc::EIO));
-            let returned =
-                Returned { call: Call::Mount, answer, began, batch: None, repeats: None };
-            chronicle::record(process.id, Fact::Returned(returned));
+            chronicle::record_answer(process.id, Call::Mount, answer, began);
         }
         let client =
-            mounted.map(|filesystem| Client::new(process.clone(), filesystem, options.async_close));
+            mounted.map(|filesystem| Client::new(process.clone(), filesystem, &self.plan));
         *node.client.lock() = client.as_ref().ok().cloned();
         Some(client)
     }

@@ -1,42 +1,30 @@
-//! A change that is missing for a while deceives nobody who writes.
+//! A mount that comes back is never deceived by a change that it had been shown, and that is lost.
 //!
-//! Made again, it takes no name from a file that was opened for writing after it had returned. And if it
-//! never comes back, no fsync succeeds through a descriptor that had been shown it.
+//! It does not resume. If it starts afresh instead, no fsync succeeds through a descriptor that had been shown that change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tarn_format::Ino;
 
 use super::Verdict;
 use crate::chronicle::Chronicle;
-use crate::history::{Answer, Call, Event, Fact, ProcessId, Returned};
-use crate::reference::{Occasion, Reference};
+use crate::history::{Call, Event, Fact, ProcessId, Returned};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
-    judge_removals(chronicle).and(judge_fsyncs(chronicle))
+    judge_resumptions(chronicle).and(judge_fsyncs(chronicle))
 }
 
-fn judge_removals(chronicle: &Chronicle) -> Verdict {
-    let (mut tree, mut opens, mut away) = (Reference::new(), Vec::new(), BTreeSet::new());
+fn judge_resumptions(chronicle: &Chronicle) -> Verdict {
+    let (mut ids, mut deceived) = (BTreeMap::new(), BTreeMap::new());
+    let read_only_mounts = chronicle.read_only_mounts();
     for (position, Event { process, fact, .. }) in chronicle.history.iter().enumerate() {
         match fact {
-            Fact::OpenedForWriting(ino, _) => opens.push((position, process, *ino)),
-            // Such a mount may have lost its report, or the change itself after seeing it.
-            Fact::Harmed | Fact::Leaving | Fact::Killed => _ = away.insert(process),
-            Fact::Returned(change @ Returned { batch: Some(batch), .. })
-                if chronicle.survives(*batch) =>
-            {
-                let names = change.call.taken_names();
-                let is_taken = |ino| names.iter().any(|name| tree.find(name) == Ok(ino));
-                let returned_at = change.repeats.unwrap_or(position);
-                let mut later = opens.iter().rev().take_while(|(at, ..)| *at > returned_at);
-                if let Some((at, ..)) = later
-                    .find(|(_, by, ino)| *by != process && !away.contains(by) && is_taken(*ino))
-                {
-                    return Err((position, format!("it took the file that was opened at #{at}")));
-                }
-                let new = if let Ok(Answer::Inode(ino)) = change.answer { ino } else { Ino(0) };
-                tree.apply(&change.call, new, Occasion::of(change, *process, position));
+            Fact::Carried(batch) if !chronicle.survives(*batch) && !read_only_mounts.contains(process) => {
+                deceived.insert(process, position);
+            }
+            Fact::Joined(id) if ids.insert(process, id) != Some(id) => _ = deceived.remove(process),
+            Fact::Resumed if deceived.contains_key(process) => {
+                return Err((position, format!("it had carried #{}, which is lost", deceived[process])));
             }
             _ => {}
         }
@@ -51,11 +39,7 @@ fn judge_fsyncs(chronicle: &Chronicle) -> Verdict {
         if let (Call::SetMode(ino, _) | Call::Commit(ino, _), Some(batch)) =
             (&returned.call, returned.batch)
         {
-            let made = returned.repeats.unwrap_or(position);
-            match chronicle.survives(batch) {
-                true => lost.remove(&made),
-                false => lost.insert(made, (*ino, batch)),
-            };
+            lost.extend((!chronicle.survives(batch)).then_some((position, (*ino, batch))));
         }
         let (Call::Sync(cover), Ok(_)) = (&returned.call, &returned.answer) else { continue };
         let was_shown = |batch| {

@@ -116,19 +116,11 @@ impl<'a> Replay<'a> {
             tree.apply(
                 &change.call,
                 new_inode(change),
-                Occasion::of(change, life.process, position),
+                Occasion::of(life.process, position),
             );
         }
         let acknowledgements = self.chronicle.acknowledgements();
-        // A resuming mount does not repeat a lock or an unlock whose batch was lost, but settles its locks
-        // afresh. No tree shows a lock anyway.
-        let is_lost_lock = |change: &Returned| {
-            change.call.is_locking()
-                && change.batch.is_some_and(|batch| !self.chronicle.survives(batch))
-        };
-        let missed = acknowledgements
-            .iter()
-            .find(|(_, _, change)| !is_shown(change) && !is_lost_lock(change));
+        let missed = acknowledgements.iter().find(|(_, _, change)| !is_shown(change));
         (tree, missed.map_or(usize::MAX, |(position, ..)| *position))
     }
 
@@ -158,7 +150,7 @@ impl<'a> Replay<'a> {
     fn advance(&mut self, position: usize, Event { process, fact, .. }: &'a Event) {
         match fact {
             Fact::Returned(returned @ Returned { batch: Some(batch), .. }) => {
-                let occasion = Occasion::of(returned, *process, position);
+                let occasion = Occasion::of(*process, position);
                 if self.chronicle.survives(*batch) {
                     for tree in self.illusions.values_mut().chain([&mut self.truth]) {
                         tree.apply(&returned.call, new_inode(returned), occasion);
@@ -184,7 +176,15 @@ impl<'a> Replay<'a> {
                     self.drop_illusion(*process, position);
                 }
             }
-            Fact::Killed | Fact::Resumed => self.drop_illusion(*process, position),
+            Fact::Killed => self.drop_illusion(*process, position),
+            // It keeps the lost batches that it has offered again, which may yet be lost for good.
+            Fact::Resumed => {
+                self.drop_illusion(*process, position);
+                let own = self.lost.iter().filter(|(batch, _)| Some(&batch.writer) == self.ids.get(process));
+                for (occasion, returned) in Vec::from_iter(own.flat_map(|(_, changes)| changes.clone())) {
+                    self.illusion(*process).apply(&returned.call, new_inode(returned), occasion);
+                }
+            }
             Fact::OpenedForWriting(ino, began) => {
                 self.deceptions.retain(|file, at| *file != (*process, *ino) || *at >= *began);
             }

@@ -1,13 +1,11 @@
-//! A lock has one holder. It is taken from a mount only if nothing that mount does later counts.
-//!
-//! The taker may itself be suspended before it has stored that. Then the first holder may keep the
-//! lock after all, provided that nothing counts which the taker did while it had it.
+//! A lock has one holder. It is taken from a mount only if that mount is dead or lapses, and nothing
+//! that it does later counts. A taker's call may be voided, provided that nothing counts which it did meanwhile.
 
 use std::collections::BTreeMap;
 
 use super::{Life, Verdict};
 use crate::chronicle::Chronicle;
-use crate::history::{Call, Returned};
+use crate::history::{Call, Event, Fact, Returned};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let calls: Vec<_> = chronicle.calls().collect();
@@ -25,7 +23,7 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         let ended =
             own.clone().find(|(_, _, it)| is_unlock(&it.call)).map_or(usize::MAX, |it| it.0);
         own.any(|(position, _, returned)| {
-            (taken..=ended).contains(&returned.repeats.unwrap_or(*position))
+            (taken..=ended).contains(&*position)
                 && counts(returned, taken)
         })
     };
@@ -33,13 +31,13 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let (mut holders, mut ousted) = (BTreeMap::new(), BTreeMap::new());
     for &(position, life, returned) in &calls {
         match (&returned.call, &returned.answer) {
-            (Call::Lock(ino, owner), Ok(_)) if is_used(life, position, (*ino, *owner)) => {
+            (Call::Lock(ino, owner), Ok(_)) if (returned.ended.is_some() || survives(returned)) && is_used(life, position, (*ino, *owner)) => {
                 if let Some((holder, _)) = holders.insert(*ino, (life, *owner)) {
                     ousted.entry(holder).or_insert(position);
                 }
             }
             (Call::Unlock(ino, owner), _)
-                if returned.batch.is_some() && holders.get(ino) == Some(&(life, *owner)) =>
+                if (survives(returned) || (returned.batch.is_some() && returned.ended.is_some())) && holders.get(ino) == Some(&(life, *owner)) =>
             {
                 holders.remove(ino);
             }
@@ -47,6 +45,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
         }
         if let Some(&taken) = ousted.get(&life).filter(|taken| counts(returned, **taken)) {
             return Err((position, format!("its lock was given away at #{taken}")));
+        }
+    }
+    for (life, taken) in ousted {
+        let ends_it = |event: &Event| {
+            event.process == life.process && matches!(event.fact, Fact::Killed | Fact::Lapsed | Fact::Leaving)
+        };
+        if !chronicle.history[life.began..].iter().any(ends_it) {
+            return Err((taken, format!("it took the lock of p{}, which neither died nor lapsed", life.process)));
         }
     }
     Ok(())

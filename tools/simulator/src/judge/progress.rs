@@ -25,12 +25,13 @@ struct Excuses {
 }
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
-    let (mut excuses, mut disturbed_at) = (Excuses::default(), Duration::ZERO);
+    let mut excuses = Excuses::default();
+    let disturbances = chronicle.history.iter().filter(|it| matches!(it.fact, Fact::Disturbed));
+    let disturbances = Vec::from_iter(disturbances.map(|event| event.at));
     let (mut made, mut owners) = (BTreeSet::new(), BTreeMap::new());
     for (position, event) in chronicle.history.iter().enumerate() {
         excuses.note(event);
         match &event.fact {
-            Fact::Disturbed => disturbed_at = event.at,
             Fact::Joined(writer) => _ = owners.insert(writer, event.process),
             // A steward that is closing the volume sends read-only mounts away unasked. If it dies before
             // the head records that, its successor seals a lane that is no longer anybody's.
@@ -50,7 +51,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     continue;
                 }
                 let may_queue = matches!(returned.call, Call::Lock(..) | Call::CollectGarbage);
-                let stall = event.at.saturating_sub(returned.began.1.max(disturbed_at));
+                let ended_at = returned.ended.map_or(event.at, |(_, at)| at);
+                let calm_since = disturbances.iter().rfind(|at| **at <= ended_at).copied().unwrap_or_default();
+                let stall = ended_at.saturating_sub(returned.began.1.max(calm_since));
                 let why = match (&returned.call, &returned.answer) {
                     (_, Err(Errno(libc::EIO))) => "an unharmed mount failed",
                     (Call::Read(ino, _) | Call::Flush(ino), Err(_))

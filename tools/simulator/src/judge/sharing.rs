@@ -9,7 +9,7 @@ use crate::chronicle::Chronicle;
 use crate::history::{Call, Event, Fact, Returned};
 
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
-    // The changes that are lost and have not been made again, by where their calls returned.
+    // The changes that are lost, by where they were made.
     let mut lost = BTreeMap::new();
     let (mut owners, mut sealed) = (BTreeMap::new(), BTreeSet::new());
     let read_only_mounts = chronicle.read_only_mounts();
@@ -34,16 +34,13 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             }
             _ => continue,
         };
-        if let Some(batch) = returned.batch.filter(|_| !returned.call.is_locking()) {
-            let made = returned.repeats.unwrap_or(position);
-            match chronicle.survives(batch) {
-                true => lost.remove(&made),
-                false => lost.insert(made, (process, returned)),
-            };
+        if returned.batch.is_some_and(|it| !chronicle.survives(it)) && !returned.call.is_locking() {
+            lost.insert(position, (process, returned));
         }
         let missing = lost.range(..returned.began.0).find(|(_, (maker, change))| {
             match (&returned.call, &returned.answer) {
-                (Call::Unlock(..), Ok(_)) => returned.batch.is_some() && *maker == process,
+                (Call::Unlock(..), Ok(_)) => {
+ returned.batch.is_some() && *maker == process && change.has_ended_by(returned.began.0) }
                 // A sealed mount may have taken its change with it before the fsync could ask for it.
                 (Call::Sync(cover), Ok(_)) => {
                     changes(change, cover.ino)

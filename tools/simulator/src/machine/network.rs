@@ -10,8 +10,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select;
 use parking_lot::Mutex;
-use tarn_host::{Channel, DialError, Link, Network, Secret};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tarn_host::{Channel, DialError, Link, Network, Outlet, Secret};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, WeakUnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -74,6 +74,21 @@ pub(crate) struct Port {
 }
 
 struct Backlog(UnboundedSender<Link>, tokio::sync::Mutex<UnboundedReceiver<Link>>);
+
+/// One end's socket. What a mount has written to that is delivered, whatever becomes of its process.
+#[derive(Debug)]
+struct Socket {
+    queue: WeakUnboundedSender<Bytes>,
+    /// Whether all that is queued has been written.
+    is_written: AtomicBool,
+}
+
+impl Outlet for Socket {
+    fn send_now(&self, message: Bytes) -> bool {
+        self.is_written.store(true, Ordering::Relaxed);
+        self.queue.upgrade().is_some_and(|queue| queue.send(message).is_ok())
+    }
+}
 
 impl Switch {
     pub(crate) fn new(dice: &Dice, delay_max_ms: u64) -> Arc<Self> {
@@ -152,15 +167,17 @@ impl Switch {
     }
 
     fn connect(self: &Arc<Self>, caller: &Arc<Process>, callee: &Arc<Process>) -> (Link, Link) {
-        let ((ours, near), (far, theirs)) = (Link::pair(), Link::pair());
+        let ((mut ours, near), (far, mut theirs)) = (Link::pair(), Link::pair());
         let reset = Arc::new(CancellationToken::new());
-        for (from, to, sent, delivered) in [
-            (caller, callee.id, near.incoming, far.outgoing),
-            (callee, caller.id, far.incoming, near.outgoing),
+        for (from, to, end, sent, delivered) in [
+            (caller, callee.id, &mut ours, near.incoming, far.outgoing),
+            (callee, caller.id, &mut theirs, far.incoming, near.outgoing),
         ] {
+            let socket = Arc::new(Socket { queue: end.outgoing.downgrade(), is_written: false.into() });
+            end.outlet = Some(Arc::downgrade(&socket) as _);
             let (switch, from, reset) = (self.clone(), from.clone(), reset.clone());
             tokio::spawn(async move {
-                select(pin!(reset.cancelled()), pin!(switch.pump(&from, to, sent, &delivered)))
+                select(pin!(reset.cancelled()), pin!(switch.pump((&from, &socket), to, sent, &delivered)))
                     .await;
                 // The end of a connection is a packet like any other, so one side may learn of it late.
                 switch.travel(from.id, to).await;
@@ -175,16 +192,21 @@ impl Switch {
     /// Delivers one side's messages until it closes or dies.
     async fn pump(
         &self,
-        from: &Process,
+        (from, socket): (&Process, &Socket),
         to: ProcessId,
         mut sent: UnboundedReceiver<Bytes>,
         delivered: &UnboundedSender<Bytes>,
     ) {
         let mut messages = Vec::new();
-        while sent.recv_many(&mut messages, usize::MAX).await > 0 && !from.is_dead() {
-            // The daemon's own tasks write to its sockets, so a pause holds back what it has sent.
-            while from.is_paused() && !from.is_dead() {
+        while sent.recv_many(&mut messages, usize::MAX).await > 0 {
+            // The daemon's own tasks write the rest, so a pause holds that back.
+            while from.is_paused() && !from.is_dead() && !socket.is_written.load(Ordering::Relaxed) {
                 sleep(HANDSHAKE_POLL).await;
+            }
+            if socket.is_written.swap(false, Ordering::Relaxed) {
+                messages.extend(std::iter::from_fn(|| sent.try_recv().ok()));
+            } else if from.is_dead() {
+                return;
             }
             self.travel(from.id, to).await;
             if messages.iter().any(|message| message.len() > Link::MESSAGE_BYTES_MAX) {

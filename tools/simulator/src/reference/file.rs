@@ -35,7 +35,7 @@ impl File {
     pub(super) fn may_commit(&self, edits: &[Staged]) -> bool {
         edits.iter().all(|staged| {
             let Some(range) = staged.edit.replaces() else { return true };
-            let mut later = self.others(staged).filter(|it| it.occasion.first_position > staged.at);
+            let mut later = self.others(staged).filter(|it| it.occasion.position > staged.at);
             !later.any(|it| it.shortens || overlaps(&it.left, &range))
         })
     }
